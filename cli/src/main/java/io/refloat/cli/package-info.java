@@ -1,0 +1,2 @@
+/** The refloat command. */
+package io.refloat.cli;

@@ -1,0 +1,2 @@
+/** The Java client: routing, batching and retries. */
+package io.refloat.client;

@@ -1,0 +1,2 @@
+/** Cluster state, its procedures, placement and failure detection. */
+package io.refloat.coordinator;

@@ -1,0 +1,2 @@
+/** Load, faults, the history checker and the simulation of a whole cluster. */
+package io.refloat.drill;

@@ -1,0 +1,82 @@
+package io.refloat.environment;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node's only source of time, threads and randomness. Safe to use from any thread.
+ *
+ * <p>To stay deterministic under the simulation, code may block on {@code java.util.concurrent}
+ * locks, queues and futures <em>without a timeout</em>, and takes every timed wait from here or
+ * from {@link Signal}. It never blocks while inside {@code synchronized}, and never lets the order
+ * of identity hashes, {@code Set.of} or {@code Map.of} decide anything.
+ */
+public interface Environment {
+  /** The real clocks, and virtual threads where the JVM has them. */
+  static Environment system() {
+    return SystemEnvironment.INSTANCE;
+  }
+
+  /** The monotonic clock. Only differences mean anything. */
+  long nanos();
+
+  /** The wall clock, which may jump either way: for display and timestamps, never for safety. */
+  long wallMicros();
+
+  /** Randomness for the calling thread. Use it at once rather than keeping it. */
+  RandomGenerator random();
+
+  /** Runs {@code action}, which must not block, once {@code delay} has passed. */
+  Alarm after(Duration delay, Runnable action);
+
+  /** Starts a cheap thread for work that mostly waits. */
+  Thread start(String name, Runnable work);
+
+  /** Starts a thread that the OS schedules, for work that computes for long or must be punctual. */
+  Thread startDedicated(String name, Runnable work);
+
+  /** The time that has passed since {@link #nanos} returned {@code startNanos}. */
+  default Duration since(long startNanos) {
+    return Duration.ofNanos(nanos() - startNanos);
+  }
+
+  /** Blocks the calling thread for {@code duration}. */
+  default void sleep(Duration duration) throws InterruptedException {
+    var over = new CountDownLatch(1);
+    Alarm alarm = after(duration, over::countDown);
+    try {
+      over.await();
+    } finally {
+      alarm.cancel();
+    }
+  }
+
+  /** Waits for {@code future}, which a timeout leaves untouched. */
+  default <T> T await(CompletableFuture<T> future, Duration timeout)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (!future.isDone()) {
+      var over = new CountDownLatch(1);
+      Alarm alarm = after(timeout, over::countDown);
+      future.whenComplete((value, failure) -> over.countDown());
+      try {
+        over.await();
+      } finally {
+        alarm.cancel();
+      }
+    }
+    if (!future.isDone()) {
+      throw new TimeoutException("no answer within " + timeout.toMillis() + " ms");
+    }
+    return future.get();
+  }
+
+  /** An action that has been scheduled. */
+  interface Alarm {
+    /** Keeps the action from running, unless it has begun. */
+    void cancel();
+  }
+}

@@ -1,0 +1,2 @@
+/** A cluster on one machine, with a process for each node. */
+package io.refloat.localcluster;

@@ -1,0 +1,2 @@
+/** Durable procedures: steps, rollback, locks and their log. */
+package io.refloat.procedure;

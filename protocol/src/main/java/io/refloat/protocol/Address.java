@@ -1,0 +1,34 @@
+package io.refloat.protocol;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Where a node listens. Port 0 asks for any free port. */
+public record Address(String host, int port) {
+  public Address {
+    if (host.isEmpty() || port < 0 || port > 65_535) {
+      throw new IllegalArgumentException("not a valid HOST:PORT: '" + host + ":" + port + "'");
+    }
+  }
+
+  /** Parses {@code HOST:PORT}. */
+  public static Address parse(String text) {
+    int colon = text.lastIndexOf(':');
+    try {
+      return new Address(
+          text.substring(0, Math.max(colon, 0)), Integer.parseInt(text.substring(colon + 1)));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("not a valid HOST:PORT: '" + text + "'", e);
+    }
+  }
+
+  /** Parses {@code HOST:PORT,HOST:PORT,...}. */
+  public static List<Address> parseAll(String text) {
+    return Arrays.stream(text.split(",", -1)).map(String::strip).map(Address::parse).toList();
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

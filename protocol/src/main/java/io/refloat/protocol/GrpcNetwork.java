@@ -1,0 +1,214 @@
+package io.refloat.protocol;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.Context;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import io.grpc.util.MutableHandlerRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The real network: one gRPC connection to each peer, with callbacks on the network's threads. */
+public final class GrpcNetwork implements Network {
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+  private static final int MAX_CALLS_PER_CONNECTION = 16_384;
+  private static final Duration KEEP_ALIVE = Duration.ofSeconds(10);
+
+  /** gRPC's own back-off grows to two minutes, which would hide a node that has come back. */
+  private static final Duration RECONNECT_EVERY = Duration.ofMillis(50);
+
+  private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  /** The channel to a peer, for streams. Ask for it anew for each call: that is what reconnects. */
+  public Channel channel(Address to) {
+    Peer peer = peers.computeIfAbsent(to, Peer::new);
+    if (closed) {
+      peer.channel.shutdownNow();
+    }
+    peer.reconnectIfDue();
+    return peer.channel;
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    ClientCall<Q, R> call;
+    // A call made while answering another must not inherit its deadline or end with it.
+    Context answering = Context.ROOT.attach();
+    try {
+      call = channel(to).newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
+    } finally {
+      Context.ROOT.detach(answering);
+    }
+    var reply = new CompletableFuture<R>();
+    call.start(new ReplyListener<>(reply), new Metadata());
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+    reply.whenComplete(
+        (value, failure) -> {
+          if (reply.isCancelled()) {
+            call.cancel("abandoned by the caller", null);
+          }
+        });
+    return reply;
+  }
+
+  @Override
+  public Listener listen(Address address, Routes routes) {
+    return listen(address, routes, List.of());
+  }
+
+  /** Also serves whole gRPC services, for those that stream. Their handlers must not block. */
+  public Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
+    Server server =
+        NettyServerBuilder.forAddress(
+                new InetSocketAddress(address.host(), address.port()),
+                InsecureServerCredentials.create())
+            .directExecutor()
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .addServices(streaming)
+            .fallbackHandlerRegistry(registryOf(routes))
+            .build();
+    try {
+      server.start();
+    } catch (IOException e) {
+      Throwable why = Objects.requireNonNullElse(e.getCause(), e);
+      throw new UncheckedIOException("cannot listen on " + address + ": " + why.getMessage(), e);
+    }
+    return new GrpcListener(new Address(address.host(), server.getPort()), server);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    peers.values().forEach(peer -> peer.channel.shutdownNow());
+  }
+
+  private static MutableHandlerRegistry registryOf(Routes routes) {
+    var services = new HashMap<String, ServerServiceDefinition.Builder>();
+    for (Routes.Route<?, ?> route : routes.all()) {
+      String service = Objects.requireNonNull(route.method().getServiceName());
+      addTo(services.computeIfAbsent(service, ServerServiceDefinition::builder), route);
+    }
+    var registry = new MutableHandlerRegistry();
+    services.values().forEach(service -> registry.addService(service.build()));
+    return registry;
+  }
+
+  private static <Q, R> void addTo(
+      ServerServiceDefinition.Builder service, Routes.Route<Q, R> route) {
+    service.addMethod(
+        route.method(),
+        ServerCalls.asyncUnaryCall((request, caller) -> answer(route, request, caller)));
+  }
+
+  private static <Q, R> void answer(Routes.Route<Q, R> route, Q request, StreamObserver<R> caller) {
+    // With a handler set, answering a caller who has left is ignored rather than thrown.
+    ((ServerCallStreamObserver<R>) caller).setOnCancelHandler(() -> {});
+    route
+        .answer(request)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null) {
+                caller.onError(route.statusOf(failure).asRuntimeException());
+              } else {
+                caller.onNext(reply);
+                caller.onCompleted();
+              }
+            });
+  }
+
+  private static final class Peer {
+    final ManagedChannel channel;
+    private volatile long lastReconnectNanos = System.nanoTime();
+
+    Peer(Address address) {
+      channel =
+          NettyChannelBuilder.forAddress(
+                  address.host(), address.port(), InsecureChannelCredentials.create())
+              .directExecutor()
+              .disableRetry()
+              .disableServiceConfigLookUp()
+              .proxyDetector(target -> null)
+              .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+              .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+              .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+              .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+              .build();
+    }
+
+    void reconnectIfDue() {
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE
+          && System.nanoTime() - lastReconnectNanos > RECONNECT_EVERY.toNanos()) {
+        lastReconnectNanos = System.nanoTime();
+        channel.resetConnectBackoff();
+      }
+    }
+  }
+
+  private static final class ReplyListener<R> extends ClientCall.Listener<R> {
+    private final CompletableFuture<R> reply;
+    private @Nullable R message;
+
+    ReplyListener(CompletableFuture<R> reply) {
+      this.reply = reply;
+    }
+
+    @Override
+    public void onMessage(R message) {
+      this.message = message;
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (status.isOk() && message != null) {
+        reply.complete(message);
+      } else {
+        Status failure = status.isOk() ? Status.INTERNAL.withDescription("no reply") : status;
+        reply.completeExceptionally(failure.asRuntimeException());
+      }
+    }
+  }
+
+  private record GrpcListener(Address address, Server server) implements Listener {
+    @Override
+    public void close() {
+      try {
+        server.shutdownNow().awaitTermination(5, TimeUnit.SECONDS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.refloat.protocol;
+
+/** The sizes that clients check before sending, and that nodes enforce. */
+public final class Limits {
+  /** A row key also has at least one byte. */
+  public static final int MAX_ROW_KEY_BYTES = 4 << 10;
+
+  public static final int MAX_QUALIFIER_BYTES = 16 << 10;
+  public static final int MAX_VALUE_BYTES = 10 << 20;
+
+  /** One change to a row, as encoded on the wire. */
+  public static final int MAX_CHANGE_BYTES = 16 << 20;
+
+  public static final int MAX_MUTATIONS_PER_CHANGE = 100_000;
+
+  /** Of a table, family, server or rack. */
+  public static final int MAX_NAME_LENGTH = 128;
+
+  public static final int MAX_FAMILIES = 100;
+
+  private Limits() {}
+}

@@ -1,0 +1,46 @@
+package io.refloat.protocol;
+
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Carries requests and their replies. Any request may be lost, delayed past its timeout, delivered
+ * twice or overtaken, so every handler is idempotent. There are no streams: following a change is a
+ * call that the other side holds until it has news.
+ */
+public interface Network extends AutoCloseable {
+  /**
+   * Sends one request. The future completes on a thread that must not be blocked, and fails with a
+   * {@link io.grpc.StatusRuntimeException}: {@code DEADLINE_EXCEEDED} after silence, {@code
+   * UNAVAILABLE} for a broken or refused connection (see {@link #neverSent}), or the handler's own.
+   * Cancelling it abandons the call.
+   */
+  <Q, R> CompletableFuture<R> call(
+      Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout);
+
+  /** Serves {@code routes} until the result is closed. */
+  Listener listen(Address address, Routes routes);
+
+  @Override
+  void close();
+
+  /** Whether a call failed to connect, so that its request certainly reached nobody. */
+  static boolean neverSent(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof java.net.ConnectException) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A port that is being served. */
+  interface Listener extends AutoCloseable {
+    /** The address, with the port that was really bound. */
+    Address address();
+
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,95 @@
+package io.refloat.protocol;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Environment;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The handlers of one port. A handler refuses a call with a {@link StatusRuntimeException}; an
+ * {@link IllegalArgumentException} becomes {@code INVALID_ARGUMENT}, and anything else is a bug.
+ */
+public final class Routes {
+  private static final Logger log = LoggerFactory.getLogger(Routes.class);
+
+  private final Map<String, Route<?, ?>> byName = new LinkedHashMap<>();
+
+  /** Adds a handler that is called on a network thread, and so must not block. */
+  public <Q, R> Routes add(
+      MethodDescriptor<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    if (byName.putIfAbsent(method.getFullMethodName(), new Route<>(method, handler)) != null) {
+      throw new IllegalStateException("two handlers for " + method.getFullMethodName());
+    }
+    return this;
+  }
+
+  /** Adds a handler that gets a thread of its own for each call. */
+  public <Q, R> Routes addBlocking(
+      MethodDescriptor<Q, R> method, Environment environment, BlockingHandler<Q, R> handler) {
+    return add(
+        method,
+        request -> {
+          var reply = new CompletableFuture<R>();
+          environment.start(
+              method.getFullMethodName(),
+              () -> {
+                try {
+                  reply.complete(handler.handle(request));
+                } catch (Exception | Error e) {
+                  reply.completeExceptionally(e);
+                }
+              });
+          return reply;
+        });
+  }
+
+  /** Every handler, for a {@link Network} to serve. */
+  public Collection<Route<?, ?>> all() {
+    return Collections.unmodifiableCollection(byName.values());
+  }
+
+  /** Answers one request, and may block. */
+  public interface BlockingHandler<Q, R> {
+    R handle(Q request) throws Exception;
+  }
+
+  /** A method and its handler. */
+  public record Route<Q, R>(
+      MethodDescriptor<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    /** Calls the handler, and never throws. */
+    public CompletableFuture<R> answer(Q request) {
+      try {
+        return handler.apply(request);
+      } catch (RuntimeException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+
+    /** What the caller is told of a handler's failure. */
+    public Status statusOf(Throwable failure) {
+      Throwable cause = failure.getCause();
+      if (cause != null
+          && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
+        return statusOf(cause);
+      }
+      if (failure instanceof StatusRuntimeException refusal) {
+        return refusal.getStatus().withCause(null);
+      }
+      if (failure instanceof IllegalArgumentException) {
+        return Status.INVALID_ARGUMENT.withDescription(failure.getMessage());
+      }
+      log.error("{} failed", method.getFullMethodName(), failure);
+      return Status.INTERNAL.withDescription(failure.toString());
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.refloat.protocol;
+
+/**
+ * Where servers put things on shared storage. Each name says who may still report the file, which
+ * is how the coordinator knows when one that it has never heard of is garbage.
+ */
+public final class StorageLayout {
+  public static final String SERVER_LOGS = "logs/";
+  public static final String SORTED_FILES = "sorted/";
+  public static final String SPLIT_OUTPUTS = "split/";
+
+  private StorageLayout() {}
+
+  /** The write-ahead log of one incarnation of a server. */
+  public static String serverLog(long incarnation) {
+    return SERVER_LOGS + incarnation;
+  }
+
+  /** A file that can be reported only while {@code epoch} is some shard's current epoch. */
+  public static String sortedFile(long epoch, long number) {
+    return SORTED_FILES + epoch + "/" + number;
+  }
+
+  /** A file that can be reported only while {@code deadIncarnation} is being recovered. */
+  public static String splitOutput(long deadIncarnation, String attempt) {
+    return SPLIT_OUTPUTS + deadIncarnation + "/" + attempt;
+  }
+}

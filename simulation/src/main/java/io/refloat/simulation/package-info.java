@@ -1,0 +1,2 @@
+/** Virtual time, a seeded scheduler and an unreliable network, for tests and drills. */
+package io.refloat.simulation;

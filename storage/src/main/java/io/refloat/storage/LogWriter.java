@@ -1,0 +1,30 @@
+package io.refloat.storage;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The one writer of a log. Entries are numbered from 0, in the order of the calls to append. */
+public interface LogWriter extends AutoCloseable {
+  int MAX_ENTRY_BYTES = 32 << 20;
+
+  /**
+   * Appends an entry, which may be empty and must not be changed afterwards. Blocks only while too
+   * many bytes are unacknowledged. Entries sent close together share a sync.
+   *
+   * <p>The future gives the entry's number once it and all before it are durable. Success also
+   * proves that no fence had finished when this was called. Futures complete in order, on a thread
+   * that must not be blocked. Passing trouble is retried inside; so a failure ({@code FENCED}, or
+   * {@code UNAVAILABLE} after a long stall) is final for this and every later append, and says
+   * nothing about whether the entry is in the log.
+   */
+  CompletableFuture<Long> append(byte[] entry);
+
+  /**
+   * Allows entries below {@code before} to be dropped; storage may keep some of them. Fails with
+   * {@code FENCED}, and drops nothing, once the log is fenced.
+   */
+  void trim(long before);
+
+  /** Stops writing, and fails what is unacknowledged. The log stays open until it is fenced. */
+  @Override
+  void close();
+}

@@ -1,0 +1,64 @@
+package io.refloat.storage;
+
+import java.util.List;
+
+/**
+ * Replicated storage that every node can reach. Safe to use from any thread.
+ *
+ * <p>Calls block for a bounded time and fail with a {@link StorageException}. After {@code
+ * UNAVAILABLE} the call may have taken effect, or may yet. No call ever returns wrong bytes, or
+ * takes "cannot tell" for "absent". Files and logs share one space of names.
+ */
+public interface SharedStorage extends AutoCloseable {
+  /** Begins a file, which nobody can see until {@link FileWriter#commit}. */
+  FileWriter createFile(StoragePath path);
+
+  /** Opens a committed file, or fails with {@code NOT_FOUND}. */
+  FileReader openFile(StoragePath path);
+
+  /**
+   * Creates an empty log and returns its only writer ever. Fails with {@code ALREADY_EXISTS} if the
+   * name is taken, as it is by a log that was fenced before it was created.
+   */
+  LogWriter createLog(StoragePath path);
+
+  /**
+   * Reads a live or fenced log from entry {@code from} on. A missing log is {@code NOT_FOUND} and a
+   * trimmed entry {@code TRIMMED}, here or from the reader: never the end of the log.
+   */
+  LogReader readLog(StoragePath path, long from);
+
+  /**
+   * Ends a log for good. Once this returns, no append that is not in the result is ever
+   * acknowledged, every append that was acknowledged is in it (unless trimmed), and every caller
+   * gets the same result. Appends that were in flight may be in it or not, but it has no gaps.
+   * Fencing a name that is free leaves an empty, fenced log there. A fence that cannot finish
+   * fails, and the caller must try again before it relies on it.
+   */
+  FencedLog fenceLog(StoragePath path);
+
+  /**
+   * Up to {@code limit} committed files and logs whose names begin with {@code prefix} and sort
+   * after {@code after} (empty for the first page), in order of name.
+   */
+  List<StoragePath> list(String prefix, String after, int limit);
+
+  /**
+   * Deletes a file or log, if it is there. A live log is fenced first, so its writer is never
+   * acknowledged again, even if the name is used again.
+   */
+  void delete(StoragePath path);
+
+  /** The value of a counter, which starts at 0, only goes up and can never be deleted. */
+  long generation(String counter);
+
+  /**
+   * Raises a counter from {@code expected} to {@code expected + 1}. Of all callers with the same
+   * {@code expected}, at most one ever gets true.
+   */
+  boolean advanceGeneration(String counter, long expected);
+
+  /** Lets go of this client's resources. What it has stored stays. */
+  @Override
+  void close();
+}
