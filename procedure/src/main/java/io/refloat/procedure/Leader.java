@@ -1,0 +1,32 @@
+package io.refloat.procedure;
+
+import java.util.List;
+
+/**
+ * The application's active side. One is made, from its {@link Engine}, each time that this process
+ * takes over; so its fields are the place for whatever is not durable. Every method runs on the
+ * core's thread, and must not block.
+ */
+public interface Leader<S, C, E> {
+  /**
+   * Comes first. Effects that were under way before are forgotten: waiting steps send theirs again
+   * by themselves, and here the leader sends its own again and sets its timers.
+   */
+  default void begin(Transaction<S, C, E> transaction) {}
+
+  /**
+   * Follows every step or transaction that changed the state, within the same atomic record. It is
+   * called again with the changes that it makes itself, until it makes none. Never in replay.
+   */
+  default void react(Transaction<S, C, E> transaction, List<C> changes) {}
+
+  /**
+   * Starts effects, in the order in which they were sent. What led to them is durable, and this
+   * process was still active after it; but a successor may have taken over since, so whoever
+   * receives them checks {@link Engine#generation}. Answers go back through {@link Engine#post}.
+   */
+  void perform(List<E> effects);
+
+  /** Comes last: this process is no longer active, and its state has been thrown away. */
+  default void end() {}
+}

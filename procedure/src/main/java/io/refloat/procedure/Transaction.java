@@ -1,0 +1,42 @@
+package io.refloat.procedure;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Work outside any procedure, on the core's thread. All that it does is one atomic record.
+ *
+ * <p>Check first, then act. Throwing before the first change, submission or cancel refuses the
+ * request and does no harm. Throwing later is a bug: nothing is logged, and the process steps down
+ * and reads its state afresh.
+ */
+public interface Transaction<S, C, E> extends View<S>, Waker {
+  /** Changes the state, which shows it at once. */
+  void change(C change);
+
+  /**
+   * Hands an effect to the {@link Leader} once everything so far is durable. A crash may lose it;
+   * see {@link Leader#begin}.
+   */
+  void send(E effect);
+
+  /** Submits a procedure with no token and no deadline. It is never refused for lack of room. */
+  ProcedureId submit(Procedure<S, C, E> procedure);
+
+  /**
+   * Submits a client's procedure, unless one with the same token is live or remembered, whose id is
+   * then returned. If it has not committed within {@code deadline} it is rolled back.
+   *
+   * @throws OverloadedException if too many procedures are live
+   */
+  ProcedureId submit(Procedure<S, C, E> procedure, String token, Duration deadline);
+
+  /**
+   * Rolls a procedure back. True if it will end, or has ended, rolled back; false if it is unknown
+   * or past its commit point.
+   */
+  boolean cancel(ProcedureId id, String reason);
+
+  /** Runs {@code work} after {@code delay}, if this process is still active then. */
+  void after(Duration delay, Consumer<Transaction<S, C, E>> work);
+}

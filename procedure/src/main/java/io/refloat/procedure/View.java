@@ -1,0 +1,32 @@
+package io.refloat.procedure;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** What can be read on the core's thread. Nothing mutable may be carried away from it. */
+public interface View<S> {
+  /** The state, to be read only. */
+  S state();
+
+  /** For how long there has been an active process, in all. It never goes back while one lasts. */
+  Duration clock();
+
+  /** The wall clock, for display. */
+  long wallMicros();
+
+  /** A procedure that is live, or that ended recently enough to be remembered. */
+  Optional<ProcedureStatus> procedure(ProcedureId id);
+
+  /** The procedure that was submitted with {@code token}, if it is live or remembered. */
+  Optional<ProcedureId> submitted(String token);
+
+  /** Up to {@code limit} procedures with ids above {@code after}, by rising id. */
+  List<ProcedureStatus> procedures(ProcedureId after, int limit, boolean onlyLive);
+
+  /** How many procedures hold their locks and have not ended. */
+  int running();
+
+  /** How many procedures wait for their locks. */
+  int queued();
+}

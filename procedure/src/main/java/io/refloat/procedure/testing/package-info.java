@@ -1,0 +1,2 @@
+/** For an application's tests: a harness that crashes a procedure at every record. */
+package io.refloat.procedure.testing;
