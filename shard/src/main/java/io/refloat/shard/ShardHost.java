@@ -1,0 +1,26 @@
+package io.refloat.shard;
+
+import io.refloat.shard.model.Schema;
+import io.refloat.storage.StoragePath;
+
+/** What one opening of a shard needs from its server. No method may block or throw. */
+public interface ShardHost {
+  /** The table's newest schema. Called for every request, from any thread. */
+  Schema schema();
+
+  /** A name that no file has ever had. Called from any thread. */
+  StoragePath newFilePath();
+
+  /**
+   * Queues an edit for the log. Called under the shard's write lock, in order of counter. The host
+   * must append every edit, in this order, and then {@linkplain Edit#apply apply} it; if it cannot,
+   * it must {@linkplain Shard#abandon abandon} the shard.
+   */
+  void log(Edit edit);
+
+  /**
+   * Queues a change for the coordinator, which must record them in this order. The shard already
+   * reads from the new files. Called under a lock, by the thread that flushed or compacted.
+   */
+  void filesChanged(FileChange change);
+}

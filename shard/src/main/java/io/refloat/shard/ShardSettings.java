@@ -1,0 +1,12 @@
+package io.refloat.shard;
+
+/**
+ * Sizes that are the same for every shard of a server.
+ *
+ * @param blockBytes of a sorted file's blocks, before compression
+ * @param retryMemoryBytes past this, a shard forgets its oldest outcomes
+ * @param pageWork how many stored cells, live or dead, a page of a scan may look at
+ */
+public record ShardSettings(int blockBytes, long retryMemoryBytes, int pageWork) {
+  public static final ShardSettings DEFAULT = new ShardSettings(16 << 10, 32 << 20, 200_000);
+}

@@ -1,0 +1,105 @@
+package io.refloat.shard.cells;
+
+import io.refloat.shard.model.CorruptDataException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads what {@link ByteWriter} wrote. Running past the limit is a {@link CorruptDataException}.
+ */
+public final class ByteReader {
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private final byte[] bytes;
+  private final int limit;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int position, int limit) {
+    this.bytes = bytes;
+    this.position = position;
+    this.limit = limit;
+  }
+
+  /** Reads the remaining bytes of an array-backed buffer, in place. */
+  public static ByteReader of(ByteBuffer buffer) {
+    int base = buffer.arrayOffset();
+    return new ByteReader(buffer.array(), base + buffer.position(), base + buffer.limit());
+  }
+
+  /** The whole array, in which positions count. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return limit - position;
+  }
+
+  /** Moves past {@code count} bytes, and returns where they begin. */
+  public int skip(int count) {
+    if (count < 0 || count > limit - position) {
+      throw new CorruptDataException("the data is cut short");
+    }
+    position += count;
+    return position - count;
+  }
+
+  public int readByte() {
+    return bytes[skip(1)] & 0xff;
+  }
+
+  public int readInt() {
+    return (int) INTS.get(bytes, skip(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) LONGS.get(bytes, skip(Long.BYTES));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new CorruptDataException("a number is too long");
+  }
+
+  /** A length, count or id, which is never negative. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value >>> 31 != 0) {
+      throw new CorruptDataException("a length is out of range");
+    }
+    return (int) value;
+  }
+
+  public long readSigned() {
+    long zigzag = readVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** The CRC32C of {@code bytes[from, to)}. */
+  public static int checksum(byte[] bytes, int from, int to) {
+    var crc = new CRC32C();
+    crc.update(bytes, from, to - from);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,83 @@
+package io.refloat.shard.cells;
+
+import java.util.Arrays;
+
+/** A growing array of bytes. Fixed numbers are big-endian; the others take 7 bits a byte. */
+public final class ByteWriter {
+  private byte[] bytes;
+  private int size;
+
+  public ByteWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  /** The backing array, valid up to {@link #size} and until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public ByteReader reader() {
+    return new ByteReader(bytes, 0, size);
+  }
+
+  public byte[] toArray() {
+    return size == bytes.length ? bytes.clone() : Arrays.copyOf(bytes, size);
+  }
+
+  public void writeByte(int value) {
+    int at = extend(1);
+    bytes[at] = (byte) value;
+  }
+
+  public void writeInt(int value) {
+    int at = extend(Integer.BYTES);
+    ByteReader.INTS.set(bytes, at, value);
+  }
+
+  public void writeLong(long value) {
+    int at = extend(Long.BYTES);
+    ByteReader.LONGS.set(bytes, at, value);
+  }
+
+  public void writeVarLong(long value) {
+    long rest = value;
+    while (rest >>> 7 != 0) {
+      writeByte((int) rest | 0x80);
+      rest >>>= 7;
+    }
+    writeByte((int) rest);
+  }
+
+  /** Writes a number that is near zero, on either side, in few bytes. */
+  public void writeSigned(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  public void write(byte[] source, int from, int to) {
+    int at = extend(to - from);
+    System.arraycopy(source, from, bytes, at, to - from);
+  }
+
+  /** Writes the length of {@code source[from, to)}, and then those bytes. */
+  public void writeSized(byte[] source, int from, int to) {
+    writeVarLong(to - from);
+    write(source, from, to);
+  }
+
+  private int extend(int count) {
+    int at = size;
+    size = Math.addExact(size, count);
+    if (size > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size, at + at / 2 + 8));
+    }
+    return at;
+  }
+}

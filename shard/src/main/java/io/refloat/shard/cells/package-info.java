@@ -1,0 +1,2 @@
+/** Stored cells, their order, and the cursor behind which every source of them stands. */
+package io.refloat.shard.cells;

@@ -1,0 +1,18 @@
+package io.refloat.shard.model;
+
+import java.util.OptionalLong;
+
+/** One part of a change. A delete removes what exists, and hides no later put. */
+public sealed interface Mutation {
+  /** Sets one version of a column. With no timestamp, the shard picks one. */
+  record Put(Column column, byte[] value, OptionalLong timestampMicros) implements Mutation {}
+
+  /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
+  record Increment(Column column, long amount) implements Mutation {}
+
+  record DeleteColumn(Column column) implements Mutation {}
+
+  record DeleteFamily(String family) implements Mutation {}
+
+  record DeleteRow() implements Mutation {}
+}

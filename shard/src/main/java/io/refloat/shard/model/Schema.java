@@ -1,0 +1,40 @@
+package io.refloat.shard.model;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The families of a table. Cells of any other family are taken to have been dropped. */
+public final class Schema {
+  private final NavigableMap<Integer, Family> byId = new TreeMap<>();
+  private final Map<String, Family> byName = new HashMap<>();
+
+  public Schema(List<Family> families) {
+    for (Family family : families) {
+      byId.put(family.id(), family);
+      byName.put(family.name(), family);
+    }
+  }
+
+  /** Every family, in order of id. */
+  public List<Family> families() {
+    return List.copyOf(byId.values());
+  }
+
+  /** The family with this id, or null if it has been dropped. */
+  public @Nullable Family withId(int id) {
+    return byId.get(id);
+  }
+
+  /** The family with this name, or else an {@link InvalidRequestException}. */
+  public Family named(String name) {
+    Family family = byName.get(name);
+    if (family == null) {
+      throw new InvalidRequestException("the table has no family '" + name + "'");
+    }
+    return family;
+  }
+}

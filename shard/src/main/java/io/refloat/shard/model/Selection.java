@@ -1,0 +1,22 @@
+package io.refloat.shard.model;
+
+import java.util.List;
+
+/**
+ * Which cells of a row to return. With no families and no columns, all of them.
+ *
+ * @param families whole families
+ * @param maxVersions of each column, newest first; 0 means 1
+ * @param untilMicros timestamps up to but not including this one; 0 is unbounded
+ * @param maxColumns of each row; 0 is unbounded
+ */
+public record Selection(
+    List<String> families,
+    List<Column> columns,
+    int maxVersions,
+    long fromMicros,
+    long untilMicros,
+    int maxColumns) {
+  /** The newest version of every column. */
+  public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
+}
