@@ -1,0 +1,137 @@
+package io.refloat.fileservice.catalog;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.CatalogStatusRequest;
+import io.refloat.protocol.files.ReplaceMemberRequest;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends calls to whichever member leads the catalog. Safe to share between threads, and holds
+ * nothing to release.
+ *
+ * <p>A silent leader costs no timeout: while a call is slow, the client keeps asking who leads, and
+ * sends the call again as soon as someone else does.
+ */
+public final class CatalogClient {
+  private static final Duration SLOW = Duration.ofMillis(50);
+  private static final Duration ONE_TRY = Duration.ofSeconds(3);
+
+  private final Network network;
+  private final Environment environment;
+  private final LeaderFinder finder;
+
+  /** One of {@code members} that is still in the group is enough to find the rest. */
+  public CatalogClient(Network network, Environment environment, List<Address> members) {
+    this.network = network;
+    this.environment = environment;
+    this.finder = new LeaderFinder(network, environment, members);
+  }
+
+  /**
+   * Makes a call of the {@code Catalog} or {@code CatalogAdmin} service, perhaps more than once.
+   *
+   * @throws StorageException {@code UNAVAILABLE} if no leader answered within {@code patience}
+   * @throws IllegalArgumentException if the leader refused the request as malformed
+   */
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration patience) {
+    var call = new Call<>(method, request, environment.nanos() + patience.toNanos());
+    try {
+      return call.run();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StorageException(Reason.UNAVAILABLE, "interrupted while calling the catalog", e);
+    }
+  }
+
+  /** The members, the file nodes and how much is left to repair. */
+  public CatalogStatus status(Duration patience) {
+    return call(
+        CatalogAdminGrpc.getStatusMethod(), CatalogStatusRequest.getDefaultInstance(), patience);
+  }
+
+  /** Puts {@code newMember}, which must be running, in the place of {@code oldMember}. */
+  public void replaceMember(Address oldMember, Address newMember, Duration patience) {
+    call(
+        CatalogAdminGrpc.getReplaceMethod(),
+        ReplaceMemberRequest.newBuilder()
+            .setOldMember(oldMember.toString())
+            .setNewMember(newMember.toString())
+            .build(),
+        patience);
+  }
+
+  private final class Call<Q, R> {
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final long deadlineNanos;
+    private @Nullable Throwable lastFailure;
+
+    Call(MethodDescriptor<Q, R> method, Q request, long deadlineNanos) {
+      this.method = method;
+      this.request = request;
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    R run() throws InterruptedException {
+      do {
+        Address leader = finder.leader();
+        R reply = leader == null ? null : tryAt(leader);
+        if (reply != null) {
+          return reply;
+        }
+        finder.awaitLeader(SLOW);
+      } while (hasTime());
+      String why = lastFailure == null ? "" : ": " + lastFailure.getMessage();
+      throw new StorageException(
+          Reason.UNAVAILABLE,
+          "no leader of the catalog at " + finder.members() + " answered in time" + why,
+          lastFailure);
+    }
+
+    private @Nullable R tryAt(Address leader) throws InterruptedException {
+      CompletableFuture<R> reply = network.call(leader, method, request, ONE_TRY);
+      var over = new Signal(environment);
+      reply.whenComplete((value, failure) -> over.raise());
+      try {
+        over.await(SLOW);
+        while (!reply.isDone() && hasTime() && !finder.knowsOtherThan(leader)) {
+          finder.search();
+          over.await(SLOW);
+        }
+      } finally {
+        reply.cancel(false);
+      }
+      return switch (reply.state()) {
+        case SUCCESS -> reply.resultNow();
+        case FAILED -> failed(leader, reply.exceptionNow());
+        case CANCELLED, RUNNING -> null;
+      };
+    }
+
+    private @Nullable R failed(Address leader, Throwable failure) {
+      Status status = Status.fromThrowable(failure);
+      if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
+        throw new IllegalArgumentException(status.getDescription(), failure);
+      }
+      lastFailure = failure;
+      finder.doubt(leader);
+      return null;
+    }
+
+    private boolean hasTime() {
+      return deadlineNanos - environment.nanos() > 0;
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.refloat.fileservice.catalog;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.LocateReply;
+import io.refloat.protocol.files.LocateRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's belief about who leads the catalog. It asks all members at once, so a silent one
+ * delays nothing, and all of the client's calls share the one search.
+ */
+final class LeaderFinder {
+  private static final Duration BETWEEN_SEARCHES = Duration.ofMillis(25);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** So that a client has heard of a new member before it needs it. */
+  private static final Duration REFRESH_EVERY = Duration.ofSeconds(5);
+
+  private final Network network;
+  private final Environment environment;
+  private final List<Address> seeds;
+  private final Set<Address> beingAsked = new HashSet<>();
+  private final Set<Signal> waiting = new LinkedHashSet<>();
+  private List<Address> learned = List.of();
+  private long term;
+  private @Nullable Address leader;
+  private long lastSearchNanos;
+
+  LeaderFinder(Network network, Environment environment, List<Address> seeds) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("the address of at least one catalog member is needed");
+    }
+    this.network = network;
+    this.environment = environment;
+    this.seeds = List.copyOf(seeds);
+    this.lastSearchNanos = environment.nanos() - BETWEEN_SEARCHES.toNanos();
+  }
+
+  @Nullable Address leader() {
+    askAllUnlessAskedWithin(REFRESH_EVERY);
+    synchronized (this) {
+      return leader;
+    }
+  }
+
+  synchronized boolean knowsOtherThan(Address member) {
+    return leader != null && !leader.equals(member);
+  }
+
+  synchronized void doubt(Address member) {
+    if (member.equals(leader)) {
+      leader = null;
+    }
+  }
+
+  /** Asks who leads, unless that was just done. */
+  void search() {
+    askAllUnlessAskedWithin(BETWEEN_SEARCHES);
+  }
+
+  /** Searches, and waits until some leader is believed in or {@code timeout} has passed. */
+  void awaitLeader(Duration timeout) throws InterruptedException {
+    var news = new Signal(environment);
+    synchronized (this) {
+      if (leader != null) {
+        return;
+      }
+      waiting.add(news);
+    }
+    try {
+      search();
+      news.await(timeout);
+    } finally {
+      synchronized (this) {
+        waiting.remove(news);
+      }
+    }
+  }
+
+  synchronized Set<Address> members() {
+    var all = new LinkedHashSet<>(seeds);
+    all.addAll(learned);
+    return all;
+  }
+
+  private void askAllUnlessAskedWithin(Duration interval) {
+    List<Address> toAsk;
+    synchronized (this) {
+      if (environment.since(lastSearchNanos).compareTo(interval) < 0) {
+        return;
+      }
+      lastSearchNanos = environment.nanos();
+      toAsk = members().stream().filter(member -> !beingAsked.contains(member)).toList();
+      beingAsked.addAll(toAsk);
+    }
+    for (Address member : toAsk) {
+      network
+          .call(
+              member,
+              CatalogAdminGrpc.getLocateMethod(),
+              LocateRequest.getDefaultInstance(),
+              PATIENCE)
+          .whenComplete((reply, failure) -> heard(member, reply));
+    }
+  }
+
+  private synchronized void heard(Address member, @Nullable LocateReply reply) {
+    beingAsked.remove(member);
+    // A deposed leader may not know it yet, and is believed only for want of a better.
+    if (reply == null || (reply.getTerm() < term && leader != null)) {
+      return;
+    }
+    if (reply.getTerm() >= term) {
+      learned = reply.getMembersList().stream().map(Address::parse).toList();
+    }
+    if (reply.getLeading()) {
+      term = reply.getTerm();
+      leader = member;
+      waiting.forEach(Signal::raise);
+    }
+  }
+}
