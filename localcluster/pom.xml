@@ -21,4 +21,17 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <!-- Nodes get the same options as the JVM that ./refloat starts. -->
+      <resource>
+        <directory>../scripts</directory>
+        <includes>
+          <include>jvm.options</include>
+        </includes>
+        <targetPath>io/refloat/localcluster</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,0 +1,26 @@
+package io.refloat.cli;
+
+import io.refloat.cli.cluster.ClusterCommand;
+import io.refloat.cli.cluster.StatusCommand;
+import io.refloat.cli.frame.Commands;
+import io.refloat.cli.frame.Logging;
+import io.refloat.cli.frame.Output;
+import io.refloat.cli.run.RunCommand;
+import picocli.CommandLine.Command;
+
+/** The root of all commands. */
+@Command(
+    name = "refloat",
+    description = "A wide-column store that brings a lost rack's shards back.",
+    footer = "refloat cluster up",
+    subcommands = {
+      ClusterCommand.class,
+      StatusCommand.class,
+      RunCommand.class,
+    })
+public final class Main {
+  public static void main(String[] arguments) {
+    Logging.forCommand();
+    System.exit(new Commands(new Main(), Output.standard()).execute(arguments));
+  }
+}

@@ -1,0 +1,138 @@
+package io.refloat.cli.cluster;
+
+import io.refloat.cli.cluster.StatusReport.NodeStatus;
+import io.refloat.cli.cluster.StatusReport.Operations;
+import io.refloat.cli.cluster.StatusReport.Shards;
+import io.refloat.cli.frame.ClusterLocation;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Subcommand;
+import io.refloat.localcluster.CoordinatorView;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.OsProcess;
+import io.refloat.localcluster.Role;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.ServerStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+
+/** {@code refloat status}. */
+@Command(
+    name = "status",
+    description = {
+      "Show the cluster's nodes, and how many shards and operations it has.",
+      "A node is live, joining, paused, unreachable or dead."
+    },
+    footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
+public final class StatusCommand extends Subcommand {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  @Override
+  protected void run() {
+    StatusReport report =
+        switch (cluster()) {
+          case ClusterLocation.Local(var folder) -> ofLocal(LocalCluster.open(folder));
+          case ClusterLocation.Remote(var coordinators) -> ofRemote(coordinators);
+        };
+    output().result(report, report::text);
+  }
+
+  private static StatusReport ofLocal(LocalCluster local) {
+    local.refresh();
+    CoordinatorView view =
+        ask(
+            local.layout().withRole(Role.COORDINATOR).stream()
+                .filter(node -> local.process(node).filter(p -> !p.isPaused()).isPresent())
+                .map(Node::address)
+                .toList());
+    return report(local.layout().nodes().stream().map(node -> localNode(local, node, view)), view);
+  }
+
+  private static NodeStatus localNode(LocalCluster local, Node node, CoordinatorView view) {
+    Optional<OsProcess> process = local.process(node);
+    return new NodeStatus(
+        node.name(),
+        node.role().label(),
+        node.rack(),
+        process.map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view)).orElse("dead"),
+        node.address().toString(),
+        process.map(OsProcess::pid).orElse(null),
+        local.disk(node).path().toString(),
+        node.role() == Role.COORDINATOR ? isActive(node.address(), view) : null);
+  }
+
+  private static String stateOfRunning(Node node, CoordinatorView view) {
+    return switch (node.role()) {
+      case CATALOG, FILE_NODE -> "live";
+      case COORDINATOR -> view.answers().containsKey(node.address()) ? "live" : "unreachable";
+      case SERVER ->
+          view.servers().stream()
+                  .filter(server -> server.getState() == ServerStatus.State.LIVE)
+                  .anyMatch(server -> server.getName().equals(node.name()))
+              ? "live"
+              : "joining";
+    };
+  }
+
+  private static StatusReport ofRemote(List<Address> coordinators) {
+    CoordinatorView view = ask(coordinators);
+    if (view.answers().isEmpty()) {
+      throw new CommandFailure("no coordinator answers at " + coordinators);
+    }
+    return report(
+        Stream.concat(
+            coordinators.stream().map(address -> remoteCoordinator(address, view)),
+            view.servers().stream().map(StatusCommand::remoteServer)),
+        view);
+  }
+
+  private static NodeStatus remoteCoordinator(Address address, CoordinatorView view) {
+    Optional<LocateReply> answer = Optional.ofNullable(view.answers().get(address));
+    return new NodeStatus(
+        answer.map(LocateReply::getName).orElse(address.toString()),
+        Role.COORDINATOR.label(),
+        answer.map(LocateReply::getRack).orElse(null),
+        answer.isPresent() ? "live" : "unreachable",
+        address.toString(),
+        null,
+        null,
+        isActive(address, view));
+  }
+
+  private static NodeStatus remoteServer(ServerStatus server) {
+    String state = server.getState().name().toLowerCase(Locale.ROOT);
+    String role = Role.SERVER.label();
+    return new NodeStatus(
+        server.getName(), role, server.getRack(), state, server.getAddress(), null, null, null);
+  }
+
+  private static boolean isActive(Address coordinator, CoordinatorView view) {
+    return view.active().equals(Optional.of(coordinator));
+  }
+
+  private static CoordinatorView ask(List<Address> coordinators) {
+    try (var network = new GrpcNetwork()) {
+      return CoordinatorView.ask(network, coordinators, TIMEOUT);
+    }
+  }
+
+  private static StatusReport report(Stream<NodeStatus> nodes, CoordinatorView view) {
+    Optional<ClusterStatus> status = view.status();
+    return new StatusReport(
+        nodes.toList(),
+        new Shards(
+            status.map(ClusterStatus::getShards).orElse(null),
+            status.map(ClusterStatus::getOfflineShards).orElse(null)),
+        new Operations(
+            status.map(ClusterStatus::getRunningOperations).orElse(null),
+            status.map(ClusterStatus::getQueuedOperations).orElse(null)),
+        null);
+  }
+}

@@ -1,0 +1,37 @@
+package io.refloat.cli.cluster;
+
+import io.refloat.cli.frame.TextTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of {@code refloat status}. What nobody could be asked about is null. */
+record StatusReport(
+    List<NodeStatus> nodes, Shards shards, Operations operations, @Nullable String console) {
+  record NodeStatus(
+      String name,
+      String role,
+      @Nullable String rack,
+      String state,
+      String address,
+      @Nullable Long pid,
+      @Nullable String dataDir,
+      @Nullable Boolean active) {}
+
+  record Shards(@Nullable Integer total, @Nullable Integer offline) {}
+
+  record Operations(@Nullable Integer running, @Nullable Integer queued) {}
+
+  String text() {
+    var table = new TextTable("NODE", "ROLE", "RACK", "STATE", "ADDRESS", "PID");
+    for (NodeStatus node : nodes) {
+      String state = node.state() + (Boolean.TRUE.equals(node.active()) ? ", active" : "");
+      table.row(node.name(), node.role(), node.rack(), state, node.address(), node.pid());
+    }
+    if (shards.total() == null) {
+      return table + "\n\nNo coordinator is active, so shards and operations are unknown.";
+    }
+    return "%s\n\nShards: %d, of which %d offline. Operations: %d running, %d queued."
+        .formatted(
+            table, shards.total(), shards.offline(), operations.running(), operations.queued());
+  }
+}

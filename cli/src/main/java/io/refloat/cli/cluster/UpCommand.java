@@ -1,0 +1,74 @@
+package io.refloat.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Subcommand;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.protocol.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Start the local cluster, or whatever of it is dead or paused, and wait until it serves.",
+      "A cluster keeps the numbers of racks and nodes that it was first given."
+    },
+    footer = {"refloat cluster up", "refloat cluster up --racks 5 --servers 10 --cluster big"})
+final class UpCommand extends Subcommand {
+  @Option(names = "--racks", paramLabel = "N", description = "Default: 4.")
+  private @Nullable Integer racks;
+
+  @Option(names = "--servers", paramLabel = "N", description = "Default: one a rack, at least 3.")
+  private @Nullable Integer servers;
+
+  @Option(
+      names = "--file-nodes",
+      paramLabel = "N",
+      description = "Default: one a rack, at least 4.")
+  private @Nullable Integer fileNodes;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "One is active and the rest stand by. Default: 2.")
+  private @Nullable Integer coordinators;
+
+  @Override
+  protected void run() throws Exception {
+    int rackCount = requireNonNullElse(racks, 4);
+    var usual = new ClusterShape(rackCount, Math.max(rackCount, 3), Math.max(rackCount, 4), 2);
+    LocalCluster local = LocalCluster.openOrCreate(cluster().folder(), askedOr(usual));
+    ClusterShape shape = local.layout().shape();
+    if (!askedOr(shape).equals(shape)) {
+      throw new CommandFailure(
+          "the cluster in %s has %s; for other numbers, name a new folder with --cluster"
+              .formatted(local.folder(), shape));
+    }
+    local.up(output()::progress);
+    List<String> addresses = local.layout().coordinators().stream().map(Address::toString).toList();
+    output()
+        .result(
+            new Serving(local.folder().toString(), shape, addresses),
+            () -> describe(local, addresses));
+  }
+
+  private ClusterShape askedOr(ClusterShape otherwise) {
+    return new ClusterShape(
+        requireNonNullElse(racks, otherwise.racks()),
+        requireNonNullElse(servers, otherwise.servers()),
+        requireNonNullElse(fileNodes, otherwise.fileNodes()),
+        requireNonNullElse(coordinators, otherwise.coordinators()));
+  }
+
+  private static String describe(LocalCluster local, List<String> addresses) {
+    String up = "The cluster in %s is up: %s.".formatted(local.folder(), local.layout().shape());
+    return addresses.isEmpty() ? up : up + "\nClients connect to " + String.join(",", addresses);
+  }
+
+  private record Serving(String folder, ClusterShape shape, List<String> coordinators) {}
+}

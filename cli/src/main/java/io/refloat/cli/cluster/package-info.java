@@ -1,0 +1,2 @@
+/** {@code refloat cluster} and {@code refloat status}. */
+package io.refloat.cli.cluster;

@@ -1,0 +1,42 @@
+package io.refloat.cli.frame;
+
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.protocol.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** What {@code --cluster} names. */
+public sealed interface ClusterLocation {
+  /** Anything with a slash is a folder, so a folder with an odd name can always be given. */
+  Pattern ADDRESSES = Pattern.compile("[^/]*:\\d+");
+
+  static ClusterLocation parse(String text) {
+    if (ADDRESSES.matcher(text).matches()) {
+      return new Remote(Address.parseAll(text));
+    }
+    return new Local(Path.of(text.isEmpty() ? ".refloat" : text));
+  }
+
+  /** Where a client finds the coordinators. */
+  List<Address> coordinators();
+
+  /** The folder, for a command that works only on a local cluster. */
+  Path folder();
+
+  /** A cluster on this machine, which need not exist yet. */
+  record Local(Path folder) implements ClusterLocation {
+    @Override
+    public List<Address> coordinators() {
+      return LocalCluster.open(folder).layout().coordinators();
+    }
+  }
+
+  /** A cluster that somebody else started. */
+  record Remote(List<Address> coordinators) implements ClusterLocation {
+    @Override
+    public Path folder() {
+      throw new CommandFailure("this command needs a local cluster's folder, not addresses");
+    }
+  }
+}

@@ -1,0 +1,8 @@
+package io.refloat.cli.frame;
+
+/** Ends a command with one line for the user, and a non-zero exit code. */
+public final class CommandFailure extends RuntimeException {
+  public CommandFailure(String line) {
+    super(line);
+  }
+}

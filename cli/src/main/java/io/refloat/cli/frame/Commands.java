@@ -1,0 +1,98 @@
+package io.refloat.cli.frame;
+
+import io.refloat.protocol.Address;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
+
+/** A tree of commands, which all get the same options, style of help and way of failing. */
+public final class Commands {
+  private static final int FAILED = 1;
+  private static final int MISUSED = 2;
+
+  private final CommandLine root;
+  private final Output output;
+
+  public Commands(Object rootCommand, Output output) {
+    this.output = output;
+    this.root =
+        new CommandLine(rootCommand)
+            .addMixin(SharedOptions.NAME, new SharedOptions(output))
+            .registerConverter(Address.class, converter(Address::parse))
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setUsageHelpWidth(100)
+            .setOut(new PrintWriter(output.helpStream(), true, output.helpStream().charset()))
+            .setParameterExceptionHandler(this::misused)
+            .setExecutionExceptionHandler((failure, _, _) -> failed(failure));
+    styleHelp(root);
+  }
+
+  /** Runs the command that {@code arguments} name, and returns its exit code. */
+  public int execute(String... arguments) {
+    return root.execute(arguments);
+  }
+
+  /** The parser, for those that look at the commands rather than run them. */
+  public CommandLine parser() {
+    return root;
+  }
+
+  private static void styleHelp(CommandLine command) {
+    CommandSpec spec = command.getCommandSpec();
+    spec.usageMessage().footerHeading("%nExample:%n").sortOptions(false).abbreviateSynopsis(true);
+    command.getSubcommands().values().forEach(Commands::styleHelp);
+  }
+
+  private int misused(ParameterException misuse, String[] arguments) {
+    String command = misuse.getCommandLine().getCommandSpec().qualifiedName();
+    if (List.of(arguments).contains("--json")) {
+      output.useJson();
+    }
+    output.failure(describe(misuse) + " (see '" + command + " --help')");
+    return MISUSED;
+  }
+
+  private int failed(Exception failure) {
+    LoggerFactory.getLogger(Commands.class).debug("The command failed", failure);
+    output.failure(describe(failure));
+    return FAILED;
+  }
+
+  private static String describe(Throwable failure) {
+    Throwable cause = failure.getCause();
+    String message = failure.getMessage();
+    boolean onlyWraps =
+        failure instanceof CompletionException
+            || failure instanceof ExecutionException
+            || (failure instanceof UncheckedIOException && String.valueOf(cause).equals(message));
+    if (onlyWraps && cause != null) {
+      return describe(cause);
+    }
+    // The message of a file system's refusal is often nothing but the path.
+    if (message == null || failure instanceof FileSystemException) {
+      return failure.toString();
+    }
+    return message;
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+}

@@ -1,0 +1,66 @@
+package io.refloat.cli.frame;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.OutputStreamAppender;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+
+/** Where this process logs. REFLOAT_LOG (error, warn, info or debug) overrides how much. */
+public final class Logging {
+  private static final String PATTERN =
+      "%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level [%thread] %logger{0}: %msg%n";
+
+  private Logging() {}
+
+  /** A command is silent unless asked, so that a failure is its only line on standard error. */
+  public static void forCommand() {
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
+    configure(System.err, Level.OFF);
+  }
+
+  /** A node logs to standard error. */
+  public static void forNode() {
+    configure(System.err, Level.INFO);
+  }
+
+  /** A drill logs to a file, which is kept with those of its nodes. */
+  public static void toFile(Path file) throws IOException {
+    configure(Files.newOutputStream(file), Level.INFO);
+  }
+
+  private static void configure(OutputStream destination, Level usual) {
+    var context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    Level ours = Level.toLevel(System.getenv("REFLOAT_LOG"), usual);
+    context.getLogger("io.refloat").setLevel(ours);
+    Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.setLevel(ours.isGreaterOrEqual(Level.WARN) ? ours : Level.WARN);
+    // Detached but not stopped, which would close standard error.
+    root.iteratorForAppenders().forEachRemaining(root::detachAppender);
+    if (!ours.equals(Level.OFF)) {
+      root.addAppender(appender(context, destination));
+    }
+  }
+
+  private static OutputStreamAppender<ILoggingEvent> appender(
+      LoggerContext context, OutputStream destination) {
+    var encoder = new PatternLayoutEncoder();
+    encoder.setContext(context);
+    encoder.setPattern(PATTERN);
+    encoder.start();
+    var appender = new OutputStreamAppender<ILoggingEvent>();
+    appender.setContext(context);
+    appender.setEncoder(encoder);
+    appender.setOutputStream(destination);
+    appender.start();
+    return appender;
+  }
+}

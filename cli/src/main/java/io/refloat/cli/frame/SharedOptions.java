@@ -1,0 +1,44 @@
+package io.refloat.cli.frame;
+
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The options that may stand anywhere in any command. */
+final class SharedOptions {
+  static final String NAME = "shared";
+
+  final Output output;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "WHERE",
+      scope = ScopeType.INHERIT,
+      order = 1001,
+      description =
+          "A local cluster's folder, or coordinators as HOST:PORT,... Default: $REFLOAT_CLUSTER,"
+              + " or else ./.refloat.")
+  String cluster = System.getenv().getOrDefault("REFLOAT_CLUSTER", "");
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      order = 1003,
+      description = "Show this help.")
+  boolean help;
+
+  SharedOptions(Output output) {
+    this.output = output;
+  }
+
+  @Option(
+      names = "--json",
+      scope = ScopeType.INHERIT,
+      order = 1002,
+      description = "Print one JSON value and nothing else.")
+  void json(boolean wanted) {
+    if (wanted) {
+      output.useJson();
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.refloat.cli.frame;
+
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/**
+ * A command that does something, as opposed to one that only groups others. Its {@code @Command}
+ * gives an example as its {@code footer}, one to a line.
+ */
+public abstract class Subcommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  /** Does the work. The message of an exception is the one line that the user sees. */
+  protected abstract void run() throws Exception;
+
+  /** Where everything is printed. */
+  protected final Output output() {
+    return shared().output;
+  }
+
+  /** The cluster that the user named. */
+  protected final ClusterLocation cluster() {
+    return ClusterLocation.parse(shared().cluster);
+  }
+
+  @Override
+  public final Integer call() throws Exception {
+    run();
+    output().success();
+    return 0;
+  }
+
+  private SharedOptions shared() {
+    CommandSpec mixin = Objects.requireNonNull(spec.root().mixins().get(SharedOptions.NAME));
+    return (SharedOptions) mixin.userObject();
+  }
+}

@@ -1,0 +1,59 @@
+package io.refloat.cli.run;
+
+import io.refloat.environment.Environment;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life of a node's process. The cluster survives a node that dies, but not always one that
+ * answers heartbeats with a thread missing. So an error that nobody catches ends the process.
+ */
+final class NodeProcess {
+  private static final Logger log = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration LONGEST_SHUTDOWN = Duration.ofSeconds(5);
+
+  private final String name;
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+
+  NodeProcess(String name) {
+    this.name = name;
+    Thread.setDefaultUncaughtExceptionHandler(NodeProcess::halt);
+  }
+
+  /** Has {@code part} closed at shutdown, before those that were given earlier. */
+  <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Never returns: SIGTERM or SIGINT closes the parts and ends the process. */
+  void serveUntilSignalled() throws InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown, "shutdown"));
+    log.info("{} has started, as process {}", name, ProcessHandle.current().pid());
+    new CountDownLatch(1).await();
+  }
+
+  private void shutDown() {
+    log.info("{} is stopping", name);
+    Environment.system().after(LONGEST_SHUTDOWN, () -> Runtime.getRuntime().halt(1));
+    for (AutoCloseable part : parts) {
+      try {
+        part.close();
+      } catch (Exception e) {
+        log.warn("A part of {} did not close cleanly", name, e);
+      }
+    }
+  }
+
+  private static void halt(Thread thread, Throwable failure) {
+    try {
+      log.error("Halting, because thread '{}' failed", thread.getName(), failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

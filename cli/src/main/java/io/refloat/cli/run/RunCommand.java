@@ -1,0 +1,11 @@
+package io.refloat.cli.run;
+
+import picocli.CommandLine.Command;
+
+/** {@code refloat run}. */
+@Command(
+    name = "run",
+    description = "Run one node of a cluster in the foreground, until it is signalled.",
+    footer = "refloat run --help",
+    subcommands = {})
+public final class RunCommand {}

@@ -1,0 +1,38 @@
+package io.refloat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailureTest {
+  @TempDir Path folder;
+
+  @Test
+  void anUnknownOptionIsOneLineThatPointsToTheHelp() {
+    Invocation status = Invocation.inProcess("status", "--colour");
+
+    assertThat(status.exitCode()).isEqualTo(2);
+    assertThat(status.out()).isEmpty();
+    assertThat(status.err()).hasLineCount(1).contains("--colour", "refloat status --help");
+  }
+
+  @Test
+  void aMissingClusterIsOneLineThatSaysHowToStartOne() {
+    Invocation status = Invocation.inProcess("--cluster", folder.toString(), "status");
+
+    assertThat(status.exitCode()).isEqualTo(1);
+    assertThat(status.out()).isEmpty();
+    assertThat(status.err()).hasLineCount(1).contains("refloat cluster up");
+  }
+
+  @Test
+  void withJsonAFailureStillPrintsOneValue() throws IOException {
+    Invocation status = Invocation.inProcess("status", "--json", "--cluster", folder.toString());
+
+    assertThat(status.exitCode()).isEqualTo(1);
+    assertThat(status.json().get("error").asText()).contains("no cluster");
+  }
+}

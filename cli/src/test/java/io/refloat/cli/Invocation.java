@@ -1,0 +1,30 @@
+package io.refloat.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.refloat.cli.frame.Commands;
+import io.refloat.cli.frame.Output;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+
+/** What one use of the command printed, and how it ended. */
+public record Invocation(int exitCode, String out, String err) {
+  /** Runs the command in this JVM. The nodes that it starts are real processes all the same. */
+  public static Invocation inProcess(String... arguments) {
+    var out = new ByteArrayOutputStream();
+    var err = new ByteArrayOutputStream();
+    var output =
+        new Output(new PrintStream(out, true, UTF_8), new PrintStream(err, true, UTF_8), false);
+    int exitCode = new Commands(new Main(), output).execute(arguments);
+    return new Invocation(exitCode, out.toString(UTF_8), err.toString(UTF_8));
+  }
+
+  /** Standard output, which must be exactly one JSON value. */
+  public JsonNode json() throws IOException {
+    return new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(out);
+  }
+}

@@ -1,0 +1,107 @@
+package io.refloat.localcluster;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * What a cluster keeps on disk.
+ *
+ * <pre>
+ * cluster.json       the layout
+ * logs/NODE.log      everything that the node printed
+ * nodes/NODE/data/   its disk
+ * </pre>
+ */
+record ClusterFolder(Path root) {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /** Links are resolved, so that every name for a folder finds the same processes. */
+  static ClusterFolder at(Path path) {
+    try {
+      return new ClusterFolder(path.toFile().getCanonicalFile().toPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void deleteTree(Path tree) throws IOException {
+    if (Files.exists(tree)) {
+      MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  Path logs() {
+    return root.resolve("logs");
+  }
+
+  Path log(Node node) {
+    return logs().resolve(node.name() + ".log");
+  }
+
+  Path nodes() {
+    return root.resolve("nodes");
+  }
+
+  Path home(Node node) {
+    return nodes().resolve(node.name());
+  }
+
+  Path data(Node node) {
+    return home(node).resolve("data");
+  }
+
+  Path layoutFile() {
+    return root.resolve("cluster.json");
+  }
+
+  boolean hasLayout() {
+    return Files.exists(layoutFile());
+  }
+
+  Layout readLayout() {
+    if (!hasLayout()) {
+      throw new IllegalStateException(
+          "there is no cluster in " + root + "; start one with 'refloat cluster up'");
+    }
+    try {
+      return JSON.readValue(layoutFile().toFile(), Layout.class);
+    } catch (JacksonException e) {
+      throw new IllegalStateException(layoutFile() + " is damaged: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void writeLayout(Layout layout) throws IOException {
+    Path draft = root.resolve("cluster.json.draft");
+    JSON.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), layout);
+    try (var written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+      written.force(true);
+    }
+    Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Keeps other commands from making or starting this cluster, until the result is closed. */
+  FileChannel lock() throws IOException {
+    var file =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      file.lock();
+      return file;
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.refloat.localcluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** How to start another JVM on the same classes as this one. */
+final class Jvm {
+  private Jvm() {}
+
+  /** The program and its options. Most are written to {@code optionsFile}, to keep ps readable. */
+  static List<String> command(Path optionsFile) throws IOException {
+    String shared = Resources.toString(Resources.getResource(Jvm.class, "jvm.options"), UTF_8);
+    Files.writeString(optionsFile, shared + "-cp " + quoted(classPath()) + "\n");
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + optionsFile);
+    // In plain sight, which is how ./refloat knows that a build is still in use.
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:AOTCache="))
+        .forEach(command::add);
+    return command;
+  }
+
+  /** Out of reach of this terminal's Ctrl-C and hang-up, as far as the system allows. */
+  static ProcessBuilder detached(List<String> command) {
+    boolean hasSetsid =
+        Stream.of("/usr/bin/setsid", "/bin/setsid").map(Path::of).anyMatch(Files::isExecutable);
+    var words = new ArrayList<>(command);
+    words.addFirst(hasSetsid ? "setsid" : "nohup");
+    return new ProcessBuilder(words).redirectErrorStream(true);
+  }
+
+  private static String classPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static String quoted(String word) {
+    return '"' + word.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+}

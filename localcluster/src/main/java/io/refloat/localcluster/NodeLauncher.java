@@ -1,0 +1,53 @@
+package io.refloat.localcluster;
+
+import io.refloat.protocol.Address;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Starts a node with the {@code refloat run} command that an operator would type. */
+record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
+  private static final String MAIN_CLASS = "io.refloat.cli.Main";
+
+  OsProcess launch(Node node) throws IOException {
+    Files.createDirectories(folder.data(node));
+    Files.createDirectories(folder.logs());
+    List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
+    command.add(1, ProcessTable.mark(folder) + node.name());
+    command.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + "-crash.log"));
+    command.addAll(Machine.current().jvmOptions(node.role(), layout.shape()));
+    command.addAll(tuning.jvmOptionsOf(node));
+    command.add(MAIN_CLASS);
+    command.addAll(arguments(node));
+    command.addAll(tuning.argumentsOf(node));
+    Process process =
+        Jvm.detached(command)
+            .directory(folder.home(node).toFile())
+            .redirectOutput(Redirect.appendTo(folder.log(node).toFile()))
+            .start();
+    process.getOutputStream().close();
+    return new OsProcess(process.toHandle());
+  }
+
+  private List<String> arguments(Node node) {
+    var words = new ArrayList<>(List.of("run", node.role().label()));
+    words.add("--name=" + node.name());
+    words.add("--rack=" + node.rack());
+    words.add("--listen=" + node.address());
+    words.add("--catalog=" + joined(layout.catalog()));
+    words.addAll(
+        switch (node.role()) {
+          case CATALOG, FILE_NODE -> List.of("--data-dir=" + folder.data(node));
+          case COORDINATOR -> List.<String>of();
+          case SERVER -> List.of("--coordinators=" + joined(layout.coordinators()));
+        });
+    return words;
+  }
+
+  private static String joined(List<Address> addresses) {
+    return addresses.stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+}

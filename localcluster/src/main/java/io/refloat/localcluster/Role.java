@@ -1,0 +1,16 @@
+package io.refloat.localcluster;
+
+import java.util.Locale;
+
+/** What a node does. */
+public enum Role {
+  CATALOG,
+  FILE_NODE,
+  COORDINATOR,
+  SERVER;
+
+  /** The word that {@code refloat run} and {@code refloat status} use. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,49 @@
+package io.refloat.localcluster;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What chosen nodes are started with, after the defaults and so overriding them. Immutable. */
+public final class Tuning {
+  public static final Tuning DEFAULTS = new Tuning(List.of(), List.of());
+
+  private final List<Rule> jvmOptions;
+  private final List<Rule> arguments;
+
+  private Tuning(List<Rule> jvmOptions, List<Rule> arguments) {
+    this.jvmOptions = jvmOptions;
+    this.arguments = arguments;
+  }
+
+  /** Adds options for the JVM, such as {@code -Xmx6g}. */
+  public Tuning withJvmOptions(Predicate<Node> chosen, String... options) {
+    return new Tuning(plus(jvmOptions, new Rule(chosen, List.of(options))), arguments);
+  }
+
+  /** Adds arguments for {@code refloat run ROLE}. */
+  public Tuning withArguments(Predicate<Node> chosen, String... words) {
+    return new Tuning(jvmOptions, plus(arguments, new Rule(chosen, List.of(words))));
+  }
+
+  List<String> jvmOptionsOf(Node node) {
+    return wordsFor(node, jvmOptions);
+  }
+
+  List<String> argumentsOf(Node node) {
+    return wordsFor(node, arguments);
+  }
+
+  private static List<Rule> plus(List<Rule> rules, Rule last) {
+    return Stream.concat(rules.stream(), Stream.of(last)).toList();
+  }
+
+  private static List<String> wordsFor(Node node, List<Rule> rules) {
+    return rules.stream()
+        .filter(rule -> rule.chosen().test(node))
+        .flatMap(rule -> rule.words().stream())
+        .toList();
+  }
+
+  private record Rule(Predicate<Node> chosen, List<String> words) {}
+}

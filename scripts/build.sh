@@ -1,0 +1,59 @@
+# shellcheck shell=bash
+# Sourced by ./refloat, with $root and $JAVA_HOME set.
+#
+# Each build is a folder named for a checksum of what went into it, and never changes once it is
+# ready. So a rebuild cannot disturb nodes that are running from an older one.
+
+builds=$root/target/builds
+
+# The path counts because the start-up cache records where its jars were.
+sources_checksum() (
+  cd "$root"
+  {
+    echo "$root"
+    find pom.xml ./*/pom.xml ./*/src/main scripts "$JAVA_HOME/release" -type f -exec cksum {} + | LC_ALL=C sort
+  } | cksum | cut -d ' ' -f 1
+)
+
+# Prints the folder of a ready build of the sources as they are now.
+current_build() {
+  local build
+  until build=$builds/$(sources_checksum) && [[ -e $build/ready ]]; do
+    mkdir -p "$builds" && build_in_turn "$build" 9>"$builds/.lock" </dev/null >&2 || exit 1
+  done
+  echo "$build"
+}
+
+build_in_turn() {
+  local build=$1
+  if command -v flock >/dev/null; then flock 9; fi
+  [[ -e $build/ready ]] && return
+  echo "refloat: building, which takes up to a few minutes the first time"
+  remove_unused_builds
+  rm -rf "$build"
+  if ! "$root/dev" mvn --quiet --threads 4 --projects cli --also-make -Drefloat.lib="$build/lib" compile jar:jar; then
+    echo "refloat: the build failed"
+    return 1
+  fi
+  cp "$root"/cli/target/refloat-cli-*.jar "$build/lib" || return 1
+  record_startup_cache "$build"
+  # Sources that changed meanwhile are not the ones that the folder is named for.
+  if [[ $build == "$builds/$(sources_checksum)" ]]; then touch "$build/ready"; fi
+}
+
+record_startup_cache() {
+  local build=$1
+  "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -Xmx1g -XX:AOTCacheOutput="$build/refloat.aot" \
+    -cp "$build/lib/*" io.refloat.cli.Rehearsal >"$build/rehearsal.log" 2>&1 ||
+    echo "refloat: commands will start more slowly than they could; see $build/rehearsal.log"
+}
+
+# Keeps the latest, which a command may be about to start, and any that a process is running from.
+remove_unused_builds() {
+  local running name
+  running=$(ps axww -o args= 2>/dev/null) || return 0
+  # shellcheck disable=SC2012 # the names are numbers
+  for name in $(ls -t "$builds" | tail -n +2); do
+    [[ $running == *"$builds/$name/"* ]] || rm -rf "${builds:?}/$name"
+  done
+}
