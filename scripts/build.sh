@@ -30,9 +30,11 @@ build_in_turn() {
   [[ -e $build/ready ]] && return
   echo "refloat: building, which takes up to a few minutes the first time"
   remove_unused_builds
-  rm -rf "$build"
-  if ! "$root/dev" mvn --quiet --threads 4 --projects cli --also-make -Drefloat.lib="$build/lib" compile jar:jar; then
-    echo "refloat: the build failed"
+  rm -rf "$build" && mkdir "$build"
+  if ! "$root/dev" mvn --threads 4 --projects cli --also-make -Drefloat.lib="$build/lib" compile jar:jar \
+    >"$build/maven.log" 2>&1; then
+    grep -v -E '^\[INFO' "$build/maven.log" | sed "/\[Help 1\]/,\$d"
+    echo "refloat: the build failed; see $build/maven.log"
     return 1
   fi
   cp "$root"/cli/target/refloat-cli-*.jar "$build/lib" || return 1
