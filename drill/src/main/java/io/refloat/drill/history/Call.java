@@ -1,0 +1,98 @@
+package io.refloat.drill.history;
+
+/**
+ * One request and its answer. Times are nanoseconds of {@link Recorder#now}.
+ *
+ * @param row for a scan, the first row that it covered
+ * @param value what was put or read: a number that names one write, or {@link #ABSENT}. For a
+ *     counter it is the count, and for a scan the last row that it covered
+ * @param argument what a check-and-put expected; for a scan and its rows, a number that names it
+ * @param due when an open loop wanted it sent, from which its latency counts
+ */
+public record Call(
+    Kind kind,
+    long row,
+    long value,
+    long argument,
+    Outcome outcome,
+    long due,
+    long invoked,
+    long returned)
+    implements Timed {
+  /** The value of a row that has no cells. */
+  public static final long ABSENT = 0;
+
+  /** What was asked. */
+  public enum Kind {
+    PUT,
+    DELETE,
+    /** Always by one. */
+    INCREMENT,
+    CHECK_AND_PUT,
+    GET,
+    SCAN,
+    /** What a scan showed of one row. */
+    SCANNED;
+
+    public boolean writes() {
+      return this != GET && this != SCAN && this != SCANNED;
+    }
+  }
+
+  /** What the client was told. */
+  public enum Outcome {
+    OK,
+    /** A check-and-put found another value, and changed nothing. */
+    NOT_MET,
+    /** It failed, and certainly did not happen. */
+    REFUSED,
+    UNKNOWN;
+
+    public boolean answered() {
+      return this == OK || this == NOT_MET;
+    }
+  }
+
+  @Override
+  public long deadline() {
+    return outcome == Outcome.UNKNOWN ? NEVER : returned;
+  }
+
+  /** What this scan showed of one row. */
+  public Call showing(long scannedRow, long seen) {
+    return new Call(Kind.SCANNED, scannedRow, seen, argument, Outcome.OK, due, invoked, returned);
+  }
+
+  boolean isRead() {
+    return !kind.writes() && outcome == Outcome.OK;
+  }
+
+  boolean mayHaveWritten() {
+    return kind.writes() && (outcome == Outcome.OK || outcome == Outcome.UNKNOWN);
+  }
+
+  @Override
+  public String toString() {
+    String what =
+        switch (kind) {
+          case PUT -> "put " + name(value);
+          case DELETE -> "delete";
+          case INCREMENT -> outcome == Outcome.OK ? "increment to " + value : "increment";
+          case CHECK_AND_PUT -> "put " + name(value) + " if " + name(argument);
+          case GET -> "get saw " + name(value);
+          case SCAN -> "scan to " + RowKeys.text(value);
+          case SCANNED -> "scan saw " + name(value);
+        };
+    return Timed.interval(invoked, returned)
+        + " "
+        + RowKeys.text(row)
+        + " "
+        + what
+        + ": "
+        + outcome;
+  }
+
+  private static String name(long value) {
+    return value == ABSENT ? "nothing" : Long.toString(value);
+  }
+}

@@ -1,0 +1,36 @@
+package io.refloat.drill.history;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** Finds which of some disjoint ranges holds a row. */
+public final class RangeIndex {
+  private final List<RowRange> ranges;
+  private final long[] signedFirsts;
+
+  public RangeIndex(Collection<RowRange> disjoint) {
+    ranges =
+        disjoint.stream()
+            .sorted(Comparator.comparing(RowRange::first, Long::compareUnsigned))
+            .toList();
+    signedFirsts = ranges.stream().mapToLong(range -> range.first() ^ Long.MIN_VALUE).toArray();
+  }
+
+  /** The ranges in order of key. */
+  public List<RowRange> ranges() {
+    return ranges;
+  }
+
+  /** The place in {@link #ranges} of the one that holds {@code row}, or -1. */
+  public int indexOf(long row) {
+    int found = Arrays.binarySearch(signedFirsts, row ^ Long.MIN_VALUE);
+    int index = found >= 0 ? found : -found - 2;
+    return index >= 0 && ranges.get(index).contains(row) ? index : -1;
+  }
+
+  public boolean contains(long row) {
+    return indexOf(row) >= 0;
+  }
+}

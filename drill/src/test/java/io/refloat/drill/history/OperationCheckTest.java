@@ -1,0 +1,125 @@
+package io.refloat.drill.history;
+
+import static io.refloat.drill.history.TableCall.Ending.COMPLETED;
+import static io.refloat.drill.history.TableCall.Ending.ROLLED_BACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
+import io.refloat.drill.history.TableCall.Action;
+import io.refloat.drill.history.TableCall.Create;
+import io.refloat.drill.history.TableCall.Drop;
+import io.refloat.drill.history.TableCall.Ending;
+import io.refloat.drill.history.TableCall.Look;
+import io.refloat.drill.history.TableCall.Mark;
+import io.refloat.drill.history.TableCall.Merge;
+import io.refloat.drill.history.TableCall.Move;
+import io.refloat.drill.history.TableCall.SetFamily;
+import io.refloat.drill.history.TableCall.Shard;
+import io.refloat.drill.history.TableCall.Split;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import org.junit.jupiter.api.Test;
+
+class OperationCheckTest {
+  private static final SortedMap<String, Integer> FAMILIES = ImmutableSortedMap.of("f", 1);
+  private static final SortedSet<String> UNMARKED = ImmutableSortedSet.of();
+
+  @Test
+  void overlappingOperationsMayTakeEitherOrderButNoThird() {
+    var both =
+        List.of(call(new Split("3"), COMPLETED, 1, 4), call(new Merge("1"), COMPLETED, 2, 3));
+    assertThat(passes(both, layout("5"))).isTrue();
+    assertThat(passes(both, layout("3"))).isTrue();
+    assertThat(passes(both, layout("3", "5"))).isFalse();
+    assertThat(passes(both, layout())).isFalse();
+  }
+
+  @Test
+  void operationsThatDidNotOverlapKeepTheirOrder() {
+    var both =
+        List.of(call(new Split("3"), COMPLETED, 1, 2), call(new Merge("1"), COMPLETED, 3, 4));
+    assertThat(passes(both, layout("5"))).isTrue();
+    assertThat(passes(both, layout("3"))).isFalse();
+  }
+
+  @Test
+  void aRolledBackOperationLeavesNothingAndAnUnknownOneAllOrNothing() {
+    var undone = List.of(call(new Split("3"), ROLLED_BACK, 1, 2));
+    var unknown = List.of(call(new Split("3"), Ending.UNKNOWN, 1, 2));
+    assertThat(passes(undone, layout("5"))).isTrue();
+    assertThat(passes(undone, layout("3", "5"))).isFalse();
+    assertThat(passes(unknown, layout("5"))).isTrue();
+    assertThat(passes(unknown, layout("3", "5"))).isTrue();
+  }
+
+  @Test
+  void findsAnOperationThatNeverEndedOrIgnoredItsCancel() {
+    for (Ending ending : List.of(Ending.UNENDED, Ending.COMPLETED_DESPITE_CANCEL)) {
+      assertThat(passes(List.of(call(new Split("3"), ending, 1, 2)), layout("3", "5"))).isFalse();
+    }
+  }
+
+  @Test
+  void findsAnAlterOrMoveThatDidNotHappen() {
+    assertThat(passes(List.of(call(new SetFamily("f", 2), COMPLETED, 1, 2)), layout("5")))
+        .isFalse();
+    assertThat(passes(List.of(call(new Move("6", "s1"), COMPLETED, 1, 2)), layout("5"))).isTrue();
+    assertThat(passes(List.of(call(new Move("6", "s2"), COMPLETED, 1, 2)), layout("5"))).isFalse();
+  }
+
+  @Test
+  void findsAGapBetweenShards() {
+    var shards = List.of(new Shard("", "4", "s1"), new Shard("5", "", "s1"));
+    assertThat(passes(List.of(), new Look(shards, FAMILIES, UNMARKED, true))).isFalse();
+  }
+
+  /** Hazard 8: a table is created again under its old name, and old edits reappear. */
+  @Test
+  void findsCellsThatOutlivedTheirTable() {
+    SortedSet<String> marked = ImmutableSortedSet.of("f");
+    var again =
+        List.of(
+            call(new Mark(marked), COMPLETED, 1, 2),
+            call(new Drop(), COMPLETED, 3, 4),
+            call(new Create(FAMILIES, List.of()), COMPLETED, 5, 6));
+    assertThat(passes(again, layout())).isTrue();
+    assertThat(passes(again, new Look(layout().shards(), FAMILIES, marked, true))).isFalse();
+  }
+
+  @Test
+  void decidesTenThousandOperationsQueuedAtOnce() {
+    var queued = new ArrayList<TableCall>();
+    for (int number = 1; number <= 10_000; number++) {
+      queued.add(call(new Move("6", "s1"), COMPLETED, number, 20_000));
+    }
+    assertThat(passes(queued, layout("5"))).isTrue();
+  }
+
+  /** Checks the calls, on a table that is first split at "5" and at last looks like {@code end}. */
+  private static boolean passes(List<TableCall> between, Look end) {
+    var calls = new ArrayList<>(between);
+    calls.addFirst(call(layout("5"), COMPLETED, 0, 0));
+    calls.add(call(end, COMPLETED, 30_000, 30_000));
+    var findings = new Findings();
+    OperationCheck.check(calls, findings);
+    return findings.violations().isEmpty();
+  }
+
+  private static Look layout(String... splits) {
+    var shards = new ArrayList<Shard>();
+    String start = "";
+    for (String split : splits) {
+      shards.add(new Shard(start, split, "s1"));
+      start = split;
+    }
+    shards.add(new Shard(start, "", "s1"));
+    return new Look(shards, FAMILIES, UNMARKED, true);
+  }
+
+  private static TableCall call(Action action, Ending ending, long from, long to) {
+    return new TableCall("t", action, ending, new Window(from, to));
+  }
+}
