@@ -1,0 +1,79 @@
+package io.refloat.storage.memory;
+
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The names and counters that all clients of one storage share. Nothing here blocks. */
+final class Contents {
+  private final NavigableMap<String, Stored> byName = new TreeMap<>();
+  private final Map<String, Long> generations = new HashMap<>();
+
+  synchronized void addFile(StoragePath path, byte[] bytes) {
+    add(path, new StoredFile(path, bytes));
+  }
+
+  synchronized StoredLog createLog(StoragePath path) {
+    var log = new StoredLog(path);
+    add(path, log);
+    return log;
+  }
+
+  synchronized StoredFile file(StoragePath path) {
+    if (byName.get(path.name()) instanceof StoredFile file) {
+      return file;
+    }
+    throw new StorageException(Reason.NOT_FOUND, "there is no file " + path);
+  }
+
+  synchronized StoredLog log(StoragePath path) {
+    if (byName.get(path.name()) instanceof StoredLog log) {
+      return log;
+    }
+    throw new StorageException(Reason.NOT_FOUND, "there is no log " + path);
+  }
+
+  synchronized FencedLog fence(StoragePath path) {
+    return (byName.get(path.name()) instanceof StoredLog log ? log : createLog(path)).fence();
+  }
+
+  synchronized List<StoragePath> list(String prefix, String after, int limit) {
+    boolean fromStart = after.compareTo(prefix) < 0;
+    return byName.tailMap(fromStart ? prefix : after, fromStart).keySet().stream()
+        .takeWhile(name -> name.startsWith(prefix))
+        .limit(limit)
+        .map(StoragePath::new)
+        .toList();
+  }
+
+  synchronized void delete(StoragePath path) {
+    Stored stored = byName.remove(path.name());
+    if (stored != null) {
+      stored.delete();
+    }
+  }
+
+  synchronized long generation(String counter) {
+    return generations.getOrDefault(counter, 0L);
+  }
+
+  synchronized boolean advance(String counter, long expected) {
+    if (generation(counter) != expected) {
+      return false;
+    }
+    generations.put(counter, expected + 1);
+    return true;
+  }
+
+  private void add(StoragePath path, Stored stored) {
+    if (byName.putIfAbsent(path.name(), stored) != null) {
+      throw new StorageException(Reason.ALREADY_EXISTS, path + " already exists");
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package io.refloat.storage.memory;
+
+import io.refloat.environment.Environment;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * One client of a storage that lives in memory. Give each node its own with {@link #connect}, so
+ * that it waits on that node's clock and has faults of its own.
+ */
+public final class MemoryStorage implements SharedStorage {
+  private final Contents contents;
+  private final Environment storageSide;
+  private final Environment environment;
+  private volatile Faults faults = Faults.NONE;
+
+  /** A new, empty storage. */
+  public MemoryStorage(Environment environment) {
+    this(new Contents(), environment, environment);
+  }
+
+  private MemoryStorage(Contents contents, Environment storageSide, Environment environment) {
+    this.contents = contents;
+    this.storageSide = storageSide;
+    this.environment = environment;
+  }
+
+  /** Another client of the same contents, with no faults. */
+  public MemoryStorage connect(Environment environment) {
+    return new MemoryStorage(contents, storageSide, environment);
+  }
+
+  /** Replaces this client's faults. */
+  public void inject(Faults faults) {
+    this.faults = faults;
+  }
+
+  /** Changes a file's bytes behind everyone's back, as no real storage would. */
+  public void damageFile(StoragePath path, UnaryOperator<byte[]> damage) {
+    contents.file(path).damage(damage);
+  }
+
+  /** Changes one entry's bytes behind everyone's back, as no real storage would. */
+  public void damageEntry(StoragePath path, long entry, UnaryOperator<byte[]> damage) {
+    contents.log(path).damage(entry, damage);
+  }
+
+  @Override
+  public FileWriter createFile(StoragePath path) {
+    return new Writer(path);
+  }
+
+  @Override
+  public FileReader openFile(StoragePath path) {
+    return new Reader(path, carryOut(Call.OPEN_FILE, path.name(), () -> contents.file(path)));
+  }
+
+  @Override
+  public LogWriter createLog(StoragePath path) {
+    StoredLog log = carryOut(Call.CREATE_LOG, path.name(), () -> contents.createLog(path));
+    return MemoryLogWriter.start(this, environment, log);
+  }
+
+  @Override
+  public LogReader readLog(StoragePath path, long from) {
+    StoredLog log = carryOut(Call.READ_LOG, path.name(), () -> contents.log(path));
+    return new MemoryLogReader(this, environment, log, from);
+  }
+
+  @Override
+  public FencedLog fenceLog(StoragePath path) {
+    return carryOut(Call.FENCE, path.name(), () -> contents.fence(path));
+  }
+
+  @Override
+  public List<StoragePath> list(String prefix, String after, int limit) {
+    return carryOut(Call.LIST, prefix, () -> contents.list(prefix, after, limit));
+  }
+
+  @Override
+  public void delete(StoragePath path) {
+    perform(Call.DELETE, path.name(), () -> contents.delete(path));
+  }
+
+  @Override
+  public long generation(String counter) {
+    return carryOut(Call.READ_GENERATION, counter, () -> contents.generation(counter));
+  }
+
+  @Override
+  public boolean advanceGeneration(String counter, long expected) {
+    return carryOut(Call.ADVANCE_GENERATION, counter, () -> contents.advance(counter, expected));
+  }
+
+  @Override
+  public void close() {}
+
+  void perform(Call call, String name, Runnable effect) {
+    carryOut(
+        call,
+        name,
+        () -> {
+          effect.run();
+          return true;
+        });
+  }
+
+  <T> T carryOut(Call call, String name, Supplier<T> effect) {
+    try {
+      switch (faults.fateOf(call, name)) {
+        case Fate.Succeed(Duration there, Duration back) -> {
+          travel(there);
+          T result = effect.get();
+          travel(back);
+          return result;
+        }
+        case Fate.Refuse() -> {}
+        case Fate.LoseReply() -> unheard(effect);
+        case Fate.LandLate(Duration delay) -> storageSide.after(delay, () -> unheard(effect));
+      }
+    } catch (InterruptedException e) {
+      throw interrupted(e);
+    }
+    throw new StorageException(
+        StorageException.Reason.UNAVAILABLE, "injected failure of " + call + " on " + name);
+  }
+
+  static StorageException interrupted(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new StorageException(StorageException.Reason.UNAVAILABLE, "interrupted", cause);
+  }
+
+  private void travel(Duration time) throws InterruptedException {
+    if (time.isPositive()) {
+      environment.sleep(time);
+    }
+  }
+
+  private static void unheard(Supplier<?> effect) {
+    try {
+      var _ = effect.get();
+    } catch (StorageException _) {
+      // A refusal is as lost to the caller as a success would have been.
+    }
+  }
+
+  private final class Writer implements FileWriter {
+    private final StoragePath path;
+    private final ByteArrayOutputStream written = new ByteArrayOutputStream();
+    private boolean ended;
+
+    Writer(StoragePath path) {
+      this.path = path;
+    }
+
+    @Override
+    public void write(ByteBuffer bytes) {
+      requireOpen();
+      var copy = new byte[bytes.remaining()];
+      bytes.get(copy);
+      written.writeBytes(copy);
+    }
+
+    @Override
+    public void commit() {
+      requireOpen();
+      ended = true;
+      perform(Call.COMMIT_FILE, path.name(), () -> contents.addFile(path, written.toByteArray()));
+    }
+
+    @Override
+    public void close() {
+      ended = true;
+    }
+
+    private void requireOpen() {
+      if (ended) {
+        throw new IllegalStateException(path + " has been committed or closed");
+      }
+    }
+  }
+
+  private final class Reader implements FileReader {
+    private final StoragePath path;
+    private final StoredFile file;
+    private final long length;
+
+    Reader(StoragePath path, StoredFile file) {
+      this.path = path;
+      this.file = file;
+      this.length = file.bytes().length;
+    }
+
+    @Override
+    public long length() {
+      return length;
+    }
+
+    @Override
+    public ByteBuffer read(long offset, int count) {
+      int from = (int) Objects.checkFromIndexSize(offset, count, length);
+      byte[] bytes = carryOut(Call.READ_FILE, path.name(), file::bytes);
+      return ByteBuffer.wrap(Arrays.copyOfRange(bytes, from, from + count));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.refloat.storage.memory;
+
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A committed file. */
+final class StoredFile implements Stored {
+  private final StoragePath path;
+  private byte @Nullable [] bytes;
+
+  StoredFile(StoragePath path, byte[] bytes) {
+    this.path = path;
+    this.bytes = bytes;
+  }
+
+  synchronized byte[] bytes() {
+    if (bytes == null) {
+      throw new StorageException(StorageException.Reason.NOT_FOUND, path + " has been deleted");
+    }
+    return bytes;
+  }
+
+  synchronized void damage(UnaryOperator<byte[]> damage) {
+    bytes = damage.apply(bytes().clone());
+  }
+
+  @Override
+  public synchronized void delete() {
+    bytes = null;
+  }
+}

@@ -1,0 +1,114 @@
+package io.refloat.storage.memory;
+
+import io.refloat.environment.Signal;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** A log's entries. It trims exactly, and has short spans so that small tests get several. */
+final class StoredLog implements Stored {
+  private static final int ENTRIES_PER_SPAN = 64;
+
+  private final StoragePath path;
+  private final List<byte[]> entries = new ArrayList<>();
+  private final Set<Signal> followers = new LinkedHashSet<>();
+  private long first;
+  private boolean fenced;
+  private boolean deleted;
+
+  StoredLog(StoragePath path) {
+    this.path = path;
+  }
+
+  String name() {
+    return path.name();
+  }
+
+  /** Returns the number of the first entry added. */
+  synchronized long append(List<byte[]> added) {
+    requireLive();
+    long number = end();
+    entries.addAll(added);
+    wakeFollowers();
+    return number;
+  }
+
+  synchronized void trim(long before) {
+    requireLive();
+    long newFirst = Math.clamp(before, first, end());
+    entries.subList(0, index(newFirst)).clear();
+    first = newFirst;
+  }
+
+  /** If there is nothing new, {@code follower} is raised when there is. */
+  synchronized LogReader.Next read(long from, Signal follower) {
+    if (deleted) {
+      throw new StorageException(Reason.NOT_FOUND, path + " has been deleted");
+    }
+    if (from < first) {
+      throw new StorageException(Reason.TRIMMED, path + " begins at " + first + ", not " + from);
+    }
+    if (from < end()) {
+      return new LogReader.Entries(from, spanFrom(from).stream().map(byte[]::clone).toList());
+    }
+    if (fenced) {
+      return new LogReader.End();
+    }
+    followers.add(follower);
+    return new LogReader.Idle();
+  }
+
+  synchronized FencedLog fence() {
+    fenced = true;
+    wakeFollowers();
+    var spans = new ArrayList<FencedLog.Span>();
+    for (long from = first; from < end(); from += ENTRIES_PER_SPAN) {
+      List<byte[]> span = spanFrom(from);
+      long bytes = span.stream().mapToLong(entry -> entry.length).sum();
+      spans.add(new FencedLog.Span(from, from + span.size(), bytes));
+    }
+    return new FencedLog(first, end(), spans);
+  }
+
+  synchronized void damage(long entry, UnaryOperator<byte[]> damage) {
+    entries.set(index(entry), damage.apply(entries.get(index(entry)).clone()));
+  }
+
+  @Override
+  public synchronized void delete() {
+    fenced = true;
+    deleted = true;
+    entries.clear();
+    wakeFollowers();
+  }
+
+  private List<byte[]> spanFrom(long from) {
+    return entries.subList(index(from), index(Math.min(from + ENTRIES_PER_SPAN, end())));
+  }
+
+  private long end() {
+    return first + entries.size();
+  }
+
+  private int index(long entry) {
+    return Math.toIntExact(entry - first);
+  }
+
+  private void wakeFollowers() {
+    followers.forEach(Signal::raise);
+    followers.clear();
+  }
+
+  private void requireLive() {
+    if (fenced) {
+      throw new StorageException(Reason.FENCED, path + " has been fenced");
+    }
+  }
+}
