@@ -1,0 +1,205 @@
+package io.refloat.protocol;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.LocateRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends idempotent calls to whichever coordinator is active. While a call is unanswered the other
+ * coordinators are asked whether they have taken over, so a silent one costs no timeout.
+ */
+public final class ActiveCoordinator {
+  private static final Duration SEARCH_WHEN_LOST = Duration.ofMillis(40);
+  private static final Duration SEARCH_WHEN_WAITING = Duration.ofMillis(200);
+  private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(3);
+
+  private final List<Address> coordinators;
+  private final Network network;
+  private final Environment environment;
+
+  // Guarded by this. Nothing is sent or completed while it is held.
+  private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
+  private final Set<Address> beingAsked = new HashSet<>();
+  private @Nullable Active active;
+  private boolean searchDue;
+  private boolean urgentSearchDue;
+
+  private record Active(Address address, long generation) {}
+
+  public ActiveCoordinator(List<Address> coordinators, Network network, Environment environment) {
+    if (coordinators.isEmpty()) {
+      throw new IllegalArgumentException("no coordinator address was given");
+    }
+    this.coordinators = List.copyOf(coordinators);
+    this.network = network;
+    this.environment = environment;
+  }
+
+  /**
+   * Like {@link Network#call}, but {@code UNAVAILABLE} is retried, so that finding no active
+   * coordinator ends in {@code DEADLINE_EXCEEDED}.
+   */
+  public <Q, R> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    var call = new Call<>(method, request, timeout);
+    Active known;
+    boolean first;
+    synchronized (this) {
+      known = active;
+      first = calls.isEmpty();
+      calls.add(call);
+    }
+    Environment.Alarm deadline = environment.after(timeout, call::expire);
+    call.reply.whenComplete(
+        (value, failure) -> {
+          deadline.cancel();
+          call.end();
+        });
+    if (known != null) {
+      call.sendTo(known);
+    } else if (first) {
+      search();
+    }
+    searchLater();
+    return call.reply;
+  }
+
+  private synchronized void searchLater() {
+    if (calls.isEmpty()) {
+      return;
+    }
+    if (active == null && !urgentSearchDue) {
+      urgentSearchDue = true;
+      environment.after(SEARCH_WHEN_LOST, () -> searchAgain(true));
+    } else if (active != null && !searchDue) {
+      searchDue = true;
+      environment.after(SEARCH_WHEN_WAITING, () -> searchAgain(false));
+    }
+  }
+
+  private void searchAgain(boolean urgent) {
+    synchronized (this) {
+      urgentSearchDue &= !urgent;
+      searchDue &= urgent;
+    }
+    search();
+    searchLater();
+  }
+
+  private void search() {
+    for (Address address : coordinators) {
+      if (shouldAsk(address)) {
+        network
+            .call(
+                address,
+                AdminGrpc.getLocateMethod(),
+                LocateRequest.getDefaultInstance(),
+                LOCATE_TIMEOUT)
+            .whenComplete((reply, failure) -> located(address, reply));
+      }
+    }
+  }
+
+  private synchronized boolean shouldAsk(Address address) {
+    boolean believedActive = active != null && active.address().equals(address);
+    return !calls.isEmpty() && !believedActive && beingAsked.add(address);
+  }
+
+  private void located(Address address, @Nullable LocateReply reply) {
+    Active found;
+    List<Call<?, ?>> resend;
+    synchronized (this) {
+      beingAsked.remove(address);
+      if (reply == null
+          || !reply.getActive()
+          || (active != null && active.generation() >= reply.getGeneration())) {
+        return;
+      }
+      found = new Active(address, reply.getGeneration());
+      active = found;
+      resend = new ArrayList<>(calls);
+    }
+    resend.forEach(call -> call.sendTo(found));
+  }
+
+  /** Finding one again, even the same one, resends every call. */
+  private synchronized void lost(Active gone) {
+    if (gone.equals(active)) {
+      active = null;
+    }
+    searchLater();
+  }
+
+  private final class Call<Q, R> {
+    final CompletableFuture<R> reply = new CompletableFuture<>();
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final Duration timeout;
+    private final long startNanos = environment.nanos();
+    private volatile @Nullable CompletableFuture<R> attempt;
+
+    Call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+      this.method = method;
+      this.request = request;
+      this.timeout = timeout;
+    }
+
+    void sendTo(Active target) {
+      abandonAttempt();
+      Duration left = timeout.minus(environment.since(startNanos));
+      CompletableFuture<R> sent = network.call(target.address(), method, request, left);
+      attempt = sent;
+      sent.whenComplete(
+          (value, failure) -> {
+            if (failure == null) {
+              reply.complete(value);
+            } else if (!sent.isCancelled()) {
+              failed(target, failure);
+            }
+          });
+    }
+
+    private void failed(Active target, Throwable failure) {
+      Status.Code code = Status.fromThrowable(failure).getCode();
+      if (code == Status.Code.UNAVAILABLE || code == Status.Code.CANCELLED) {
+        lost(target);
+      } else if (code != Status.Code.DEADLINE_EXCEEDED) {
+        reply.completeExceptionally(failure);
+      }
+    }
+
+    void expire() {
+      reply.completeExceptionally(
+          Status.DEADLINE_EXCEEDED
+              .withDescription(
+                  "no active coordinator among %s answered within %d ms"
+                      .formatted(coordinators, timeout.toMillis()))
+              .asRuntimeException());
+    }
+
+    void end() {
+      synchronized (ActiveCoordinator.this) {
+        calls.remove(this);
+      }
+      abandonAttempt();
+    }
+
+    private void abandonAttempt() {
+      CompletableFuture<R> sent = attempt;
+      if (sent != null) {
+        sent.cancel(false);
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.refloat.simulation;
+
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The network between simulated hosts. At first it only delays, and so reorders, by up to 1 ms. */
+public final class Links {
+  private static final Duration USUAL_DELAY = Duration.ofMillis(1);
+
+  private final Scheduler scheduler;
+  private final Set<Link> cut = new HashSet<>();
+  private final Set<String> isolated = new HashSet<>();
+  private Weather weather = Weather.CALM;
+
+  final Map<Address, SimulatedNetwork.Port> ports = new HashMap<>();
+
+  private record Link(String from, String to) {}
+
+  /** The shares of messages that are lost, sent twice, or held for up to {@code longestDelay}. */
+  public record Weather(double lost, double duplicated, double delayed, Duration longestDelay) {
+    public static final Weather CALM = new Weather(0, 0, 0, Duration.ZERO);
+  }
+
+  Links(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public void set(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Silently loses what one host sends to another, in that direction only. */
+  public void cut(String from, String to) {
+    cut.add(new Link(from, to));
+  }
+
+  /** Silently loses all that a host sends or is sent. With a kill, this is a loss of power. */
+  public void isolate(String host) {
+    isolated.add(host);
+  }
+
+  /** Undoes {@link #isolate}. */
+  public void reconnect(String host) {
+    isolated.remove(host);
+  }
+
+  /** Undoes every cut and isolation. The weather stays. */
+  public void heal() {
+    cut.clear();
+    isolated.clear();
+  }
+
+  boolean duplicates() {
+    return happens(weather.duplicated());
+  }
+
+  /** Runs {@code arrival} later, or never. */
+  void send(String from, String to, Runnable arrival) {
+    if (isolated.contains(from)
+        || isolated.contains(to)
+        || cut.contains(new Link(from, to))
+        || happens(weather.lost())) {
+      return;
+    }
+    Duration longest = happens(weather.delayed()) ? weather.longestDelay() : USUAL_DELAY;
+    scheduler.after(Duration.ofNanos(1 + scheduler.random().nextLong(longest.toNanos())), arrival);
+  }
+
+  private boolean happens(double share) {
+    return share > 0 && scheduler.random().nextDouble() < share;
+  }
+}

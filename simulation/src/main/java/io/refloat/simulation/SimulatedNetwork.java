@@ -1,0 +1,162 @@
+package io.refloat.simulation;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.data.DataGrpc;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One process's end of the {@link Links}. Messages are immutable, so they travel as they are. */
+final class SimulatedNetwork implements Network {
+  private static final Status REFUSED =
+      Status.UNAVAILABLE.withCause(new ConnectException("connection refused"));
+  private static final Status RESET = Status.UNAVAILABLE.withDescription("connection reset");
+
+  private final SimulatedNode node;
+  private final Scheduler scheduler;
+  private final Links links;
+  private final List<Port> ports = new ArrayList<>();
+
+  SimulatedNetwork(SimulatedNode node, Scheduler scheduler, Links links) {
+    this.node = node;
+    this.scheduler = scheduler;
+    this.links = links;
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    var reply = new CompletableFuture<R>();
+    Environment.Alarm deadline =
+        node.after(
+            timeout,
+            () -> reply.completeExceptionally(Status.DEADLINE_EXCEEDED.asRuntimeException()));
+    reply.whenComplete((_, _) -> deadline.cancel());
+    boolean twice = links.duplicates();
+    // The answer to a refused write, or to a refused connection, vouches that nothing happened.
+    // Over TCP that is sound, since a request comes twice only after a connection has broken.
+    boolean mute = twice && method.equals(DataGrpc.getWriteMethod());
+    for (int copy = 0; copy < (twice ? 2 : 1); copy++) {
+      var delivery = new Delivery<>(to, method, request, mute ? new CompletableFuture<>() : reply);
+      links.send(node.host(), to.host(), () -> delivery.arrive(twice ? RESET : REFUSED));
+    }
+    if (mute) {
+      new Delivery<>(to, method, request, reply).fail(RESET);
+    }
+    return reply;
+  }
+
+  @Override
+  public Listener listen(Address address, Routes routes) {
+    Address bound =
+        address.port() != 0
+            ? address
+            : new Address(address.host(), scheduler.random().nextInt(1_024, 65_536));
+    var port = new Port(bound, routes);
+    if (links.ports.putIfAbsent(bound, port) != null) {
+      throw new IllegalStateException(bound + " is in use");
+    }
+    ports.add(port);
+    return port;
+  }
+
+  @Override
+  public void close() {
+    ports.forEach(Port::close);
+  }
+
+  /** One copy of a request, on its way to a handler and back. */
+  private final class Delivery<Q, R> {
+    private final Address to;
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final CompletableFuture<R> reply;
+
+    Delivery(Address to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
+      this.to = to;
+      this.method = method;
+      this.request = request;
+      this.reply = reply;
+    }
+
+    void arrive(Status ifNobodyListens) {
+      Port port = links.ports.get(to);
+      if (port == null) {
+        fail(ifNobodyListens);
+      } else {
+        port.serve(this);
+      }
+    }
+
+    void fail(Status status) {
+      sendBack(caller -> caller.completeExceptionally(status.asRuntimeException()));
+    }
+
+    void sendBack(Consumer<CompletableFuture<R>> outcome) {
+      links.send(to.host(), node.host(), () -> node.start("reply", () -> outcome.accept(reply)));
+    }
+  }
+
+  /** An address being served, with the calls that closing it would reset. */
+  final class Port implements Listener {
+    private final Address address;
+    private final Routes routes;
+    private final Set<Delivery<?, ?>> unanswered = new LinkedHashSet<>();
+
+    Port(Address address, Routes routes) {
+      this.address = address;
+      this.routes = routes;
+    }
+
+    @Override
+    public Address address() {
+      return address;
+    }
+
+    @Override
+    public void close() {
+      links.ports.remove(address, this);
+      unanswered.forEach(delivery -> delivery.fail(RESET));
+      unanswered.clear();
+    }
+
+    private <Q, R> void serve(Delivery<Q, R> delivery) {
+      for (Routes.Route<?, ?> route : routes.all()) {
+        if (route.method().equals(delivery.method)) {
+          @SuppressWarnings("unchecked") // the same method has the same types
+          var typed = (Routes.Route<Q, R>) route;
+          unanswered.add(delivery);
+          node.start(delivery.method.getFullMethodName(), () -> answer(typed, delivery));
+          return;
+        }
+      }
+      delivery.fail(Status.UNIMPLEMENTED);
+    }
+
+    private <Q, R> void answer(Routes.Route<Q, R> route, Delivery<Q, R> delivery) {
+      route
+          .answer(delivery.request)
+          .whenComplete(
+              (value, failure) -> {
+                if (!unanswered.remove(delivery)) {
+                  return;
+                }
+                if (failure == null) {
+                  delivery.sendBack(caller -> caller.complete(value));
+                } else {
+                  delivery.fail(route.statusOf(failure));
+                }
+              });
+    }
+  }
+}

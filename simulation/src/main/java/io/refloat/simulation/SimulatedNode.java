@@ -1,0 +1,138 @@
+package io.refloat.simulation;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Network;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** One simulated process, and the {@link Environment} that its code sees. */
+public final class SimulatedNode implements Environment {
+  private static final long START_MICROS =
+      TimeUnit.SECONDS.toMicros(Instant.parse("2027-01-01T00:00:00Z").getEpochSecond());
+
+  private final String host;
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final Thread.Builder.OfVirtual threads = threadsRunBy(this::schedule);
+  private final List<Runnable> heldByPause = new ArrayList<>();
+  private final long monotonicOrigin;
+  private long wallOffsetMicros;
+  private boolean paused;
+  private boolean killed;
+
+  SimulatedNode(String host, Scheduler scheduler, Links links) {
+    this.host = host;
+    this.scheduler = scheduler;
+    this.network = new SimulatedNetwork(this, scheduler, links);
+    this.monotonicOrigin = scheduler.random().nextLong(-(1L << 50), 1L << 50);
+    threads.uncaughtExceptionHandler(scheduler::fail);
+  }
+
+  public String host() {
+    return host;
+  }
+
+  /** This process's end of the network. */
+  public Network network() {
+    return network;
+  }
+
+  /** Runs {@code work} on one of this node's threads and waits for it: for starting its code. */
+  public <T> T call(Callable<T> work) throws InterruptedException, ExecutionException {
+    var result = new CompletableFuture<T>();
+    start(
+        "call",
+        () -> {
+          try {
+            result.complete(work.call());
+          } catch (Exception e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result.get();
+  }
+
+  /** Like kill -9: no thread runs again, and its peers' calls to it are reset. */
+  public void kill() {
+    killed = true;
+    heldByPause.clear();
+    network.close();
+  }
+
+  /** Like SIGSTOP: nothing runs and nothing is refused, while its clocks go on. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    heldByPause.forEach(this::schedule);
+    heldByPause.clear();
+  }
+
+  /** Moves the wall clock, either way. */
+  public void jumpClock(Duration by) {
+    wallOffsetMicros += TimeUnit.MICROSECONDS.convert(by);
+  }
+
+  @Override
+  public long nanos() {
+    return monotonicOrigin + scheduler.now();
+  }
+
+  @Override
+  public long wallMicros() {
+    return START_MICROS + wallOffsetMicros + scheduler.now() / 1_000;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return scheduler.random();
+  }
+
+  @Override
+  public Alarm after(Duration delay, Runnable action) {
+    return scheduler.after(delay, () -> start("alarm", action));
+  }
+
+  @Override
+  public Thread start(String name, Runnable work) {
+    return threads.name(host + " " + name).start(work);
+  }
+
+  @Override
+  public Thread startDedicated(String name, Runnable work) {
+    return start(name, work);
+  }
+
+  private void schedule(Runnable turn) {
+    scheduler.submit(
+        () -> {
+          if (paused && !killed) {
+            heldByPause.add(turn);
+          } else if (!killed) {
+            turn.run();
+          }
+        });
+  }
+
+  /** The JDK can give virtual threads another scheduler, but keeps the way to itself. */
+  private static Thread.Builder.OfVirtual threadsRunBy(Executor scheduler) {
+    try {
+      var constructor = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
+      constructor.setAccessible(true);
+      return (Thread.Builder.OfVirtual) constructor.newInstance(scheduler);
+    } catch (ReflectiveOperationException | RuntimeException e) {
+      throw new IllegalStateException(
+          "the simulation needs JDK 25 with --add-opens java.base/java.lang=ALL-UNNAMED", e);
+    }
+  }
+}
