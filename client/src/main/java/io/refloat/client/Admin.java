@@ -1,0 +1,182 @@
+package io.refloat.client;
+
+import io.grpc.MethodDescriptor;
+import io.refloat.client.RefloatException.Code;
+import io.refloat.client.RefloatException.Effect;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.GetOperationRequest;
+import io.refloat.protocol.admin.GetStatusRequest;
+import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.ListTablesRequest;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.protocol.admin.SubmitReply;
+import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.admin.TableSummary;
+import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.admin.WatchMapRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tables, shards and operations. An operation is durable once it has an id, and ends either
+ * completed or rolled back, whatever crashes meanwhile. Failures are {@link RefloatException}s.
+ */
+public final class Admin {
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
+  private static final Duration CALL_TIMEOUT = LONGEST_HOLD.multipliedBy(2);
+  private static final int OPERATIONS_PER_PAGE = 2_000;
+
+  private final ActiveCoordinator coordinator;
+  private final Environment environment;
+  private final Duration timeout;
+
+  Admin(ActiveCoordinator coordinator, Environment environment, Duration timeout) {
+    this.coordinator = coordinator;
+    this.environment = environment;
+    this.timeout = timeout;
+  }
+
+  /** Submits an operation and waits until it has completed, or throws {@code ROLLED_BACK}. */
+  public Operation run(OperationRequest request) {
+    Operation ended = await(submit(request));
+    if (ended.getState() == Operation.State.ROLLED_BACK) {
+      throw new RefloatException(
+          Code.ROLLED_BACK,
+          Effect.NONE,
+          "operation %d was rolled back: %s".formatted(ended.getId(), ended.getReason()));
+    }
+    return ended;
+  }
+
+  /** Returns the operation's id, without waiting for its end. */
+  public long submit(OperationRequest request) {
+    return RefloatException.await(submitAsync(request), true);
+  }
+
+  public CompletableFuture<Long> submitAsync(OperationRequest request) {
+    SubmitRequest message = request.message;
+    if (message.getToken().isEmpty()) {
+      var token = new byte[16];
+      environment.random().nextBytes(token);
+      message = message.toBuilder().setToken(HexFormat.of().formatHex(token)).build();
+    }
+    return RefloatException.translating(
+        call(AdminGrpc.getSubmitMethod(), message).thenApply(SubmitReply::getId), true);
+  }
+
+  /** Waits until the operation has ended either way, for as long as a coordinator answers. */
+  public Operation await(long id) {
+    Operation operation;
+    do {
+      operation = await(id, LONGEST_HOLD);
+    } while (!hasEnded(operation));
+    return operation;
+  }
+
+  /** The operation once it has ended, or as it stands after {@code wait}, at most 5 s. */
+  public Operation await(long id, Duration wait) {
+    long millis =
+        Math.min(Math.min(wait.toMillis(), LONGEST_HOLD.toMillis()), timeout.toMillis() / 2);
+    return ask(
+        AdminGrpc.getGetOperationMethod(),
+        GetOperationRequest.newBuilder().setId(id).setWaitMillis((int) millis).build());
+  }
+
+  public Operation operation(long id) {
+    return await(id, Duration.ZERO);
+  }
+
+  public static boolean hasEnded(Operation operation) {
+    return operation.getState() == Operation.State.COMPLETED
+        || operation.getState() == Operation.State.ROLLED_BACK;
+  }
+
+  /** Operations by rising id: the live ones and, unless {@code onlyLive}, those lately ended. */
+  public List<Operation> operations(boolean onlyLive) {
+    var all = new ArrayList<Operation>();
+    var request =
+        ListOperationsRequest.newBuilder().setOnlyLive(onlyLive).setLimit(OPERATIONS_PER_PAGE);
+    while (all.addAll(
+        ask(AdminGrpc.getListOperationsMethod(), request.build()).getOperationsList())) {
+      request.setAfterId(all.get(all.size() - 1).getId());
+    }
+    return all;
+  }
+
+  /** Asks an operation to roll back. False if it is too late for that. */
+  public boolean cancel(long id) {
+    var request = CancelRequest.newBuilder().setId(id).build();
+    return RefloatException.await(call(AdminGrpc.getCancelMethod(), request), true).getAccepted();
+  }
+
+  public List<TableInfo> tables() {
+    return ask(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance())
+        .getTablesList()
+        .stream()
+        .map(Admin::infoOf)
+        .toList();
+  }
+
+  /** A table's shards, in order of key. */
+  public List<ShardInfo> shards(String table) {
+    WatchMapReply map =
+        ask(AdminGrpc.getWatchMapMethod(), WatchMapRequest.newBuilder().setTable(table).build());
+    var servers = new HashMap<Long, ServerLocation>();
+    map.getServersList().forEach(server -> servers.put(server.getIncarnation(), server));
+    return map.getShardsList().stream()
+        .map(
+            shard ->
+                new ShardInfo(
+                    shard.getShardId(),
+                    shard.getRange().getStart(),
+                    shard.getRange().getEnd(),
+                    shard.getState(),
+                    shard.getEpoch(),
+                    servers.get(shard.getIncarnation())))
+        .toList();
+  }
+
+  public ClusterStatus status() {
+    return ask(AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+  }
+
+  private static TableInfo infoOf(TableSummary summary) {
+    return new TableInfo(
+        summary.getSchema().getId(),
+        summary.getSchema().getName(),
+        summary.getSchema().getFamiliesList().stream().map(Family::of).toList(),
+        summary.getShards());
+  }
+
+  private <Q, R> R ask(MethodDescriptor<Q, R> method, Q request) {
+    return RefloatException.await(call(method, request), false);
+  }
+
+  private <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
+    return callWithin(timeout, method, request);
+  }
+
+  /** Sends again after each silence, in case it was only the message that was lost. */
+  private <Q, R> CompletableFuture<R> callWithin(
+      Duration left, MethodDescriptor<Q, R> method, Q request) {
+    if (left.compareTo(CALL_TIMEOUT.multipliedBy(2)) < 0) {
+      return coordinator.call(method, request, left);
+    }
+    return coordinator
+        .call(method, request, CALL_TIMEOUT)
+        .exceptionallyCompose(
+            failure ->
+                RefloatException.from(failure, false).code() == Code.TIMED_OUT
+                    ? callWithin(left.minus(CALL_TIMEOUT), method, request)
+                    : CompletableFuture.failedFuture(failure));
+  }
+}

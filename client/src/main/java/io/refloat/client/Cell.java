@@ -1,0 +1,14 @@
+package io.refloat.client;
+
+import com.google.protobuf.ByteString;
+
+/** One version of one column. */
+public record Cell(String family, ByteString qualifier, long timestampMicros, ByteString value) {
+  /** The value of a cell that was written by increments. */
+  public long counter() {
+    if (value.size() != Long.BYTES) {
+      throw new IllegalStateException("a counter has 8 bytes, and this cell has " + value.size());
+    }
+    return value.asReadOnlyByteBuffer().getLong();
+  }
+}

@@ -1,0 +1,51 @@
+package io.refloat.client;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.data.Selection;
+
+/** Which cells of a row to read. Immutable: each method returns a changed copy. */
+public final class Cells {
+  /** The newest version of every column. */
+  public static final Cells NEWEST = new Cells(Selection.getDefaultInstance());
+
+  final Selection selection;
+
+  private Cells(Selection selection) {
+    this.selection = selection;
+  }
+
+  /** Once any family or column is named, only those named are read. */
+  public Cells family(String family) {
+    return new Cells(selection.toBuilder().addFamilies(family).build());
+  }
+
+  public Cells column(String family, ByteString qualifier) {
+    return new Cells(selection.toBuilder().addColumns(RowChange.column(family, qualifier)).build());
+  }
+
+  /** Up to this many versions of each column, newest first. */
+  public Cells versions(int count) {
+    return new Cells(selection.toBuilder().setMaxVersions(positive(count, "versions")).build());
+  }
+
+  /** Only the first columns of each row. */
+  public Cells firstColumns(int count) {
+    return new Cells(selection.toBuilder().setMaxColumns(positive(count, "columns")).build());
+  }
+
+  /** Only versions with timestamps from {@code fromMicros} up to but not including the other. */
+  public Cells between(long fromMicros, long untilMicros) {
+    if (fromMicros < 0 || untilMicros <= fromMicros) {
+      throw RefloatException.invalid("not a range of time: " + fromMicros + " to " + untilMicros);
+    }
+    return new Cells(
+        selection.toBuilder().setFromMicros(fromMicros).setUntilMicros(untilMicros).build());
+  }
+
+  private static int positive(int count, String what) {
+    if (count < 1) {
+      throw RefloatException.invalid("the number of " + what + " must be at least 1");
+    }
+    return count;
+  }
+}

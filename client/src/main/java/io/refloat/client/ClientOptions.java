@@ -1,0 +1,29 @@
+package io.refloat.client;
+
+import java.time.Duration;
+
+/**
+ * A client's bounds.
+ *
+ * @param timeout how long a request is retried. The default outlasts the longest time for which a
+ *     shard may be offline.
+ * @param maxOutstandingBytes the memory for unanswered requests. Beyond it a new one fails at once,
+ *     with {@code OVERLOADED}.
+ */
+public record ClientOptions(Duration timeout, long maxOutstandingBytes) {
+  public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofSeconds(70), 256 << 20);
+
+  public ClientOptions {
+    if (timeout.isNegative() || timeout.isZero() || maxOutstandingBytes <= 0) {
+      throw new IllegalArgumentException("the timeout and the memory bound must be positive");
+    }
+  }
+
+  public ClientOptions withTimeout(Duration timeout) {
+    return new ClientOptions(timeout, maxOutstandingBytes);
+  }
+
+  public ClientOptions withMaxOutstandingBytes(long maxOutstandingBytes) {
+    return new ClientOptions(timeout, maxOutstandingBytes);
+  }
+}

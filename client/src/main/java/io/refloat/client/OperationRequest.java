@@ -1,0 +1,93 @@
+package io.refloat.client;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.admin.AlterTable;
+import io.refloat.protocol.admin.CreateTable;
+import io.refloat.protocol.admin.DropTable;
+import io.refloat.protocol.admin.HoldTable;
+import io.refloat.protocol.admin.MergeShards;
+import io.refloat.protocol.admin.MoveShard;
+import io.refloat.protocol.admin.SplitShard;
+import io.refloat.protocol.admin.SubmitRequest;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** An operation to give to {@link Admin}. A shard is named by any key in it. Immutable. */
+public final class OperationRequest {
+  private static final int MAX_EVEN_SHARDS = 1 << 21;
+
+  final SubmitRequest message;
+
+  private OperationRequest(SubmitRequest.Builder message) {
+    this.message = message.build();
+  }
+
+  /** A table with one shard more than there are {@code splitKeys}. */
+  public static OperationRequest createTable(
+      String table, List<Family> families, List<ByteString> splitKeys) {
+    var create = CreateTable.newBuilder().addAllSplitKeys(splitKeys);
+    families.forEach(family -> create.addFamilies(family.toMessage()));
+    return new OperationRequest(on(table).setCreateTable(create));
+  }
+
+  /** The split keys for even shards over keys that start with 8 lower-case hex digits. */
+  public static List<ByteString> evenHexSplits(int shards) {
+    if (shards < 1 || shards > MAX_EVEN_SHARDS) {
+      throw RefloatException.invalid("the number of shards must be from 1 to " + MAX_EVEN_SHARDS);
+    }
+    return LongStream.range(1, shards)
+        .mapToObj(i -> HexFormat.of().toHexDigits((int) ((i << 32) / shards)))
+        .map(ByteString::copyFromUtf8)
+        .toList();
+  }
+
+  /** Adds families or changes their limits, and drops others with all their cells. */
+  public static OperationRequest alterTable(String table, List<Family> set, List<String> drop) {
+    var alter = AlterTable.newBuilder().addAllDropFamilies(drop);
+    set.forEach(family -> alter.addSetFamilies(family.toMessage()));
+    return new OperationRequest(on(table).setAlterTable(alter));
+  }
+
+  public static OperationRequest dropTable(String table) {
+    return new OperationRequest(on(table).setDropTable(DropTable.getDefaultInstance()));
+  }
+
+  /** Makes {@code key} the first of a new shard. */
+  public static OperationRequest splitShard(String table, ByteString key) {
+    return new OperationRequest(on(table).setSplitShard(SplitShard.newBuilder().setKey(key)));
+  }
+
+  /** Joins a shard with the next. */
+  public static OperationRequest mergeShards(String table, ByteString key) {
+    return new OperationRequest(on(table).setMergeShards(MergeShards.newBuilder().setKey(key)));
+  }
+
+  public static OperationRequest moveShard(String table, ByteString key, String server) {
+    return new OperationRequest(
+        on(table).setMoveShard(MoveShard.newBuilder().setKey(key).setServer(server)));
+  }
+
+  /** Keeps other operations off a table, which goes on serving, until its deadline or a cancel. */
+  public static OperationRequest holdTable(String table) {
+    return new OperationRequest(on(table).setHoldTable(HoldTable.getDefaultInstance()));
+  }
+
+  /** Rolls back unless it has reached its commit point this long after it was accepted. */
+  public OperationRequest withDeadline(Duration deadline) {
+    if (deadline.toMillis() < 1) {
+      throw RefloatException.invalid("a deadline must be at least 1 ms");
+    }
+    return new OperationRequest(message.toBuilder().setDeadlineMillis(deadline.toMillis()));
+  }
+
+  /** Submitting the same token again returns the same operation. By default each gets its own. */
+  public OperationRequest withToken(String token) {
+    return new OperationRequest(message.toBuilder().setToken(token));
+  }
+
+  private static SubmitRequest.Builder on(String table) {
+    return SubmitRequest.newBuilder().setTable(table);
+  }
+}

@@ -1,0 +1,65 @@
+package io.refloat.client;
+
+import io.refloat.client.routing.Router;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
+import java.util.List;
+
+/**
+ * A connection to a cluster. Share one between all threads: requests that are made at about the
+ * same time travel together. Data goes straight to the servers, so it keeps flowing while the
+ * coordinator is away.
+ *
+ * <p>Futures complete on the client's own threads, so their callbacks must not block.
+ */
+public final class RefloatClient implements AutoCloseable {
+  private final Network network;
+  private final Router router;
+  private final Admin admin;
+
+  private RefloatClient(
+      List<Address> coordinators, ClientOptions options, Network network, Environment environment) {
+    var coordinator = new ActiveCoordinator(coordinators, network, environment);
+    this.network = network;
+    this.router =
+        new Router(
+            coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
+    this.admin = new Admin(coordinator, environment, options.timeout());
+  }
+
+  /** Connects to the cluster whose coordinators are at {@code HOST:PORT,HOST:PORT,...}. */
+  public static RefloatClient connect(String coordinators) {
+    return connect(Address.parseAll(coordinators), ClientOptions.DEFAULT);
+  }
+
+  /** Nothing is sent until the first request. */
+  public static RefloatClient connect(List<Address> coordinators, ClientOptions options) {
+    return connect(coordinators, options, new GrpcNetwork(), Environment.system());
+  }
+
+  /** Connects over the given network, which is closed with the client. */
+  public static RefloatClient connect(
+      List<Address> coordinators, ClientOptions options, Network network, Environment environment) {
+    return new RefloatClient(coordinators, options, network, environment);
+  }
+
+  /** A handle that costs nothing. Whether the table exists shows at the first request. */
+  public Table table(String name) {
+    return new Table(name, router);
+  }
+
+  /** Tables, shards and operations. */
+  public Admin admin() {
+    return admin;
+  }
+
+  /** Fails the requests that are still outstanding. */
+  @Override
+  public void close() {
+    router.close();
+    network.close();
+  }
+}

@@ -1,0 +1,138 @@
+package io.refloat.client;
+
+import io.grpc.Status;
+import io.refloat.client.routing.RequestFailure;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** A request failed, and the client has stopped retrying it. */
+public class RefloatException extends RuntimeException {
+  /** What went wrong. */
+  public enum Code {
+    /** The request is at fault, and the message says how. */
+    INVALID,
+    NOT_FOUND,
+    ALREADY_EXISTS,
+    TIMED_OUT,
+    /** This client or the coordinator has too much waiting already. */
+    OVERLOADED,
+    /** A retry came too late for the shard to remember the first try. */
+    FORGOTTEN,
+    /** The row does not fit in one reply. Select less, or scan with {@link Scan#inPieces}. */
+    ROW_TOO_LARGE,
+    /** An operation was undone, and the message says why. */
+    ROLLED_BACK,
+    /** The client was closed, or the waiting thread interrupted. */
+    ABORTED,
+    /** A bug. */
+    INTERNAL
+  }
+
+  /** What a failed write or submission did. */
+  public enum Effect {
+    /** It certainly did not happen, and never will. */
+    NONE,
+    /** It may have happened, or may yet, but at most once. */
+    UNKNOWN
+  }
+
+  private final Code code;
+  private final Effect effect;
+
+  RefloatException(Code code, Effect effect, String message) {
+    super(message);
+    this.code = code;
+    this.effect = effect;
+  }
+
+  public Code code() {
+    return code;
+  }
+
+  public Effect effect() {
+    return effect;
+  }
+
+  static RefloatException invalid(String message) {
+    return new RefloatException(Code.INVALID, Effect.NONE, message);
+  }
+
+  /** Translates a failure from beneath the API. Only what {@code changes} can have an effect. */
+  static RefloatException from(Throwable failure, boolean changes) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return from(failure.getCause(), changes);
+    }
+    if (failure instanceof RefloatException translated) {
+      return translated;
+    }
+    if (failure instanceof RequestFailure given) {
+      return of(codeOf(given.reason()), changes && given.mayHaveApplied(), given.getMessage());
+    }
+    Status status = Status.fromThrowable(failure);
+    Code code = codeOf(status.getCode());
+    boolean unsure = code == Code.TIMED_OUT || code == Code.INTERNAL;
+    return of(
+        code,
+        changes && unsure,
+        Objects.requireNonNullElse(status.getDescription(), failure.toString()));
+  }
+
+  /** Makes {@code future} fail only with a RefloatException. */
+  static <T> CompletableFuture<T> translating(CompletableFuture<T> future, boolean changes) {
+    var translated = new CompletableFuture<T>();
+    future.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            translated.complete(value);
+          } else {
+            translated.completeExceptionally(from(failure, changes));
+          }
+        });
+    return translated;
+  }
+
+  /** Waits for a future that has a deadline of its own. */
+  static <T> T await(CompletableFuture<T> future, boolean changes) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      RefloatException failure = from(Objects.requireNonNull(e.getCause()), changes);
+      failure.fillInStackTrace();
+      throw failure;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw of(Code.ABORTED, changes, "interrupted while waiting for an answer");
+    }
+  }
+
+  private static RefloatException of(Code code, boolean unknown, @Nullable String message) {
+    return unknown
+        ? new RefloatException(code, Effect.UNKNOWN, message + " (its outcome is unknown)")
+        : new RefloatException(code, Effect.NONE, String.valueOf(message));
+  }
+
+  private static Code codeOf(RequestFailure.Reason reason) {
+    return switch (reason) {
+      case INVALID -> Code.INVALID;
+      case NO_SUCH_TABLE -> Code.NOT_FOUND;
+      case TIMED_OUT -> Code.TIMED_OUT;
+      case TOO_MUCH_OUTSTANDING -> Code.OVERLOADED;
+      case FORGOTTEN -> Code.FORGOTTEN;
+      case CLOSED -> Code.ABORTED;
+    };
+  }
+
+  private static Code codeOf(Status.Code code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, FAILED_PRECONDITION -> Code.INVALID;
+      case NOT_FOUND -> Code.NOT_FOUND;
+      case ALREADY_EXISTS -> Code.ALREADY_EXISTS;
+      case DEADLINE_EXCEEDED -> Code.TIMED_OUT;
+      case RESOURCE_EXHAUSTED -> Code.OVERLOADED;
+      default -> Code.INTERNAL;
+    };
+  }
+}

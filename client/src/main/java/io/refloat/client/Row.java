@@ -1,0 +1,45 @@
+package io.refloat.client;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The selected cells of a row as they stood at one instant: by family in order of creation, then by
+ * qualifier, then newest first.
+ */
+public record Row(ByteString key, List<Cell> cells) {
+  /** The newest version of a column. */
+  public Optional<Cell> cell(String family, ByteString qualifier) {
+    return cells.stream()
+        .filter(cell -> cell.family().equals(family) && cell.qualifier().equals(qualifier))
+        .findFirst();
+  }
+
+  /** The newest value of a column, as UTF-8. */
+  public Optional<String> text(String family, String qualifier) {
+    return cell(family, ByteString.copyFromUtf8(qualifier))
+        .map(cell -> cell.value().toStringUtf8());
+  }
+
+  static Row of(io.refloat.protocol.data.Row message) {
+    return new Row(
+        message.getKey(),
+        message.getCellsList().stream()
+            .map(
+                c ->
+                    new Cell(c.getFamily(), c.getQualifier(), c.getTimestampMicros(), c.getValue()))
+            .toList());
+  }
+
+  static Row ofWhole(io.refloat.protocol.data.Row message) {
+    if (message.getMore()) {
+      throw new RefloatException(
+          RefloatException.Code.ROW_TOO_LARGE,
+          RefloatException.Effect.NONE,
+          "row '%s' is too large to read at once: select fewer columns, or scan it in pieces"
+              .formatted(message.getKey().toStringUtf8()));
+    }
+    return of(message);
+  }
+}

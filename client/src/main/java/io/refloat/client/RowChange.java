@@ -1,0 +1,151 @@
+package io.refloat.client;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Column;
+import io.refloat.protocol.data.Condition;
+import io.refloat.protocol.data.Increment;
+import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.data.Put;
+
+/**
+ * Mutations of one row, which take effect in order, all or none, exactly once. A delete removes
+ * what exists and hides no later put. Text is taken as UTF-8. What is too large is refused here,
+ * with {@code INVALID}.
+ */
+public final class RowChange {
+  /** Room for the shard, number and stamp that routing adds. */
+  private static final int ROUTING_BYTES = 64;
+
+  private final Change.Builder change = Change.newBuilder();
+
+  private RowChange(ByteString row) {
+    change.setRow(checkedKey(row));
+  }
+
+  public static RowChange of(ByteString row) {
+    return new RowChange(row);
+  }
+
+  public static RowChange of(String row) {
+    return of(copyFromUtf8(row));
+  }
+
+  public ByteString row() {
+    return change.getRow();
+  }
+
+  /** Adds a version with the server's timestamp, which never goes back. */
+  public RowChange put(String family, ByteString qualifier, ByteString value) {
+    return add(Mutation.newBuilder().setPut(putOf(family, qualifier, value)));
+  }
+
+  public RowChange put(String family, String qualifier, String value) {
+    return put(family, copyFromUtf8(qualifier), copyFromUtf8(value));
+  }
+
+  /** Sets the version with this timestamp. Reads return the highest timestamp first. */
+  public RowChange put(
+      String family, ByteString qualifier, long timestampMicros, ByteString value) {
+    if (timestampMicros < 0) {
+      throw RefloatException.invalid("a timestamp cannot be negative: " + timestampMicros);
+    }
+    Put.Builder put = putOf(family, qualifier, value).setTimestampMicros(timestampMicros);
+    return add(Mutation.newBuilder().setPut(put));
+  }
+
+  /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
+  public RowChange increment(String family, ByteString qualifier, long amount) {
+    var increment =
+        Increment.newBuilder()
+            .setFamily(family)
+            .setQualifier(checkedQualifier(qualifier))
+            .setAmount(amount);
+    return add(Mutation.newBuilder().setIncrement(increment));
+  }
+
+  /** Deletes every version of a cell. */
+  public RowChange deleteColumn(String family, ByteString qualifier) {
+    return add(Mutation.newBuilder().setDeleteColumn(column(family, qualifier)));
+  }
+
+  public RowChange deleteFamily(String family) {
+    return add(Mutation.newBuilder().setDeleteFamily(family));
+  }
+
+  public RowChange deleteRow() {
+    return add(Mutation.newBuilder().setDeleteRow(true));
+  }
+
+  /** Makes the whole change depend on the newest version of a cell having this value. */
+  public RowChange onlyIf(String family, ByteString qualifier, ByteString value) {
+    return when(Condition.newBuilder().setColumn(column(family, qualifier)).setValue(value));
+  }
+
+  /** Makes the whole change depend on a cell having no version. */
+  public RowChange onlyIfAbsent(String family, ByteString qualifier) {
+    return when(Condition.newBuilder().setColumn(column(family, qualifier)));
+  }
+
+  /** The change as it stands now. */
+  Change toMessage() {
+    if (change.getMutationsCount() == 0) {
+      throw RefloatException.invalid("a change needs at least one mutation");
+    }
+    Change message = change.build();
+    checkSize("a change", message.getSerializedSize() + ROUTING_BYTES, Limits.MAX_CHANGE_BYTES);
+    return message;
+  }
+
+  static ByteString checkedKey(ByteString row) {
+    if (row.isEmpty()) {
+      throw RefloatException.invalid("a row key cannot be empty");
+    }
+    checkSize("a row key", row.size(), Limits.MAX_ROW_KEY_BYTES);
+    return row;
+  }
+
+  static Column column(String family, ByteString qualifier) {
+    return Column.newBuilder().setFamily(family).setQualifier(checkedQualifier(qualifier)).build();
+  }
+
+  private RowChange when(Condition.Builder condition) {
+    if (change.hasCondition()) {
+      throw RefloatException.invalid("a change can have only one condition");
+    }
+    change.setCondition(condition);
+    return this;
+  }
+
+  private RowChange add(Mutation.Builder mutation) {
+    if (change.getMutationsCount() == Limits.MAX_MUTATIONS_PER_CHANGE) {
+      throw RefloatException.invalid(
+          "a change has at most " + Limits.MAX_MUTATIONS_PER_CHANGE + " mutations");
+    }
+    change.addMutations(mutation);
+    return this;
+  }
+
+  private static Put.Builder putOf(String family, ByteString qualifier, ByteString value) {
+    checkSize("a value", value.size(), Limits.MAX_VALUE_BYTES);
+    return Put.newBuilder()
+        .setFamily(family)
+        .setQualifier(checkedQualifier(qualifier))
+        .setValue(value);
+  }
+
+  private static ByteString checkedQualifier(ByteString qualifier) {
+    checkSize("a qualifier", qualifier.size(), Limits.MAX_QUALIFIER_BYTES);
+    return qualifier;
+  }
+
+  private static void checkSize(String what, int bytes, int limit) {
+    if (bytes > limit) {
+      throw RefloatException.invalid(
+          "%s may have at most %d bytes, and this has %d".formatted(what, limit, bytes));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.refloat.client;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+
+/**
+ * Which rows to read: those from {@code start} up to but not including {@code end}, as unsigned
+ * bytes. An empty end is unbounded.
+ */
+public record Scan(ByteString start, ByteString end, Cells cells, long maxRows, boolean pieces) {
+  public Scan {
+    if (maxRows < 1) {
+      throw RefloatException.invalid("a scan's limit must be at least 1");
+    }
+    if (!end.isEmpty() && ByteString.unsignedLexicographicalComparator().compare(start, end) > 0) {
+      throw RefloatException.invalid("a scan's start cannot lie after its end");
+    }
+  }
+
+  public static Scan all() {
+    return range(ByteString.EMPTY, ByteString.EMPTY);
+  }
+
+  public static Scan range(ByteString start, ByteString end) {
+    return new Scan(start, end, Cells.NEWEST, Long.MAX_VALUE, false);
+  }
+
+  /** Just this row, which with {@link #inPieces} may be of any size. */
+  public static Scan row(ByteString key) {
+    return range(RowChange.checkedKey(key), keyAfter(key));
+  }
+
+  public static Scan prefix(ByteString prefix) {
+    byte[] end = prefix.toByteArray();
+    int length = end.length;
+    while (length > 0 && end[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    if (length > 0) {
+      end[length - 1]++;
+    }
+    return range(prefix, ByteString.copyFrom(Arrays.copyOf(end, length)));
+  }
+
+  public static Scan prefix(String prefix) {
+    return prefix(ByteString.copyFromUtf8(prefix));
+  }
+
+  public Scan select(Cells cells) {
+    return new Scan(start, end, cells, maxRows, pieces);
+  }
+
+  public Scan limit(long maxRows) {
+    return new Scan(start, end, cells, maxRows, pieces);
+  }
+
+  /**
+   * A row that is too large for one reply comes as several {@link Row}s with the same key, each
+   * read at its own instant, rather than ending the scan with {@code ROW_TOO_LARGE}.
+   */
+  public Scan inPieces() {
+    return new Scan(start, end, cells, maxRows, true);
+  }
+
+  static ByteString keyAfter(ByteString key) {
+    return key.concat(ByteString.copyFrom(new byte[1]));
+  }
+}

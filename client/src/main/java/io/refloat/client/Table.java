@@ -1,0 +1,158 @@
+package io.refloat.client;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.RefloatException.Code;
+import io.refloat.client.RefloatException.Effect;
+import io.refloat.client.routing.Router;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes one table. Safe to share. Every request is retried through moves and failures
+ * until the client's timeout, and then fails with a {@link RefloatException}, whose {@link
+ * RefloatException#effect effect} says whether a write may have happened. Requests that are
+ * outstanding at the same time may take effect in any order.
+ */
+public final class Table {
+  private static final WriteResult APPLIED = new WriteResult(true, List.of());
+
+  private final String name;
+  private final Router router;
+
+  Table(String name, Router router) {
+    this.name = name;
+    this.router = router;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public WriteResult write(RowChange change) {
+    return RefloatException.await(writeAsync(change), true);
+  }
+
+  public CompletableFuture<WriteResult> writeAsync(RowChange change) {
+    return send(change.toMessage());
+  }
+
+  /** Like {@link #writeAllAsync}, but waits for all, and throws a {@link BatchException}. */
+  public List<WriteResult> writeAll(List<RowChange> changes) {
+    var results = new ArrayList<WriteResult>();
+    var failures = new TreeMap<Integer, RefloatException>();
+    for (CompletableFuture<WriteResult> write : writeAllAsync(changes)) {
+      try {
+        results.add(RefloatException.await(write, true));
+      } catch (RefloatException e) {
+        failures.put(results.size() + failures.size(), e);
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new BatchException(failures, changes.size(), failures.firstEntry().getValue());
+    }
+    return results;
+  }
+
+  /**
+   * Sends many changes, each of which succeeds or fails alone. Changes to the same row take effect
+   * in the order given: each waits for the one before, and is not sent if that one timed out.
+   */
+  public List<CompletableFuture<WriteResult>> writeAllAsync(List<RowChange> changes) {
+    List<Change> messages = changes.stream().map(RowChange::toMessage).toList();
+    var firstOfRow = new LinkedHashMap<ByteString, Change>();
+    messages.forEach(change -> firstOfRow.putIfAbsent(change.getRow(), change));
+    var sent = router.write(name, List.copyOf(firstOfRow.values())).iterator();
+    var lastOfRow = new HashMap<ByteString, CompletableFuture<WriteResult>>();
+    var results = new ArrayList<CompletableFuture<WriteResult>>();
+    for (Change change : messages) {
+      results.add(
+          lastOfRow.compute(
+              change.getRow(),
+              (row, before) -> before == null ? resultOf(sent.next()) : sendAfter(before, change)));
+    }
+    return results;
+  }
+
+  /** Returns the counter's new value. */
+  public long increment(ByteString row, String family, ByteString qualifier, long amount) {
+    return write(RowChange.of(row).increment(family, qualifier, amount)).counters().get(0);
+  }
+
+  /** Puts {@code value} if the cell holds {@code expected} (null: nothing), and says if it did. */
+  public boolean checkAndPut(
+      ByteString row,
+      String family,
+      ByteString qualifier,
+      @Nullable ByteString expected,
+      ByteString value) {
+    RowChange put = RowChange.of(row).put(family, qualifier, value);
+    return write(
+            expected == null
+                ? put.onlyIfAbsent(family, qualifier)
+                : put.onlyIf(family, qualifier, expected))
+        .applied();
+  }
+
+  public Optional<Row> get(String row) {
+    return get(ByteString.copyFromUtf8(row), Cells.NEWEST);
+  }
+
+  /** The row as of the latest acknowledged write; empty if it has none of the cells asked for. */
+  public Optional<Row> get(ByteString row, Cells cells) {
+    return RefloatException.await(getAsync(row, cells), false);
+  }
+
+  public CompletableFuture<Optional<Row>> getAsync(ByteString row, Cells cells) {
+    Get get =
+        Get.newBuilder().setRow(RowChange.checkedKey(row)).setSelection(cells.selection).build();
+    return RefloatException.translating(
+        router
+            .get(name, get)
+            .thenApply(
+                got -> Optional.of(Row.ofWhole(got.getRow())).filter(it -> !it.cells().isEmpty())),
+        false);
+  }
+
+  /** Nothing is sent until the first row is asked for. */
+  public Scanner scan(Scan scan) {
+    return new Scanner(router, name, scan);
+  }
+
+  private CompletableFuture<WriteResult> send(Change change) {
+    return resultOf(router.write(name, List.of(change)).get(0));
+  }
+
+  private CompletableFuture<WriteResult> sendAfter(
+      CompletableFuture<WriteResult> before, Change change) {
+    return before
+        .handle((result, failure) -> Optional.ofNullable(failure))
+        .thenCompose(
+            failure -> {
+              Code code = failure.map(f -> RefloatException.from(f, true).code()).orElse(null);
+              if (code == null || code == Code.INVALID) {
+                return send(change);
+              }
+              throw new RefloatException(
+                  code, Effect.NONE, "not sent, because an earlier change to its row failed");
+            });
+  }
+
+  private static CompletableFuture<WriteResult> resultOf(CompletableFuture<Outcome> answer) {
+    return RefloatException.translating(
+        answer.thenApply(
+            outcome ->
+                !outcome.getConditionNotMet() && outcome.getCountersCount() == 0
+                    ? APPLIED
+                    : new WriteResult(!outcome.getConditionNotMet(), outcome.getCountersList())),
+        true);
+  }
+}

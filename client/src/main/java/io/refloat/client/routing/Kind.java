@@ -1,0 +1,90 @@
+package io.refloat.client.routing;
+
+import com.google.protobuf.Message;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.ReadRequest;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The three kinds of request, and how a batch of each goes on the wire. */
+enum Kind {
+  WRITE(4_096),
+  GET(256),
+  SCAN(1);
+
+  /** Only for a lost message: a change of owner is learned from the map, not from a timeout. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  final int maxBatch;
+
+  Kind(int maxBatch) {
+    this.maxBatch = maxBatch;
+  }
+
+  /** What a server said about one attempt. */
+  record Answer(Refusal refusal, Message reply) {}
+
+  /** Attempts that travel together. */
+  record Batch(Address server, long clientId, long finishedBelow, List<Attempt> attempts) {}
+
+  /** Gives one answer for each attempt, in order. */
+  CompletableFuture<List<Answer>> send(Network network, Batch batch) {
+    return switch (this) {
+      case WRITE ->
+          network
+              .call(batch.server(), DataGrpc.getWriteMethod(), write(batch), CALL_TIMEOUT)
+              .thenApply(reply -> answers(reply.getOutcomesList(), each -> each.getRefusal()));
+      case GET ->
+          network
+              .call(batch.server(), DataGrpc.getReadMethod(), read(batch), CALL_TIMEOUT)
+              .thenApply(reply -> answers(reply.getResultsList(), each -> each.getRefusal()));
+      case SCAN ->
+          network
+              .call(batch.server(), DataGrpc.getScanMethod(), scan(batch), CALL_TIMEOUT)
+              .thenApply(reply -> List.of(new Answer(reply.getRefusal(), reply)));
+    };
+  }
+
+  private static WriteRequest write(Batch batch) {
+    var request =
+        WriteRequest.newBuilder()
+            .setClientId(batch.clientId())
+            .setFinishedBelow(batch.finishedBelow());
+    for (Attempt attempt : batch.attempts()) {
+      request.addChanges(
+          ((Change) attempt.request.body)
+              .toBuilder()
+                  .setShardId(attempt.shardId)
+                  .setNumber(attempt.request.number)
+                  .setStamp(attempt.stamp));
+    }
+    return request.build();
+  }
+
+  private static ReadRequest read(Batch batch) {
+    var request = ReadRequest.newBuilder();
+    for (Attempt attempt : batch.attempts()) {
+      request.addGets(((Get) attempt.request.body).toBuilder().setShardId(attempt.shardId));
+    }
+    return request.build();
+  }
+
+  private static ScanRequest scan(Batch batch) {
+    Attempt only = batch.attempts().get(0);
+    return ((ScanRequest) only.request.body).toBuilder().setShardId(only.shardId).build();
+  }
+
+  private static <M extends Message> List<Answer> answers(
+      List<M> replies, Function<M, Refusal> refusalOf) {
+    return replies.stream().map(reply -> new Answer(refusalOf.apply(reply), reply)).toList();
+  }
+}

@@ -1,0 +1,79 @@
+package io.refloat.client.routing;
+
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Attempts of one kind on their way to one server. A request that finds the lane free leaves at
+ * once; those that come while it is busy leave together. So batches grow with the load, and nobody
+ * waits for one to fill.
+ */
+final class Lane {
+  private static final int USUAL_CALLS = 2;
+  private static final int MAX_CALLS = 256;
+  private static final int FULL_BATCH_BYTES = 2 << 20;
+
+  /** How long a slow call may hold up those behind it. */
+  private static final Duration PATIENCE = Duration.ofMillis(10);
+
+  final Key key;
+  private final Queue<Attempt> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int calls;
+  private long lastSentNanos;
+
+  record Key(Address server, Kind kind) {}
+
+  Lane(Key key) {
+    this.key = key;
+  }
+
+  void add(Attempt attempt) {
+    queue.add(attempt);
+    queuedBytes += attempt.request.bytes;
+  }
+
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  boolean isIdle() {
+    return isEmpty() && calls == 0;
+  }
+
+  /** The next batch, which counts as a call until {@link #callEnded}; none if it should wait. */
+  List<Attempt> takeBatch(long nowNanos) {
+    if (!maySend(nowNanos)) {
+      return List.of();
+    }
+    var batch = new ArrayList<Attempt>();
+    int bytes = 0;
+    while (!queue.isEmpty() && batch.size() < key.kind().maxBatch && bytes < FULL_BATCH_BYTES) {
+      Attempt attempt = queue.remove();
+      queuedBytes -= attempt.request.bytes;
+      if (attempt.counts()) {
+        batch.add(attempt);
+        bytes += attempt.request.bytes;
+      }
+    }
+    if (!batch.isEmpty()) {
+      calls++;
+      lastSentNanos = nowNanos;
+    }
+    return batch;
+  }
+
+  void callEnded() {
+    calls--;
+  }
+
+  private boolean maySend(long nowNanos) {
+    boolean full = queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
+    boolean heldUp = nowNanos - lastSentNanos > PATIENCE.toNanos();
+    return !queue.isEmpty() && (calls < USUAL_CALLS || (calls < MAX_CALLS && (full || heldUp)));
+  }
+}

@@ -1,0 +1,66 @@
+package io.refloat.client.routing;
+
+import io.refloat.environment.Environment;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that have not ended, in order of arrival, and the names that they go by. */
+final class Outstanding {
+  final long clientId;
+  private final Environment environment;
+  private final Set<Request> requests = new LinkedHashSet<>();
+  private long bytes;
+  private long nextNumber = 1;
+
+  /** Stamps start at the wall clock, follow the monotonic one, and jump over any horizon. */
+  private long stampOffset;
+
+  Outstanding(Environment environment) {
+    this.environment = environment;
+    this.clientId = environment.random().nextLong();
+    this.stampOffset = Math.max(environment.wallMicros() / 1_000, 1) - millis(environment.nanos());
+  }
+
+  void add(Request request, long nowNanos) {
+    request.number = nextNumber++;
+    request.admittedNanos = nowNanos;
+    request.stamp = millis(nowNanos) + stampOffset;
+    requests.add(request);
+    bytes += request.bytes;
+  }
+
+  void remove(Request request) {
+    requests.remove(request);
+    bytes -= request.bytes;
+  }
+
+  @Nullable Request oldest() {
+    return requests.isEmpty() ? null : requests.iterator().next();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long nextNumber() {
+    return nextNumber;
+  }
+
+  long finishedBelow() {
+    Request oldest = oldest();
+    return oldest == null ? nextNumber : oldest.number;
+  }
+
+  /** A stamp above {@code horizon}, as all later ones will be. */
+  long stampAbove(long horizon) {
+    long now = millis(environment.nanos());
+    stampOffset = Math.max(stampOffset, horizon + 1 - now);
+    return now + stampOffset;
+  }
+
+  private static long millis(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nanos);
+  }
+}

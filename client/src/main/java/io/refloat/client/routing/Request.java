@@ -1,0 +1,44 @@
+package io.refloat.client.routing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
+final class Request {
+  /** Roughly what the objects around a request's bytes take. */
+  private static final int OVERHEAD_BYTES = 512;
+
+  final Kind kind;
+  final String table;
+  final byte[] row;
+  final Message body;
+  final int bytes;
+  final CompletableFuture<Message> result = new CompletableFuture<>();
+
+  long number;
+  long stamp;
+  long admittedNanos;
+  boolean ended;
+
+  /** Where it is listed, to be sent on when that shard changes. Null while the map is unknown. */
+  @Nullable Route route;
+
+  /** The attempt that counts. Earlier ones may still succeed, but their refusals are ignored. */
+  @Nullable Attempt attempt;
+
+  /** Attempts that were sent and are not known to have changed nothing. */
+  int inDoubt;
+
+  int failures;
+  String lastTrouble = "no server answered";
+
+  Request(Kind kind, String table, ByteString row, Message body) {
+    this.kind = kind;
+    this.table = table;
+    this.row = row.toByteArray();
+    this.body = body;
+    this.bytes = body.getSerializedSize() + OVERHEAD_BYTES;
+  }
+}

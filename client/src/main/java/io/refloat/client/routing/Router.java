@@ -1,0 +1,359 @@
+package io.refloat.client.routing;
+
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.refloat.client.routing.RequestFailure.Reason;
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each request until it is answered or its time is up. It follows each table's map as it
+ * changes, and the moment a shard has a new owner sends there what was in flight to the old one.
+ *
+ * <p>Every event is one {@link #turn}: state changes under the lock, and what must then be sent or
+ * completed happens after it is released.
+ */
+public final class Router implements AutoCloseable {
+  private static final Duration TICK = Duration.ofMillis(5);
+  private static final Duration MAP_WAIT = Duration.ofSeconds(3);
+  private static final Duration MAP_TIMEOUT = MAP_WAIT.plusSeconds(3);
+
+  /** It can grow long, because news of the shard cuts the wait short. */
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(4), Duration.ofSeconds(1));
+
+  private final ActiveCoordinator coordinator;
+  private final Network network;
+  private final Environment environment;
+  private final Duration timeout;
+  private final long maxOutstandingBytes;
+
+  private final Outstanding outstanding;
+  private final Map<String, ShardMap> maps = new HashMap<>();
+  private final Map<Lane.Key, Lane> lanes = new HashMap<>();
+  private final Set<Lane> lanesWithNews = new LinkedHashSet<>();
+  private final Set<Lane> lanesHeldUp = new LinkedHashSet<>();
+  private final Queue<Retry> retries =
+      new PriorityQueue<>(Comparator.comparing(Retry::dueNanos, (a, b) -> Long.signum(a - b)));
+  private List<Runnable> afterTurn = new ArrayList<>();
+  private boolean ticking;
+  private boolean closed;
+
+  /** Void if the request has been sent again since its failure number {@code failures}. */
+  private record Retry(long dueNanos, Request request, int failures) {}
+
+  public Router(
+      ActiveCoordinator coordinator,
+      Network network,
+      Environment environment,
+      Duration timeout,
+      long maxOutstandingBytes) {
+    this.coordinator = coordinator;
+    this.network = network;
+    this.environment = environment;
+    this.timeout = timeout;
+    this.maxOutstandingBytes = maxOutstandingBytes;
+    this.outstanding = new Outstanding(environment);
+  }
+
+  /** The futures here fail with a {@link RequestFailure}, and never hold a refusal. */
+  public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
+    List<Request> requests =
+        changes.stream().map(each -> new Request(Kind.WRITE, table, each.getRow(), each)).toList();
+    turn(() -> requests.forEach(this::admit));
+    return requests.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
+  }
+
+  public CompletableFuture<Got> get(String table, Get get) {
+    return submit(new Request(Kind.GET, table, get.getRow(), get)).thenApply(Got.class::cast);
+  }
+
+  public CompletableFuture<ScanReply> scan(String table, ScanRequest scan) {
+    return submit(new Request(Kind.SCAN, table, scan.getRange().getStart(), scan))
+        .thenApply(ScanReply.class::cast);
+  }
+
+  @Override
+  public void close() {
+    turn(
+        () -> {
+          closed = true;
+          for (Request each = outstanding.oldest(); each != null; each = outstanding.oldest()) {
+            giveUp(each, Reason.CLOSED, "the client was closed");
+          }
+        });
+  }
+
+  private CompletableFuture<Message> submit(Request request) {
+    turn(() -> admit(request));
+    return request.result;
+  }
+
+  private void turn(Runnable event) {
+    List<Runnable> effects;
+    synchronized (this) {
+      event.run();
+      lanesWithNews.forEach(this::sendBatches);
+      lanesWithNews.clear();
+      if (!ticking && outstanding.oldest() != null) {
+        ticking = true;
+        environment.after(TICK, () -> turn(this::tick));
+      }
+      effects = afterTurn;
+      afterTurn = new ArrayList<>();
+    }
+    effects.forEach(Runnable::run);
+  }
+
+  private void admit(Request request) {
+    outstanding.add(request, environment.nanos());
+    if (closed) {
+      giveUp(request, Reason.CLOSED, "the client was closed");
+    } else if (outstanding.bytes() > maxOutstandingBytes) {
+      giveUp(request, Reason.TOO_MUCH_OUTSTANDING, "too many requests are waiting for an answer");
+    } else {
+      route(request);
+    }
+  }
+
+  /** Lists a request with its shard and, unless it is already on its way there, sends it. */
+  private void route(Request request) {
+    ShardMap map = maps.computeIfAbsent(request.table, this::startFollowing);
+    Route before = request.route;
+    Route route = map.routeFor(request.row);
+    if (route == null) {
+      request.lastTrouble = "no coordinator said where the table is";
+      map.waiting.add(request);
+    } else if (before != null && before.tableId != route.tableId && request.inDoubt > 0) {
+      giveUp(request, Reason.NO_SUCH_TABLE, "table '" + request.table + "' was dropped");
+    } else {
+      request.route = route;
+      route.requests.add(request);
+      if (request.attempt == null || before == null || !route.sameOwnerAs(before)) {
+        attempt(request, route);
+      }
+    }
+  }
+
+  private void attempt(Request request, Route route) {
+    if (route.server == null) {
+      request.attempt = null;
+      request.lastTrouble = "its shard is " + route.state.name().toLowerCase(Locale.ROOT);
+      return;
+    }
+    request.attempt = new Attempt(request, route.shardId);
+    Lane lane = lanes.computeIfAbsent(new Lane.Key(route.server, request.kind), Lane::new);
+    lane.add(request.attempt);
+    lanesWithNews.add(lane);
+  }
+
+  private void sendBatches(Lane lane) {
+    long now = environment.nanos();
+    for (var taken = lane.takeBatch(now); !taken.isEmpty(); taken = lane.takeBatch(now)) {
+      taken.forEach(attempt -> attempt.request.inDoubt++);
+      var batch =
+          new Kind.Batch(
+              lane.key.server(), outstanding.clientId, outstanding.finishedBelow(), taken);
+      afterTurn.add(() -> send(lane, batch));
+    }
+    if (lane.isIdle()) {
+      lanes.remove(lane.key, lane);
+    } else if (!lane.isEmpty()) {
+      lanesHeldUp.add(lane);
+    }
+  }
+
+  private void send(Lane lane, Kind.Batch batch) {
+    lane.key
+        .kind()
+        .send(network, batch)
+        .whenComplete(
+            (answers, failure) -> turn(() -> callEnded(lane, batch.attempts(), answers, failure)));
+  }
+
+  private void callEnded(
+      Lane lane,
+      List<Attempt> attempts,
+      @Nullable List<Kind.Answer> answers,
+      @Nullable Throwable failure) {
+    lane.callEnded();
+    lanesWithNews.add(lane);
+    if (answers != null && answers.size() == attempts.size()) {
+      for (int i = 0; i < attempts.size(); i++) {
+        answered(attempts.get(i), answers.get(i));
+      }
+      return;
+    }
+    boolean neverSent = failure != null && Network.neverSent(failure);
+    Status.Code code =
+        failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
+    String trouble = "the call to " + lane.key.server() + " ended with " + code;
+    for (Attempt attempt : attempts) {
+      attempt.request.inDoubt -= neverSent ? 1 : 0;
+      if (attempt.counts()) {
+        retryLater(attempt.request, trouble, Duration.ZERO);
+      }
+    }
+  }
+
+  private void answered(Attempt attempt, Kind.Answer answer) {
+    Request request = attempt.request;
+    Refusal refusal = answer.refusal();
+    if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
+      if (end(request)) {
+        afterTurn.add(() -> request.result.complete(answer.reply()));
+      }
+      return;
+    }
+    boolean uncertain =
+        refusal.getReason() == Refusal.Reason.UNCERTAIN
+            || refusal.getReason() == Refusal.Reason.UNRECOGNIZED;
+    request.inDoubt -= uncertain ? 0 : 1;
+    if (attempt.counts()) {
+      refused(request, refusal);
+    }
+  }
+
+  private void refused(Request request, Refusal refusal) {
+    if (refusal.getReason() == Refusal.Reason.INVALID) {
+      giveUp(request, Reason.INVALID, refusal.getMessage());
+      return;
+    }
+    if (refusal.getReason() == Refusal.Reason.FORGOTTEN) {
+      long stamp = outstanding.stampAbove(refusal.getHorizon());
+      if (request.inDoubt > 0) {
+        giveUp(request, Reason.FORGOTTEN, "the shard no longer remembers whether it was applied");
+        return;
+      }
+      // No attempt can have been applied, so to the shard this may as well be a new change.
+      request.stamp = stamp;
+    }
+    String why = refusal.getMessage().isEmpty() ? refusal.getReason().name() : refusal.getMessage();
+    retryLater(request, why, Duration.ofMillis(refusal.getRetryAfterMillis()));
+  }
+
+  private void retryLater(Request request, String trouble, Duration hint) {
+    request.attempt = null;
+    request.lastTrouble = trouble;
+    request.failures++;
+    long delay =
+        Math.max(hint.toNanos(), BACKOFF.after(request.failures, environment.random()).toNanos());
+    retries.add(new Retry(environment.nanos() + delay, request, request.failures));
+  }
+
+  private void tick() {
+    ticking = false;
+    long now = environment.nanos();
+    Request oldest;
+    while ((oldest = outstanding.oldest()) != null
+        && now - oldest.admittedNanos >= timeout.toNanos()) {
+      giveUp(
+          oldest,
+          Reason.TIMED_OUT,
+          "no answer within %d ms: %s".formatted(timeout.toMillis(), oldest.lastTrouble));
+    }
+    while (!retries.isEmpty() && retries.element().dueNanos() - now <= 0) {
+      Retry retry = retries.remove();
+      Request request = retry.request();
+      if (!request.ended && request.attempt == null && request.failures == retry.failures()) {
+        route(request);
+      }
+    }
+    lanesWithNews.addAll(lanesHeldUp);
+    lanesHeldUp.clear();
+  }
+
+  private void giveUp(Request request, Reason reason, String message) {
+    if (end(request)) {
+      var failure = new RequestFailure(reason, message, request.inDoubt > 0);
+      afterTurn.add(() -> request.result.completeExceptionally(failure));
+    }
+  }
+
+  /** Returns false if it had ended already. */
+  private boolean end(Request request) {
+    if (request.ended) {
+      return false;
+    }
+    request.ended = true;
+    request.attempt = null;
+    outstanding.remove(request);
+    if (request.route != null) {
+      request.route.requests.remove(request);
+    } else if (maps.containsKey(request.table)) {
+      maps.get(request.table).waiting.remove(request);
+    }
+    return true;
+  }
+
+  private ShardMap startFollowing(String table) {
+    var map = new ShardMap(table);
+    follow(map);
+    return map;
+  }
+
+  private void follow(ShardMap map) {
+    WatchMapRequest request = map.whatIsKnown().setWaitMillis((int) MAP_WAIT.toMillis()).build();
+    long askedBelow = outstanding.nextNumber();
+    afterTurn.add(
+        () ->
+            coordinator
+                .call(AdminGrpc.getWatchMapMethod(), request, MAP_TIMEOUT)
+                .whenComplete(
+                    (news, failure) -> turn(() -> heardOf(map, askedBelow, news, failure))));
+  }
+
+  private void heardOf(
+      ShardMap map, long askedBelow, @Nullable WatchMapReply news, @Nullable Throwable failure) {
+    if (closed) {
+      return;
+    }
+    if (news != null) {
+      map.update(news).forEach(this::route);
+      follow(map);
+      return;
+    }
+    Status status = Status.fromThrowable(Objects.requireNonNull(failure));
+    if (status.getCode() != Status.Code.NOT_FOUND
+        && status.getCode() != Status.Code.INVALID_ARGUMENT) {
+      environment.after(BACKOFF.after(4), () -> turn(() -> follow(map)));
+      return;
+    }
+    maps.remove(map.table);
+    for (Request request : map.forget()) {
+      if (request.number < askedBelow || request.inDoubt > 0) {
+        giveUp(request, Reason.NO_SUCH_TABLE, "there is no table '" + map.table + "'");
+      } else {
+        // It came after the question did, perhaps for a table that has been created since.
+        request.route = null;
+        request.attempt = null;
+        route(request);
+      }
+    }
+  }
+}
