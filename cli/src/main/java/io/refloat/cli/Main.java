@@ -2,6 +2,7 @@ package io.refloat.cli;
 
 import io.refloat.cli.cluster.ClusterCommand;
 import io.refloat.cli.cluster.StatusCommand;
+import io.refloat.cli.drill.DrillCommand;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ClusterCommand.class,
       StatusCommand.class,
+      DrillCommand.class,
       RunCommand.class,
     })
 public final class Main {

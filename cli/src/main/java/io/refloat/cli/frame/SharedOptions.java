@@ -1,5 +1,6 @@
 package io.refloat.cli.frame;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -17,7 +18,7 @@ final class SharedOptions {
       description =
           "A local cluster's folder, or coordinators as HOST:PORT,... Default: $REFLOAT_CLUSTER,"
               + " or else ./.refloat.")
-  String cluster = System.getenv().getOrDefault("REFLOAT_CLUSTER", "");
+  @Nullable String cluster;
 
   @Option(
       names = {"-h", "--help"},

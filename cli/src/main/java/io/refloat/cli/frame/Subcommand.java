@@ -22,7 +22,13 @@ public abstract class Subcommand implements Callable<Integer> {
 
   /** The cluster that the user named. */
   protected final ClusterLocation cluster() {
-    return ClusterLocation.parse(shared().cluster);
+    String fromEnvironment = System.getenv().getOrDefault("REFLOAT_CLUSTER", "");
+    return ClusterLocation.parse(Objects.requireNonNullElse(shared().cluster, fromEnvironment));
+  }
+
+  /** Whether the user named the cluster in this very command. */
+  protected final boolean clusterIsOnCommandLine() {
+    return shared().cluster != null;
   }
 
   @Override

@@ -1,0 +1,15 @@
+package io.refloat.cli.drill;
+
+import picocli.CommandLine.Command;
+
+/** {@code refloat drill}. */
+@Command(
+    name = "drill",
+    description = {
+      "Apply load and faults to a cluster, and check what clients saw against the promises.",
+      "A drill makes a throwaway cluster, whatever $REFLOAT_CLUSTER says. Only --cluster lets it"
+          + " loose on one of yours."
+    },
+    footer = "refloat drill --help",
+    subcommands = {})
+public final class DrillCommand {}

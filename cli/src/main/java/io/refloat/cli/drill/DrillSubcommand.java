@@ -1,0 +1,79 @@
+package io.refloat.cli.drill;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Logging;
+import io.refloat.cli.frame.Output;
+import io.refloat.cli.frame.Subcommand;
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.Verdict;
+import io.refloat.localcluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+
+/** What every drill's command does: picks a seed and a place, runs it, and prints the verdict. */
+public abstract class DrillSubcommand extends Subcommand {
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Decides the load and the faults. Default: a new one.")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "Where to make the throwaway cluster. Default: $TMPDIR, or else /tmp.")
+  private Path scratch = Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"));
+
+  /** The drill, set up as its own options say. One with shapes offers them as {@code --shape}. */
+  protected abstract Drill drill();
+
+  @Override
+  protected final void run() throws IOException {
+    Drill drill = drill();
+    DrillRun.Venue venue =
+        clusterIsOnCommandLine()
+            ? new DrillRun.Given(LocalCluster.open(cluster().folder()))
+            : new DrillRun.Scratch(scratch);
+    output().note("Seed " + seed);
+    Verdict verdict = new DrillRun(seed, venue, new Terminal(output())).judge(drill);
+    ObjectNode result = resultOf(verdict);
+    output().result(result, () -> FigureText.of(result));
+    if (!verdict.ok()) {
+      String logs = verdict.logs().isEmpty() ? "" : " (see " + verdict.logs().getLast() + ")";
+      throw new CommandFailure(
+          "failed with seed " + seed + ": " + verdict.violations().getFirst() + logs);
+    }
+  }
+
+  private static ObjectNode resultOf(Verdict verdict) {
+    ObjectNode result = JsonNodeFactory.instance.objectNode();
+    result.put("ok", verdict.ok());
+    result.put("seed", verdict.seed());
+    result.set("violations", Output.toJson(verdict.violations()));
+    result.put(
+        "acknowledged_writes",
+        verdict.findings().map(Drill.Findings::acknowledgedWrites).orElse(0L));
+    verdict
+        .findings()
+        .ifPresent(found -> result.setAll((ObjectNode) Output.toJson(found.figures())));
+    return result;
+  }
+
+  private record Terminal(Output output) implements DrillRun.Observer {
+    @Override
+    public void progress(String line) {
+      output.progress(line);
+    }
+
+    @Override
+    public void logsGoTo(Path folder) throws IOException {
+      Logging.toFile(Files.createDirectories(folder).resolve("drill.log"));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.refloat.drill;
+
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.ThrowawayCluster;
+import io.refloat.localcluster.Tuning;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a drill: gives it a seed and a cluster, collects its violations, and cleans up. */
+public final class DrillRun {
+  private static final Logger log = LoggerFactory.getLogger(DrillRun.class);
+
+  private final long seed;
+  private final Venue venue;
+  private final Observer observer;
+  private final Violations violations = new Violations();
+  private final List<ThrowawayCluster> throwaways = new ArrayList<>();
+
+  public DrillRun(long seed, Venue venue, Observer observer) {
+    this.seed = seed;
+    this.venue = venue;
+    this.observer = observer;
+  }
+
+  /** Runs {@code drill} on this thread, and removes the clusters that were made for it. */
+  public Verdict judge(Drill drill) throws IOException {
+    Optional<Drill.Findings> findings = Optional.empty();
+    Thread.UncaughtExceptionHandler before = Thread.getDefaultUncaughtExceptionHandler();
+    // A drill that has lost a thread checks less than it claims to.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> violations.add("the drill's thread " + thread.getName(), failure));
+    try {
+      findings = Optional.of(drill.run(this));
+    } catch (Exception e) {
+      violations.add("the drill could not finish", e);
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(before);
+    }
+    List<String> seen = violations.list();
+    return new Verdict(seed, seen, findings, removeClusters(!seen.isEmpty()));
+  }
+
+  /** The source of every choice that the drill makes. */
+  public long seed() {
+    return seed;
+  }
+
+  public Violations violations() {
+    return violations;
+  }
+
+  /** Says what the drill is doing now, on a terminal and in the log. */
+  public void step(String line) {
+    log.info("{}", line);
+    observer.progress(line);
+  }
+
+  /** Like {@link #step}, for what changes too often to be logged. */
+  public void progress(String line) {
+    observer.progress(line);
+  }
+
+  /** A cluster that serves: a throwaway one of {@code shape}, unless the user gave their own. */
+  public LocalCluster startCluster(ClusterShape shape, Tuning tuning)
+      throws IOException, InterruptedException {
+    LocalCluster cluster =
+        switch (venue) {
+          case Given(LocalCluster given) -> given;
+          case Scratch(Path folder) -> {
+            throwaways.add(new ThrowawayCluster(folder, shape));
+            yield throwaways.getLast().cluster();
+          }
+        };
+    observer.logsGoTo(cluster.logs());
+    cluster.tune(tuning);
+    cluster.up(observer::progress);
+    return cluster;
+  }
+
+  private List<Path> removeClusters(boolean keepLogs) throws IOException {
+    observer.progress("cleaning up");
+    var kept = new ArrayList<Path>();
+    for (ThrowawayCluster throwaway : throwaways) {
+      try (throwaway) {
+        if (keepLogs) {
+          throwaway.keepLogs();
+          kept.add(throwaway.cluster().logs());
+        }
+      }
+    }
+    return kept;
+  }
+
+  /** Where a drill takes place. */
+  public sealed interface Venue {}
+
+  /** On a throwaway cluster, made under {@code folder}. */
+  public record Scratch(Path folder) implements Venue {}
+
+  /** On the user's cluster, which stays. */
+  public record Given(LocalCluster cluster) implements Venue {}
+
+  /** Whoever watches a drill. */
+  public interface Observer {
+    void progress(String line);
+
+    /** The nodes log to {@code folder}, where this process's own log is best kept too. */
+    void logsGoTo(Path folder) throws IOException;
+  }
+}

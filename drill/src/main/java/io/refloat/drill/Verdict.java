@@ -1,0 +1,18 @@
+package io.refloat.drill;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a drill went.
+ *
+ * @param findings absent if the drill could not finish, which is then among the violations
+ * @param logs the folders of logs that were kept because something went wrong
+ */
+public record Verdict(
+    long seed, List<String> violations, Optional<Drill.Findings> findings, List<Path> logs) {
+  public boolean ok() {
+    return violations.isEmpty();
+  }
+}
