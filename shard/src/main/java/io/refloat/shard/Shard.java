@@ -1,37 +1,106 @@
 package io.refloat.shard;
 
+import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Change;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
+import io.refloat.shard.read.ReadPlan;
+import io.refloat.shard.read.Reads;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * One opening of one shard. It has no threads: every method runs on its caller's, and any number of
- * threads may call at once. Ownership, leases, size limits and back-pressure are the host's.
+ * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
+ * of threads may call at once. Ownership, leases, size limits and back-pressure are the host's.
  *
  * <p>Methods that touch storage fail with a {@code StorageException} or a {@code
  * CorruptDataException}, change nothing when they do, and may be called again.
  */
-public interface Shard {
+public final class Shard {
+  private final ShardContext context;
+  private final ShardHost host;
+  private final KeyRange range;
+  private final InFlight inFlight = new InFlight();
+  private final Contents contents;
+  private final WritePath writes;
+  private final Upkeep upkeep;
+
+  private Shard(ShardContext context, Opening opening, ShardHost host, BooleanSupplier cancelled) {
+    this.context = context;
+    this.host = host;
+    this.range = opening.range();
+    List<SortedFile> recorded = openFiles(context, opening.files());
+    var history = new History(context.settings().retryMemoryBytes());
+    history.restore(recorded);
+    var files = new FileMaker(context, host, range);
+    var replay = new Replay(context, opening, history, files, cancelled);
+    contents = new Contents(replay.run(recorded));
+    writes = new WritePath(context.environment(), host, opening, contents, inFlight, history);
+    upkeep = new Upkeep(host, contents, writes, files, !opening.pieces().isEmpty());
+  }
+
+  /**
+   * Opens the files and replays the log pieces. The shard has all of its history when this returns,
+   * and not before, so no new edit ever races an old one.
+   *
+   * @throws CancellationException if cancelled
+   */
+  public static Shard open(
+      ShardContext context, Opening opening, ShardHost host, BooleanSupplier cancelled) {
+    return new Shard(context, opening, host, cancelled);
+  }
+
+  private static List<SortedFile> openFiles(ShardContext context, List<FileRef> refs) {
+    Function<FileRef, SortedFile> open =
+        ref -> SortedFile.open(context.storage(), context.cache(), ref);
+    var files = new Fetches<>(context.environment(), refs, open, Fetches.MOST_AT_ONCE);
+    return Stream.generate(files::next).limit(refs.size()).toList();
+  }
+
   /**
    * Prepares a change and gives its edit to {@link ShardHost#log}, unless its outcome is already
    * known. The future completes, never exceptionally, once the outcome is durable. A condition or
    * an increment sees edits still in flight, and may block on storage; other changes never read.
    */
-  CompletableFuture<Outcome> write(Change change);
+  public CompletableFuture<Outcome> write(Change change) {
+    return writes.write(change);
+  }
 
   /**
    * One row, with no cells if there is none, cut between two columns once it holds {@code
    * maxBytes}. A bad request is an {@code InvalidRequestException}.
    */
-  Row get(byte[] row, Selection selection, int maxBytes);
+  public Row get(byte[] row, Selection selection, int maxBytes) {
+    if (!range.contains(row)) {
+      throw new InvalidRequestException("the row lies outside the shard");
+    }
+    return contents.row(inFlight::durableThrough, row, plan(selection), maxBytes);
+  }
 
   /** One page of rows. A bad request is an {@code InvalidRequestException}. */
-  Page scan(Scan scan);
+  public Page scan(Scan scan) {
+    if (!range.contains(scan.range().start())) {
+      throw new InvalidRequestException("the scan starts outside the shard");
+    }
+    ReadPlan plan = plan(scan.selection());
+    return contents.read(
+        inFlight::durableThrough,
+        file -> file.ref().range().overlaps(scan.range()),
+        cursors -> Reads.page(cursors, range, scan, plan, context.settings().pageWork()));
+  }
+
+  private ReadPlan plan(Selection selection) {
+    return new ReadPlan(selection, host.schema(), context.environment().wallMicros());
+  }
 
   /**
    * Writes every edit so far, and the replayed ones, to a sorted file, and reports it to {@link
@@ -40,10 +109,14 @@ public interface Shard {
    *
    * @throws CancellationException if the shard is abandoned
    */
-  void flush() throws InterruptedException;
+  public void flush() throws InterruptedException {
+    upkeep.flush(inFlight::isAbandoned);
+  }
 
   /** Whether {@link #compact} would do anything. Cheap. */
-  boolean needsCompaction();
+  public boolean needsCompaction() {
+    return upkeep.compactionPlan() != null;
+  }
 
   /**
    * Merges some files into one, if that is worth doing, waits until no read uses them, and reports
@@ -52,17 +125,33 @@ public interface Shard {
    * @param cancelled asked every few cells
    * @throws CancellationException if cancelled, or if the shard is abandoned
    */
-  void compact(BooleanSupplier cancelled) throws InterruptedException;
+  public void compact(BooleanSupplier cancelled) throws InterruptedException {
+    upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
+  }
 
   /** Answers every later change with {@code NotServing}, so that the next flush is the last. */
-  void stopWrites();
+  public void stopWrites() {
+    writes.stop();
+  }
 
   /**
    * Gives the shard up, as when its log has failed: changes in flight become {@code Uncertain},
    * later ones {@code NotServing}, and flushes and compactions are cancelled. Never blocks.
    */
-  void abandon();
+  public void abandon() {
+    inFlight.abandon();
+  }
 
   /** Cheap, and takes no lock. */
-  ShardUsage usage();
+  public ShardUsage usage() {
+    Upkeep.Flushed flushed = upkeep.flushed();
+    Sources sources = contents.current();
+    return new ShardUsage(
+        sources.heapBytes(),
+        writes.retryMemoryBytes(),
+        writes.lastCounter(),
+        flushed.through(),
+        flushed.pieces(),
+        sources.allFiles().size());
+  }
 }

@@ -1,2 +1,8 @@
-/** The data of one shard: memory table, sorted files, replay and retry memory. */
+/**
+ * The data of one shard, with no network and no threads. Start at {@link io.refloat.shard.Shard}.
+ *
+ * <p>A change is drafted as an {@code edit}, checked against {@code retry} memory, put in a {@code
+ * memory} table and made visible once it is in the log. A flush moves it to a sorted {@code file},
+ * and {@code compaction} merges those. A {@code read} merges the {@code cells} of them all.
+ */
 package io.refloat.shard;

@@ -2,28 +2,35 @@ package io.refloat.shard.edit;
 
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.KeyRange;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 
 /**
  * Walks edits that lie back to back, checking each one's checksum. This is all that splitting a log
  * by shard needs to know of them.
- *
- * <pre>
- * edit = size of body, CRC32C of body, body
- * body = format, row, epoch, counter, ...
- * </pre>
  */
 public final class EditScanner {
-  static final int FORMAT = 1;
-
   private final ByteReader edits;
   private int start;
+  private int rowFrom;
+  private int rowTo;
+  private int receiptFrom;
   private long epoch;
   private long counter;
 
   /** Walks the remaining bytes of an array-backed buffer, whose position it leaves alone. */
   public EditScanner(ByteBuffer edits) {
     this.edits = ByteReader.of(edits);
+  }
+
+  /** Whether the next edit surely ends within the buffer, when that holds only part of a run. */
+  public boolean hasWholeEdit() {
+    if (edits.remaining() < EditFormat.MAX_FRAME_BYTES) {
+      return false;
+    }
+    var frame = new ByteReader(array(), edits.position(), edits.position() + edits.remaining());
+    return frame.readVarInt() <= frame.remaining() - Integer.BYTES;
   }
 
   /** Moves to the next edit, if there is one. A damaged one is a {@link CorruptDataException}. */
@@ -34,18 +41,20 @@ public final class EditScanner {
     start = edits.position();
     int size = edits.readVarInt();
     int checksum = edits.readInt();
-    int body = edits.skip(size);
-    if (ByteReader.checksum(edits.array(), body, body + size) != checksum) {
+    int bodyFrom = edits.skip(size);
+    if (ByteReader.checksum(array(), bodyFrom, bodyFrom + size) != checksum) {
       throw new CorruptDataException("an edit fails its checksum");
     }
-    var header = new ByteReader(edits.array(), body, body + size);
-    int format = header.readByte();
-    if (format != FORMAT) {
+    var body = new ByteReader(array(), bodyFrom, bodyFrom + size);
+    int format = body.readByte();
+    if (format != EditFormat.FORMAT) {
       throw new CorruptDataException("an edit has the unknown format " + format);
     }
-    header.skip(header.readVarInt());
-    epoch = header.readVarLong();
-    counter = header.readVarLong();
+    rowFrom = body.skip(body.readVarInt());
+    rowTo = body.position();
+    epoch = body.readVarLong();
+    counter = body.readVarLong();
+    receiptFrom = body.position();
     return true;
   }
 
@@ -68,5 +77,21 @@ public final class EditScanner {
 
   public int length() {
     return edits.position() - start;
+  }
+
+  public boolean isIn(KeyRange range) {
+    return range.contains(array(), rowFrom, rowTo);
+  }
+
+  /** Gives the position in {@link #array} of each of the edit's cells, and returns the rest. */
+  public Receipt read(IntConsumer cells) {
+    var body = new ByteReader(array(), receiptFrom, edits.position());
+    Receipt receipt = EditFormat.readReceipt(body);
+    while (body.remaining() > 0) {
+      int position = body.position();
+      EditFormat.skipCell(body);
+      cells.accept(position);
+    }
+    return receipt;
   }
 }

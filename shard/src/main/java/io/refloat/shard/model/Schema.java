@@ -29,6 +29,10 @@ public final class Schema {
     return byId.get(id);
   }
 
+  public boolean has(String name) {
+    return byName.containsKey(name);
+  }
+
   /** The family with this name, or else an {@link InvalidRequestException}. */
   public Family named(String name) {
     Family family = byName.get(name);

@@ -1,0 +1,47 @@
+package io.refloat.shard;
+
+import io.refloat.environment.Environment;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * Hands out the results of storage calls in order, while the next few are already under way. An
+ * opening needs dozens of small reads, and one after another their round trips would be most of the
+ * blackout. Each call borrows a thread from the environment for as long as it waits.
+ */
+final class Fetches<T, R> {
+  static final int MOST_AT_ONCE = 16;
+
+  private final Environment environment;
+  private final Iterator<T> wanted;
+  private final Function<T, R> fetch;
+  private final int atOnce;
+  private final Queue<CompletableFuture<R>> underWay = new ArrayDeque<>();
+
+  Fetches(Environment environment, List<T> wanted, Function<T, R> fetch, int atOnce) {
+    this.environment = environment;
+    this.wanted = wanted.iterator();
+    this.fetch = fetch;
+    this.atOnce = atOnce;
+  }
+
+  /** The next result, or what its call threw. The wait is as bounded as storage's own. */
+  R next() {
+    while (underWay.size() < atOnce && wanted.hasNext()) {
+      T item = wanted.next();
+      underWay.add(
+          CompletableFuture.supplyAsync(
+              () -> fetch.apply(item), call -> environment.start("shard fetch", call)));
+    }
+    try {
+      return underWay.remove().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.compaction.CompactionPlan;
+import io.refloat.shard.compaction.Reach;
+import io.refloat.shard.compaction.Sieve;
+import io.refloat.shard.file.Checkpoint;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.file.SortedFileWriter;
+import io.refloat.shard.memory.MemoryTable;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+
+/** Writes a shard's new sorted files, and keeps the names of those that it did not finish. */
+final class FileMaker {
+  private static final int CELLS_BETWEEN_CHECKS = 256;
+
+  private final ShardContext context;
+  private final ShardHost host;
+  private final KeyRange range;
+  private final Queue<StoragePath> abandoned = new ConcurrentLinkedQueue<>();
+
+  FileMaker(ShardContext context, ShardHost host, KeyRange range) {
+    this.context = context;
+    this.host = host;
+    this.range = range;
+  }
+
+  static void check(BooleanSupplier cancelled) {
+    if (cancelled.getAsBoolean()) {
+      throw new CancellationException("the work on the shard was cancelled");
+    }
+  }
+
+  /** Writes memory tables that together hold an unbroken stretch of edits. */
+  SortedFile flush(List<MemoryTable> tables, Checkpoint checkpoint, BooleanSupplier cancelled) {
+    List<CellCursor> cursors = tables.stream().map(table -> table.cursor(Long.MAX_VALUE)).toList();
+    return write(cursors, Reach.UNBROKEN, checkpoint, cancelled);
+  }
+
+  SortedFile compact(CompactionPlan plan, Checkpoint checkpoint, BooleanSupplier cancelled) {
+    List<CellCursor> cursors = plan.inputs().stream().map(SortedFile::uncachedCursor).toList();
+    return write(cursors, plan.reach(), checkpoint, cancelled);
+  }
+
+  private SortedFile write(
+      List<CellCursor> cursors, Reach reach, Checkpoint checkpoint, BooleanSupplier cancelled) {
+    check(cancelled);
+    var sieve = new Sieve(host.schema(), context.environment().wallMicros(), reach);
+    var cells = new MergedCursor(cursors, StoredCell.beforeRow(range.start()));
+    StoragePath path = host.newFilePath();
+    try (FileWriter file = context.storage().createFile(path)) {
+      var writer = new SortedFileWriter(file, context.settings().blockBytes());
+      for (StoredCell cell = cells.current();
+          cell != null && cell.isBeforeEndOf(range);
+          cells.next(), cell = cells.current()) {
+        if (sieve.keeps(cell)) {
+          writer.add(cell);
+        }
+        if (cells.moves() % CELLS_BETWEEN_CHECKS == 0) {
+          check(cancelled);
+        }
+      }
+      var ref = new FileRef(path, writer.commit(checkpoint), range);
+      return SortedFile.open(context.storage(), context.cache(), ref);
+    } catch (RuntimeException e) {
+      // A commit that failed may yet take effect, so the name is never used again.
+      abandoned.add(path);
+      throw e;
+    }
+  }
+
+  /** The names given up since the last call. */
+  List<StoragePath> takeAbandoned() {
+    List<StoragePath> paths = new ArrayList<>();
+    for (StoragePath path = abandoned.poll(); path != null; path = abandoned.poll()) {
+      paths.add(path);
+    }
+    return paths;
+  }
+}

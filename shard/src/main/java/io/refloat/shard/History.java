@@ -1,0 +1,70 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.edit.Receipt;
+import io.refloat.shard.file.Checkpoint;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.retry.RetryMemory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard must know of its past besides its cells: the outcomes of changes, and the timestamps
+ * that it has picked. Not thread-safe.
+ */
+final class History {
+  private final RetryMemory retries;
+  private long pickedTimestamp = -1;
+
+  History(long retryMemoryBytes) {
+    retries = new RetryMemory(retryMemoryBytes);
+  }
+
+  /**
+   * Takes in the checkpoints of a shard's files. One that is later than another and covers its rows
+   * knows all that the other does, so usually just one is read, or two after a merge.
+   */
+  void restore(List<SortedFile> files) {
+    List<KeyRange> known = new ArrayList<>();
+    Comparator<SortedFile> latestFirst =
+        Comparator.comparing(SortedFile::checkpointAsOf).reversed();
+    for (SortedFile file : files.stream().sorted(latestFirst).toList()) {
+      KeyRange range = file.ref().range();
+      if (known.stream().noneMatch(other -> other.covers(range))) {
+        Checkpoint checkpoint = file.readCheckpoint();
+        retries.absorb(checkpoint.retryMemory());
+        pickedTimestamp = Math.max(pickedTimestamp, checkpoint.pickedTimestamp());
+        known.add(range);
+      }
+    }
+  }
+
+  void add(Receipt receipt) {
+    retries.remember(receipt.id(), receipt.outcome());
+    pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
+  }
+
+  /** As {@link RetryMemory#recall}. */
+  @Nullable Outcome recall(ChangeId id) {
+    return retries.recall(id);
+  }
+
+  /** The clock, unless that would not be above every timestamp picked before, by any owner. */
+  long nextTimestamp(long nowMicros) {
+    return Math.max(nowMicros, pickedTimestamp + 1);
+  }
+
+  Checkpoint checkpoint(Sequence asOf, long nowMicros) {
+    retries.forgetOld(nowMicros / 1000);
+    return new Checkpoint(asOf, pickedTimestamp, retries.encode());
+  }
+
+  long heapBytes() {
+    return retries.heapBytes();
+  }
+}

@@ -1,0 +1,48 @@
+package io.refloat.shard;
+
+import io.refloat.shard.model.Outcome;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The edits between the memory table and the log's answer, and so what readers may see. */
+final class InFlight {
+  private final Queue<Edit> edits = new ConcurrentLinkedQueue<>();
+  private volatile long durableThrough;
+  private volatile boolean abandoned;
+
+  void add(Edit edit) {
+    edits.add(edit);
+    if (abandoned) {
+      abandon();
+    }
+  }
+
+  /** Makes a durable edit visible, unless the shard has been abandoned. */
+  boolean land(Edit edit) {
+    if (abandoned) {
+      return false;
+    }
+    if (edit.counter() != durableThrough + 1) {
+      throw new IllegalStateException(
+          "edit " + edit.counter() + " was applied right after edit " + durableThrough);
+    }
+    durableThrough = edit.counter();
+    edits.remove(edit);
+    return true;
+  }
+
+  void abandon() {
+    abandoned = true;
+    for (Edit edit = edits.poll(); edit != null; edit = edits.poll()) {
+      edit.outcome().complete(new Outcome.Uncertain());
+    }
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  long durableThrough() {
+    return durableThrough;
+  }
+}

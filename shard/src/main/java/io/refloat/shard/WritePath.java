@@ -1,0 +1,194 @@
+package io.refloat.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.environment.Environment;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.edit.Draft;
+import io.refloat.shard.edit.Receipt;
+import io.refloat.shard.file.Checkpoint;
+import io.refloat.shard.memory.LiveTable;
+import io.refloat.shard.model.Cell;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.Selection;
+import io.refloat.shard.read.ReadPlan;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Turns changes into edits, one at a time. An edit goes into the memory table and the retry memory
+ * at once, before it is durable: the next change of its row builds on it without waiting for the
+ * log, while readers leave it out by its counter. This is safe because the log keeps their order,
+ * and because a shard whose log has failed is thrown away.
+ */
+final class WritePath {
+  /** A checkpoint that may still include edits in flight, and so is not yet fit to be stored. */
+  record PendingCheckpoint(Checkpoint checkpoint, CompletableFuture<Outcome> lastEdit) {
+    Checkpoint awaitDurable() throws InterruptedException {
+      try {
+        if (lastEdit.get() instanceof Outcome.Decided) {
+          return checkpoint;
+        }
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("an outcome never fails", e);
+      }
+      throw new CancellationException("the shard was abandoned");
+    }
+  }
+
+  private final Environment environment;
+  private final ShardHost host;
+  private final Opening opening;
+  private final Contents contents;
+  private final InFlight inFlight;
+
+  // The lock guards the rest. What is volatile is also read without it.
+  private final Lock lock = new ReentrantLock();
+  private final History history;
+  private CompletableFuture<Outcome> lastEdit =
+      CompletableFuture.completedFuture(new Outcome.Applied(List.of()));
+  private long frozenThrough;
+  private volatile long lastCounter;
+  private volatile long retryMemoryBytes;
+  private boolean stopped;
+
+  WritePath(
+      Environment environment,
+      ShardHost host,
+      Opening opening,
+      Contents contents,
+      InFlight inFlight,
+      History history) {
+    this.environment = environment;
+    this.host = host;
+    this.opening = opening;
+    this.contents = contents;
+    this.inFlight = inFlight;
+    this.history = history;
+    this.retryMemoryBytes = history.heapBytes();
+  }
+
+  CompletableFuture<Outcome> write(Change change) {
+    List<Column> columnsRead = Draft.columnsRead(change);
+    warmCache(change.row(), columnsRead);
+    lock.lock();
+    try {
+      if (stopped || inFlight.isAbandoned()) {
+        return CompletableFuture.completedFuture(new Outcome.NotServing());
+      }
+      check(change);
+      Outcome known = history.recall(change.id());
+      if (known instanceof Outcome.Decided) {
+        // The first attempt may be in flight. It is durable once the newest edit is.
+        return lastEdit.thenApply(last -> last instanceof Outcome.Decided ? known : last);
+      }
+      return known != null ? CompletableFuture.completedFuture(known) : log(change, columnsRead);
+    } catch (InvalidRequestException e) {
+      return CompletableFuture.completedFuture(new Outcome.Invalid(requireNonNull(e.getMessage())));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void check(Change change) {
+    ChangeId id = change.id();
+    if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
+      throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
+    }
+    if (!opening.range().contains(change.row())) {
+      throw new InvalidRequestException("the row lies outside the shard");
+    }
+  }
+
+  private CompletableFuture<Outcome> log(Change change, List<Column> columnsRead) {
+    Schema schema = host.schema();
+    long now = environment.wallMicros();
+    List<Cell> newest = newest(change.row(), columnsRead, schema, now);
+    long timestamp = history.nextTimestamp(now);
+    var draft = new Draft(change, schema, newest, now, timestamp);
+    long counter = lastCounter + 1;
+    byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
+
+    contents.current().live().add(bytes);
+    history.add(new Receipt(change.id(), draft.outcome(), timestamp));
+    retryMemoryBytes = history.heapBytes();
+    lastCounter = counter;
+    var edit = new Edit(inFlight, counter, bytes, draft.outcome());
+    lastEdit = edit.outcome();
+    inFlight.add(edit);
+    host.log(edit);
+    return edit.outcome().copy();
+  }
+
+  /** Reads once without the lock, so that other writers seldom wait for this change's storage. */
+  private void warmCache(byte[] row, List<Column> columns) {
+    if (columns.isEmpty() || contents.current().allFiles().isEmpty()) {
+      return;
+    }
+    Schema schema = host.schema();
+    List<Column> known = columns.stream().filter(column -> schema.has(column.family())).toList();
+    newest(row, known, schema, environment.wallMicros());
+  }
+
+  private List<Cell> newest(byte[] row, List<Column> columns, Schema schema, long now) {
+    if (columns.isEmpty()) {
+      return List.of();
+    }
+    var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
+    return contents.row(() -> lastCounter, row, plan, Long.MAX_VALUE).cells();
+  }
+
+  /** Freezes the live table. The frozen ones then hold exactly what the checkpoint covers. */
+  PendingCheckpoint freeze() {
+    lock.lock();
+    try {
+      if (lastCounter > frozenThrough) {
+        var fresh = new LiveTable(opening.epoch());
+        contents.replace(sources -> sources.withFrozen(fresh));
+        frozenThrough = lastCounter;
+      }
+      return checkpoint();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  PendingCheckpoint checkpoint() {
+    lock.lock();
+    try {
+      var asOf = new Sequence(opening.epoch().value(), lastCounter);
+      Checkpoint checkpoint = history.checkpoint(asOf, environment.wallMicros());
+      retryMemoryBytes = history.heapBytes();
+      return new PendingCheckpoint(checkpoint, lastEdit);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Once this returns, {@link #lastCounter} is final. */
+  void stop() {
+    lock.lock();
+    try {
+      stopped = true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  long lastCounter() {
+    return lastCounter;
+  }
+
+  long retryMemoryBytes() {
+    return retryMemoryBytes;
+  }
+}

@@ -1,0 +1,17 @@
+package io.refloat.shard.cells;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes forward through sorted cells, on one thread. It starts nowhere, so the first call is a seek.
+ * Each move returns a view that is valid until the next move, or null at the end, which is final.
+ */
+public interface CellCursor {
+  /** Moves to the first cell not before {@code key}, which lies after the current cell. */
+  @Nullable StoredCell seek(StoredCell key);
+
+  @Nullable StoredCell next();
+
+  /** No cell here is later than this, so a later tombstone hides all of them in its scope. */
+  Sequence newest();
+}

@@ -1,0 +1,227 @@
+package io.refloat.shard.cells;
+
+import io.refloat.shard.model.KeyRange;
+import java.util.Arrays;
+
+/**
+ * A movable view of a put or a tombstone that lies in an array of bytes, which never change. It
+ * also serves as a key to seek to.
+ *
+ * <p>Cells sort by row, family id, qualifier, {@link Kind}, falling timestamp and falling {@link
+ * Sequence}. A tombstone has no timestamp: it hides the cells in its scope that have an earlier
+ * sequence. A family's tombstone has an empty qualifier, and a row's also has {@link #NO_FAMILY}.
+ */
+public final class StoredCell implements Comparable<StoredCell> {
+  public static final int NO_FAMILY = -1;
+
+  private static final byte[] NOTHING = {};
+
+  private byte[] bytes = NOTHING;
+  private int rowFrom;
+  private int rowTo;
+  private Kind kind = Kind.DELETE_ROW;
+  private int family = NO_FAMILY;
+  private int qualifierFrom;
+  private int qualifierTo;
+  private long timestamp = Long.MAX_VALUE;
+  private long epoch = Long.MAX_VALUE;
+  private long counter = Long.MAX_VALUE;
+  private int valueFrom;
+  private int valueTo;
+
+  /** A key just before every cell of a row. */
+  public static StoredCell beforeRow(byte[] row) {
+    var key = new StoredCell();
+    key.readRow(new ByteReader(row), row.length);
+    return key;
+  }
+
+  /** A key just before every cell of a column of this row. */
+  public StoredCell beforeColumn(int family, byte[] qualifier) {
+    var joined = new ByteWriter(rowTo - rowFrom + qualifier.length);
+    joined.write(bytes, rowFrom, rowTo);
+    joined.write(qualifier, 0, qualifier.length);
+    ByteReader in = joined.reader();
+    var key = new StoredCell();
+    key.readRow(in, rowTo - rowFrom);
+    key.readColumn(Kind.DELETE_COLUMN, family, in, qualifier.length);
+    return key;
+  }
+
+  /** A key just before every cell of a family of this row. */
+  public StoredCell beforeFamily(int family) {
+    var key = new StoredCell();
+    key.bytes = bytes;
+    key.rowFrom = rowFrom;
+    key.rowTo = rowTo;
+    key.family = family;
+    return key;
+  }
+
+  /** A key just after everything that a tombstone of this kind would cover, were it here. */
+  public StoredCell afterScopeOf(Kind scope) {
+    return switch (scope) {
+      case DELETE_ROW -> beforeFamily(Integer.MAX_VALUE);
+      case DELETE_FAMILY -> beforeFamily(family + 1);
+      case DELETE_COLUMN, PUT -> afterAllOf(Kind.PUT);
+    };
+  }
+
+  /** A key just after the cells of one kind in this column. */
+  public StoredCell afterAllOf(Kind kind) {
+    StoredCell key = copy();
+    key.kind = kind;
+    key.timestamp = -1;
+    return key;
+  }
+
+  /** A view that stays here when this one moves on. */
+  public StoredCell copy() {
+    var copy = new StoredCell();
+    copy.moveTo(this);
+    return copy;
+  }
+
+  public void moveTo(StoredCell other) {
+    bytes = other.bytes;
+    rowFrom = other.rowFrom;
+    rowTo = other.rowTo;
+    kind = other.kind;
+    family = other.family;
+    qualifierFrom = other.qualifierFrom;
+    qualifierTo = other.qualifierTo;
+    setVersion(other.timestamp, other.epoch, other.counter);
+    valueFrom = other.valueFrom;
+    valueTo = other.valueTo;
+  }
+
+  /** Moves to a row key. The qualifier and the value must then be read from the same array. */
+  public void readRow(ByteReader in, int length) {
+    bytes = in.array();
+    rowFrom = in.skip(length);
+    rowTo = rowFrom + length;
+  }
+
+  public void readColumn(Kind kind, int family, ByteReader in, int qualifierLength) {
+    this.kind = kind;
+    this.family = family;
+    qualifierFrom = in.skip(qualifierLength);
+    qualifierTo = qualifierFrom + qualifierLength;
+  }
+
+  public void setVersion(long timestamp, long epoch, long counter) {
+    this.timestamp = timestamp;
+    this.epoch = epoch;
+    this.counter = counter;
+  }
+
+  public void readValue(ByteReader in, int length) {
+    valueFrom = in.skip(length);
+    valueTo = valueFrom + length;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public int family() {
+    return family;
+  }
+
+  public long timestamp() {
+    return timestamp;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long counter() {
+    return counter;
+  }
+
+  public Sequence sequence() {
+    return new Sequence(epoch, counter);
+  }
+
+  /** The array that this cell lies in. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int rowFrom() {
+    return rowFrom;
+  }
+
+  public int rowTo() {
+    return rowTo;
+  }
+
+  public byte[] copyRow() {
+    return Arrays.copyOfRange(bytes, rowFrom, rowTo);
+  }
+
+  public byte[] copyQualifier() {
+    return Arrays.copyOfRange(bytes, qualifierFrom, qualifierTo);
+  }
+
+  public byte[] copyValue() {
+    return Arrays.copyOfRange(bytes, valueFrom, valueTo);
+  }
+
+  public ByteReader value() {
+    return new ByteReader(bytes, valueFrom, valueTo);
+  }
+
+  /** Writes the qualifier's length and then its bytes. */
+  public void writeQualifier(ByteWriter out) {
+    out.writeSized(bytes, qualifierFrom, qualifierTo);
+  }
+
+  public boolean isBeforeEndOf(KeyRange range) {
+    return range.endsAfter(bytes, rowFrom, rowTo);
+  }
+
+  public boolean hasRowOf(StoredCell other) {
+    return Arrays.equals(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+  }
+
+  public boolean hasQualifierOf(StoredCell other) {
+    return compareQualifiers(other) == 0;
+  }
+
+  public int compareRows(StoredCell other) {
+    return Arrays.compareUnsigned(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+  }
+
+  @Override
+  public int compareTo(StoredCell other) {
+    int order = compareRows(other);
+    return order != 0 ? order : compareWithinRow(other);
+  }
+
+  public int compareWithinRow(StoredCell other) {
+    if (family != other.family) {
+      return Integer.compare(family, other.family);
+    }
+    int order = compareQualifiers(other);
+    if (order != 0) {
+      return order;
+    }
+    if (kind != other.kind) {
+      return kind.compareTo(other.kind);
+    }
+    if (timestamp != other.timestamp) {
+      return Long.compare(other.timestamp, timestamp);
+    }
+    if (epoch != other.epoch) {
+      return Long.compare(other.epoch, epoch);
+    }
+    return Long.compare(other.counter, counter);
+  }
+
+  private int compareQualifiers(StoredCell other) {
+    return Arrays.compareUnsigned(
+        bytes, qualifierFrom, qualifierTo, other.bytes, other.qualifierFrom, other.qualifierTo);
+  }
+}

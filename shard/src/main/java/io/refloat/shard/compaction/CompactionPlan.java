@@ -1,0 +1,56 @@
+package io.refloat.shard.compaction;
+
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.file.SortedFile;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files to merge into one, chosen by size tiers: a file is rewritten only once the newer files
+ * together are as large. So a cell is rewritten about once each time that its shard doubles.
+ */
+public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
+  private static final int FEWEST_INPUTS = 4;
+  private static final int MOST_INPUTS = 12;
+
+  /** Smaller files count as this large: a trip to storage costs more than their bytes do. */
+  private static final long SMALL_FILE_BYTES = 64 << 10;
+
+  /** The plan for a shard's files, or null if they are fine as they are. */
+  public static @Nullable CompactionPlan of(List<SortedFile> files) {
+    if (files.size() < FEWEST_INPUTS) {
+      return null;
+    }
+    List<SortedFile> byAge =
+        files.stream().sorted(Comparator.comparing(SortedFile::newest)).toList();
+    long newerBytes = byAge.stream().mapToLong(CompactionPlan::weight).sum();
+    for (int from = 0; from + FEWEST_INPUTS <= byAge.size(); from++) {
+      newerBytes -= weight(byAge.get(from));
+      if (weight(byAge.get(from)) <= newerBytes) {
+        List<SortedFile> inputs = byAge.subList(from, Math.min(byAge.size(), from + MOST_INPUTS));
+        return new CompactionPlan(inputs, reach(inputs, files));
+      }
+    }
+    return null;
+  }
+
+  private static long weight(SortedFile file) {
+    return Math.max(file.ref().bytes(), SMALL_FILE_BYTES);
+  }
+
+  // Unflushed edits need no thought: for any one row they are later than all that is in files.
+  private static Reach reach(List<SortedFile> inputs, List<SortedFile> files) {
+    Sequence oldest = inputs.stream().map(SortedFile::oldest).reduce(Sequence.LAST, Sequence::min);
+    Sequence newest = inputs.getLast().newest();
+    List<SortedFile> notLater =
+        files.stream()
+            .filter(file -> !inputs.contains(file) && !newest.isBefore(file.oldest()))
+            .toList();
+    if (notLater.isEmpty()) {
+      return Reach.FROM_THE_START;
+    }
+    boolean allEarlier = notLater.stream().allMatch(file -> file.newest().isBefore(oldest));
+    return allEarlier ? Reach.UNBROKEN : Reach.SCATTERED;
+  }
+}

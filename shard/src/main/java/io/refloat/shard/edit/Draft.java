@@ -1,0 +1,178 @@
+package io.refloat.shard.edit;
+
+import io.refloat.shard.cells.Kind;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.model.Cell;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Schema;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out what a change does to its row. The cells of one edit share a sequence, and a tombstone
+ * hides only earlier ones, so the order of a change's mutations is settled here: a delete takes out
+ * the puts before it, and an increment becomes a put.
+ */
+public final class Draft {
+  private final Change change;
+  private final Schema schema;
+  private final long nowMicros;
+  private final long pickedTimestamp;
+  private final NavigableSet<NewCell> cells = new TreeSet<>(NewCell.ORDER);
+
+  /** The newest stored version of the columns that the change reads, until it deletes them. */
+  private final NavigableSet<NewCell> stored = new TreeSet<>(NewCell.ORDER);
+
+  private final List<Long> counters = new ArrayList<>();
+  private final Outcome.Decided outcome;
+
+  /**
+   * Evaluates a change, or throws an {@link InvalidRequestException}.
+   *
+   * @param newest the newest version of each of {@link #columnsRead} that has one
+   * @param pickedTimestamp for the puts that have none
+   */
+  public Draft(
+      Change change, Schema schema, List<Cell> newest, long nowMicros, long pickedTimestamp) {
+    this.change = change;
+    this.schema = schema;
+    this.nowMicros = nowMicros;
+    this.pickedTimestamp = pickedTimestamp;
+    for (Cell cell : newest) {
+      stored.add(version(cell.column(), cell.timestampMicros(), cell.value()));
+    }
+    outcome = decide();
+    if (!(outcome instanceof Outcome.Applied)) {
+      cells.clear();
+    }
+  }
+
+  /** The columns on whose stored values a change depends. */
+  public static List<Column> columnsRead(Change change) {
+    List<Column> columns = new ArrayList<>();
+    if (change.condition() != null) {
+      columns.add(change.condition().column());
+    }
+    for (Mutation mutation : change.mutations()) {
+      if (mutation instanceof Mutation.Increment increment) {
+        columns.add(increment.column());
+      }
+    }
+    return columns;
+  }
+
+  public Outcome.Decided outcome() {
+    return outcome;
+  }
+
+  /** The edit's bytes. Replaying them depends on nothing else, so it reads nothing. */
+  public byte[] encode(Sequence sequence) {
+    var receipt = new Receipt(change.id(), outcome, pickedTimestamp);
+    return EditFormat.encode(change.row(), sequence, receipt, cells);
+  }
+
+  // The mutations are gone through even if the condition fails, so that a bad one is always
+  // refused.
+  private Outcome.Decided decide() {
+    boolean met = change.condition() == null || isMet(change.condition());
+    boolean allCounters = true;
+    for (Mutation mutation : change.mutations()) {
+      switch (mutation) {
+        case Mutation.Put put -> put(put);
+        case Mutation.Increment increment -> allCounters &= increment(increment);
+        case Mutation.DeleteColumn(Column column) -> delete(tombstone(column));
+        case Mutation.DeleteFamily(String name) ->
+            delete(NewCell.deleteFamily(schema.named(name).id()));
+        case Mutation.DeleteRow _ -> delete(NewCell.DELETE_ROW);
+      }
+    }
+    if (!met) {
+      return new Outcome.ConditionNotMet();
+    }
+    return allCounters ? new Outcome.Applied(List.copyOf(counters)) : new Outcome.NotACounter();
+  }
+
+  private boolean isMet(Condition condition) {
+    NewCell newest = newest(condition.column());
+    return Arrays.equals(condition.value(), newest == null ? null : newest.value());
+  }
+
+  private void put(Mutation.Put put) {
+    long timestamp = put.timestampMicros().orElse(pickedTimestamp);
+    if (timestamp < 0) {
+      throw new InvalidRequestException("a timestamp cannot be negative");
+    }
+    replace(version(put.column(), timestamp, put.value()));
+  }
+
+  /** Returns false if the column holds something other than a counter. */
+  private boolean increment(Mutation.Increment increment) {
+    long sum = increment.amount();
+    long timestamp = pickedTimestamp;
+    NewCell newest = newest(increment.column());
+    if (newest != null) {
+      if (newest.value().length != Long.BYTES) {
+        return false;
+      }
+      sum += ByteBuffer.wrap(newest.value()).getLong();
+      if (newest.timestamp() > timestamp) {
+        // A client chose a timestamp in the future, and the sum must still be the newest version.
+        timestamp = Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;
+      }
+    }
+    counters.add(sum);
+    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(sum).array();
+    replace(version(increment.column(), timestamp, value));
+    return true;
+  }
+
+  private void delete(NewCell tombstone) {
+    for (NavigableSet<NewCell> set : List.of(cells, stored)) {
+      Iterator<NewCell> following = set.tailSet(tombstone, true).iterator();
+      while (following.hasNext() && tombstone.covers(following.next())) {
+        following.remove();
+      }
+    }
+    cells.add(tombstone);
+  }
+
+  private void replace(NewCell cell) {
+    cells.remove(cell);
+    cells.add(cell);
+  }
+
+  /** The column's newest version, as the mutations so far have left it. */
+  private @Nullable NewCell newest(Column column) {
+    NewCell beforeVersions = tombstone(column);
+    long lowest = schema.named(column.family()).oldestKept(nowMicros);
+    NewCell newest = null;
+    for (NavigableSet<NewCell> set : List.of(stored, cells)) {
+      NewCell first = set.higher(beforeVersions);
+      if (first != null && beforeVersions.covers(first) && first.timestamp() >= lowest) {
+        newest = first;
+        lowest = first.timestamp();
+      }
+    }
+    return newest;
+  }
+
+  private NewCell version(Column column, long timestamp, byte[] value) {
+    int family = schema.named(column.family()).id();
+    return new NewCell(Kind.PUT, family, column.qualifier(), timestamp, value);
+  }
+
+  private NewCell tombstone(Column column) {
+    return NewCell.deleteColumn(schema.named(column.family()).id(), column.qualifier());
+  }
+}

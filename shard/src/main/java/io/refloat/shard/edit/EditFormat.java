@@ -1,0 +1,128 @@
+package io.refloat.shard.edit;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.cells.Kind;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.retry.OutcomeFormat;
+import java.util.Collection;
+
+/**
+ * The layout of an edit. Each cell says how far back its edit's body begins, so that one position
+ * names a whole cell and a memory table can index edits where they lie.
+ *
+ * <pre>
+ * edit    = size of body, CRC32C of body, body
+ * body    = format, row, epoch, counter, picked timestamp, receipt, cell...
+ * receipt = client, number, number - finished below, stamp, outcome
+ * cell    = distance from the body, tag, family + 1, qualifier, timestamp if not the picked, value
+ * </pre>
+ */
+public final class EditFormat {
+  static final int FORMAT = 1;
+
+  /** The size of the body and its checksum take at most this much. */
+  static final int MAX_FRAME_BYTES = 9;
+
+  private static final int OWN_TIMESTAMP = 4;
+  private static final int USUAL_OVERHEAD = 64;
+
+  private EditFormat() {}
+
+  static byte[] encode(byte[] row, Sequence sequence, Receipt receipt, Collection<NewCell> cells) {
+    int estimate = USUAL_OVERHEAD + row.length;
+    for (NewCell cell : cells) {
+      estimate += Long.BYTES + cell.qualifier().length + cell.value().length;
+    }
+    var body = new ByteWriter(estimate);
+    body.writeByte(FORMAT);
+    body.writeSized(row, 0, row.length);
+    body.writeVarLong(sequence.epoch());
+    body.writeVarLong(sequence.counter());
+    writeReceipt(body, receipt);
+    for (NewCell cell : cells) {
+      writeCell(body, cell, receipt.pickedTimestamp());
+    }
+    var edit = new ByteWriter(body.size() + MAX_FRAME_BYTES);
+    edit.writeVarLong(body.size());
+    edit.writeInt(ByteReader.checksum(body.array(), 0, body.size()));
+    edit.write(body.array(), 0, body.size());
+    return edit.toArray();
+  }
+
+  private static void writeReceipt(ByteWriter out, Receipt receipt) {
+    ChangeId id = receipt.id();
+    out.writeLong(receipt.pickedTimestamp());
+    out.writeLong(id.client());
+    out.writeVarLong(id.number());
+    out.writeSigned(id.number() - id.finishedBelow());
+    out.writeVarLong(id.stamp());
+    OutcomeFormat.write(out, receipt.outcome());
+  }
+
+  static Receipt readReceipt(ByteReader in) {
+    long pickedTimestamp = in.readLong();
+    long client = in.readLong();
+    long number = in.readVarLong();
+    long finishedBelow = number - in.readSigned();
+    var id = new ChangeId(client, number, in.readVarLong(), finishedBelow);
+    return new Receipt(id, OutcomeFormat.read(in), pickedTimestamp);
+  }
+
+  private static void writeCell(ByteWriter out, NewCell cell, long pickedTimestamp) {
+    boolean ownTimestamp = cell.timestamp() != pickedTimestamp;
+    out.writeVarLong(out.size());
+    out.writeByte(cell.kind().code() | (ownTimestamp ? OWN_TIMESTAMP : 0));
+    out.writeVarLong(cell.family() + 1L);
+    out.writeSized(cell.qualifier(), 0, cell.qualifier().length);
+    if (ownTimestamp) {
+      out.writeVarLong(cell.timestamp());
+    }
+    out.writeSized(cell.value(), 0, cell.value().length);
+  }
+
+  static void skipCell(ByteReader in) {
+    in.readVarInt();
+    int tag = in.readByte();
+    in.readVarInt();
+    in.skip(in.readVarInt());
+    if ((tag & OWN_TIMESTAMP) != 0) {
+      in.readVarLong();
+    }
+    in.skip(in.readVarInt());
+  }
+
+  /** Moves {@code view} to the cell at {@code position}. */
+  public static void readCell(byte[] bytes, int position, StoredCell view) {
+    var in = new ByteReader(bytes, position, bytes.length);
+    var body = new ByteReader(bytes, position - in.readVarInt() + 1, position);
+    view.readRow(body, body.readVarInt());
+    long epoch = body.readVarLong();
+    long counter = body.readVarLong();
+    int tag = in.readByte();
+    view.readColumn(Kind.inTag(tag), in.readVarInt() - 1, in, in.readVarInt());
+    view.setVersion(
+        (tag & OWN_TIMESTAMP) != 0 ? in.readVarLong() : body.readLong(), epoch, counter);
+    view.readValue(in, in.readVarInt());
+  }
+
+  /** Like {@link #readCell}, but quicker, and only the row of {@code view} is valid afterwards. */
+  public static void readRow(byte[] bytes, int position, StoredCell view) {
+    int distance = new ByteReader(bytes, position, bytes.length).readVarInt();
+    var body = new ByteReader(bytes, position - distance + 1, position);
+    view.readRow(body, body.readVarInt());
+  }
+
+  /** Compares the cell at {@code position} with {@code key}, reading no more of it than it must. */
+  public static int compare(byte[] bytes, int position, StoredCell key, StoredCell scratch) {
+    readRow(bytes, position, scratch);
+    int order = scratch.compareRows(key);
+    if (order != 0) {
+      return order;
+    }
+    readCell(bytes, position, scratch);
+    return scratch.compareWithinRow(key);
+  }
+}

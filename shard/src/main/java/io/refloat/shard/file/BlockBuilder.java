@@ -1,0 +1,73 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.cells.StoredCell;
+
+/**
+ * Lays sorted cells out as a block. A row's key is stored once, whole, so that cells can be read
+ * where they lie; LZ4 takes care of shared prefixes.
+ *
+ * <pre>
+ * block = cell..., position of every 16th cell..., count of those
+ * cell  = tag, row or its position, family + 1, qualifier, timestamp, epoch, counter, value
+ * </pre>
+ */
+final class BlockBuilder {
+  static final int NEW_ROW = 4;
+
+  private static final int CELLS_PER_MARK = 16;
+
+  private final ByteWriter out = new ByteWriter(256);
+  private final ByteWriter marks = new ByteWriter(64);
+  private final StoredCell last = new StoredCell();
+  private int cells;
+  private int rowPosition;
+
+  /** Adds a cell with the key of {@code cell}, and says whether it begins a row in this block. */
+  boolean add(StoredCell cell, ByteReader value) {
+    if (cells % CELLS_PER_MARK == 0) {
+      marks.writeInt(out.size());
+    }
+    boolean newRow = cells == 0 || !cell.hasRowOf(last);
+    out.writeByte(cell.kind().code() | (newRow ? NEW_ROW : 0));
+    if (newRow) {
+      rowPosition = out.size();
+      out.writeSized(cell.array(), cell.rowFrom(), cell.rowTo());
+    } else {
+      out.writeVarLong(rowPosition);
+    }
+    out.writeVarLong(cell.family() + 1L);
+    cell.writeQualifier(out);
+    out.writeLong(cell.timestamp());
+    out.writeVarLong(cell.epoch());
+    out.writeVarLong(cell.counter());
+    out.writeSized(value.array(), value.position(), value.position() + value.remaining());
+    last.moveTo(cell);
+    cells++;
+    return newRow;
+  }
+
+  int cells() {
+    return cells;
+  }
+
+  int size() {
+    return out.size();
+  }
+
+  StoredCell last() {
+    return last;
+  }
+
+  /** Returns the block, and begins another. */
+  byte[] finish() {
+    out.write(marks.array(), 0, marks.size());
+    out.writeInt(marks.size() / Integer.BYTES);
+    byte[] block = out.toArray();
+    out.clear();
+    marks.clear();
+    cells = 0;
+    return block;
+  }
+}

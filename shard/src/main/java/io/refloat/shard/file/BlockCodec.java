@@ -1,0 +1,42 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.model.CorruptDataException;
+import java.nio.ByteBuffer;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/** A block as stored: a CRC32C of the rest, its own length, and its bytes in LZ4. */
+final class BlockCodec {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  // Plain Java: no native library to unpack and load in the middle of a recovery.
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.safeInstance().safeDecompressor();
+
+  private BlockCodec() {}
+
+  static ByteBuffer pack(byte[] block) {
+    var stored = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(block.length)];
+    int end = HEADER_BYTES + COMPRESSOR.compress(block, 0, block.length, stored, HEADER_BYTES);
+    ByteBuffer buffer = ByteBuffer.wrap(stored, 0, end).putInt(Integer.BYTES, block.length);
+    return buffer.putInt(0, ByteReader.checksum(stored, Integer.BYTES, end));
+  }
+
+  static byte[] unpack(ByteReader stored) {
+    int checksum = stored.readInt();
+    int end = stored.position() + stored.remaining();
+    if (ByteReader.checksum(stored.array(), stored.position(), end) != checksum) {
+      throw new CorruptDataException("a block fails its checksum");
+    }
+    var block = new byte[stored.readInt()];
+    int length =
+        DECOMPRESSOR.decompress(stored.array(), stored.position(), stored.remaining(), block, 0);
+    if (length != block.length) {
+      throw new CorruptDataException("a block is shorter than it says");
+    }
+    return block;
+  }
+}

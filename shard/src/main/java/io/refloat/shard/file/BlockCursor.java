@@ -1,0 +1,73 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.Kind;
+import io.refloat.shard.cells.StoredCell;
+import org.jspecify.annotations.Nullable;
+
+/** Goes forward through a block that {@link BlockBuilder} made. */
+final class BlockCursor {
+  private final byte[] block;
+  private final int marks;
+  private final int cellsEnd;
+  private final StoredCell cell = new StoredCell();
+  private int nextPosition;
+
+  BlockCursor(byte[] block) {
+    this.block = block;
+    marks = intAt(block.length - Integer.BYTES);
+    cellsEnd = block.length - (marks + 1) * Integer.BYTES;
+  }
+
+  /** The cell that the last move returned. */
+  StoredCell current() {
+    return cell;
+  }
+
+  /** Moves to the first cell not before {@code key}, which lies after the current cell. */
+  @Nullable StoredCell seek(StoredCell key) {
+    int start = nextPosition;
+    int low = 0;
+    int high = marks;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int position = intAt(cellsEnd + middle * Integer.BYTES);
+      if (position <= start || readAt(position).compareTo(key) < 0) {
+        start = Math.max(start, position);
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    nextPosition = start;
+    StoredCell found = next();
+    while (found != null && found.compareTo(key) < 0) {
+      found = next();
+    }
+    return found;
+  }
+
+  @Nullable StoredCell next() {
+    return nextPosition < cellsEnd ? readAt(nextPosition) : null;
+  }
+
+  private StoredCell readAt(int position) {
+    var in = new ByteReader(block, position, cellsEnd);
+    int tag = in.readByte();
+    if ((tag & BlockBuilder.NEW_ROW) != 0) {
+      cell.readRow(in, in.readVarInt());
+    } else {
+      var row = new ByteReader(block, in.readVarInt(), cellsEnd);
+      cell.readRow(row, row.readVarInt());
+    }
+    cell.readColumn(Kind.inTag(tag), in.readVarInt() - 1, in, in.readVarInt());
+    cell.setVersion(in.readLong(), in.readVarLong(), in.readVarLong());
+    cell.readValue(in, in.readVarInt());
+    nextPosition = in.position();
+    return cell;
+  }
+
+  private int intAt(int position) {
+    return new ByteReader(block, position, block.length).readInt();
+  }
+}

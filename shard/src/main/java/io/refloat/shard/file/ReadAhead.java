@@ -1,0 +1,37 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.storage.FileReader;
+import java.nio.ByteBuffer;
+
+/**
+ * One cursor's reads from a file. While they go steadily forward, each fetches more than the last.
+ */
+final class ReadAhead {
+  private static final int LARGEST_READ = (1 << 20) - 64;
+
+  private final FileReader file;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private long start;
+
+  ReadAhead(FileReader file) {
+    this.file = file;
+  }
+
+  ByteReader read(Extent extent) {
+    if (extent.offset() < 0 || extent.length() < 0 || extent.end() > file.length()) {
+      throw new CorruptDataException("a block lies outside the file");
+    }
+    int held = buffer.remaining();
+    if (extent.offset() < start || extent.end() > start + held) {
+      // A gap is allowed for, since cached blocks, indexes and filters are passed over.
+      boolean onward = extent.offset() >= start && extent.offset() < start + 2L * held;
+      long wanted = Math.max(extent.length(), onward ? Math.min(2L * held, LARGEST_READ) : 0);
+      buffer = file.read(extent.offset(), (int) Math.min(wanted, file.length() - extent.offset()));
+      start = extent.offset();
+    }
+    int from = buffer.position() + (int) (extent.offset() - start);
+    return ByteReader.of(buffer.slice(from, extent.length()));
+  }
+}

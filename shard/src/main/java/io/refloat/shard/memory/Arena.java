@@ -1,0 +1,53 @@
+package io.refloat.shard.memory;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Bytes that are only added to, in chunks that grow with the whole, so that a quiet table stays
+ * small. One thread writes; others may read what it has published to them.
+ */
+final class Arena {
+  private static final int SMALLEST_CHUNK = 512;
+
+  /** Below the size at which G1 gives an array whole regions of its own. */
+  private static final int LARGEST_CHUNK = 256 << 10;
+
+  private volatile byte[][] chunks = new byte[0][];
+  private int count;
+  private int used;
+  private long heapBytes;
+
+  /** Copies {@code bytes} into the chunk that is then the {@link #lastChunk}, and shows where. */
+  ByteBuffer add(byte[] bytes) {
+    if (count == 0 || chunks[count - 1].length - used < bytes.length) {
+      addChunk(bytes.length);
+    }
+    byte[] chunk = chunks[count - 1];
+    System.arraycopy(bytes, 0, chunk, used, bytes.length);
+    used += bytes.length;
+    return ByteBuffer.wrap(chunk, used - bytes.length, bytes.length);
+  }
+
+  private void addChunk(int needed) {
+    int usual = Math.clamp(heapBytes / 16, SMALLEST_CHUNK, LARGEST_CHUNK);
+    int size = needed > usual / 4 ? needed : usual;
+    byte[][] grown = count < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * count + 2);
+    grown[count++] = new byte[size];
+    chunks = grown;
+    used = 0;
+    heapBytes += size;
+  }
+
+  int lastChunk() {
+    return count - 1;
+  }
+
+  byte[] chunk(int number) {
+    return chunks[number];
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+}

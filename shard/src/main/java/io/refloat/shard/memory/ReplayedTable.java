@@ -1,0 +1,127 @@
+package io.refloat.shard.memory;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.edit.Receipt;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replayed edits, left in the arrays in which storage returned them, and an index that was sorted
+ * in one go. It never changes.
+ */
+public final class ReplayedTable implements MemoryTable {
+  private final Chunks chunks;
+  private final long[] addresses;
+  private final Sequence newest;
+  private final long heapBytes;
+
+  private ReplayedTable(Builder builder) {
+    chunks = new Chunks(builder.chunks);
+    addresses = Arrays.copyOf(builder.addresses, builder.cells);
+    newest = builder.newest;
+    heapBytes = builder.heapBytes();
+    CellSorter.sort(chunks, addresses);
+  }
+
+  @Override
+  public CellCursor cursor(long through) {
+    return new Cursor();
+  }
+
+  @Override
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Collects edits in any order. It keeps each one's whole array. */
+  public static final class Builder {
+    /** Bounds what a sort needs for scratch, and keeps well within what it can number. */
+    private static final int FULL_CELLS = 1 << 20;
+
+    private final List<byte[]> chunks = new ArrayList<>();
+    private final IntConsumer addCell = this::addCell;
+    private long[] addresses = new long[64];
+    private int cells;
+    private long chunkBytes;
+    private Sequence newest = Sequence.FIRST;
+
+    /** Adds the scanner's current edit. */
+    @SuppressWarnings("ReferenceEquality") // the very same array, not one with equal bytes
+    public Receipt add(EditScanner edit) {
+      if (chunks.isEmpty() || chunks.getLast() != edit.array()) {
+        chunks.add(edit.array());
+        chunkBytes += edit.array().length;
+      }
+      newest = newest.max(new Sequence(edit.epoch(), edit.counter()));
+      return edit.read(addCell);
+    }
+
+    private void addCell(int position) {
+      if (cells == addresses.length) {
+        addresses = Arrays.copyOf(addresses, 2 * cells);
+      }
+      addresses[cells++] = Chunks.address(chunks.size() - 1, position);
+    }
+
+    public boolean isEmpty() {
+      return cells == 0;
+    }
+
+    /** Whether it is time to build this table and begin another. */
+    public boolean isFull() {
+      return cells >= FULL_CELLS;
+    }
+
+    public long heapBytes() {
+      return chunkBytes + (long) Long.BYTES * cells;
+    }
+
+    public ReplayedTable build() {
+      return new ReplayedTable(this);
+    }
+  }
+
+  private final class Cursor implements CellCursor {
+    private final StoredCell cell = new StoredCell();
+    private int at;
+
+    @Override
+    public @Nullable StoredCell seek(StoredCell key) {
+      int notBefore = addresses.length;
+      while (at < notBefore) {
+        int middle = (at + notBefore) >>> 1;
+        if (chunks.compare(addresses[middle], key, cell) < 0) {
+          at = middle + 1;
+        } else {
+          notBefore = middle;
+        }
+      }
+      return current();
+    }
+
+    @Override
+    public @Nullable StoredCell next() {
+      at++;
+      return current();
+    }
+
+    private @Nullable StoredCell current() {
+      if (at == addresses.length) {
+        return null;
+      }
+      chunks.readCell(addresses[at], cell);
+      return cell;
+    }
+
+    @Override
+    public Sequence newest() {
+      return newest;
+    }
+  }
+}

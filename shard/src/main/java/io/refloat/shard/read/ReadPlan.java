@@ -1,0 +1,84 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Family;
+import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.Selection;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A selection, resolved against a schema at one time. */
+public final class ReadPlan {
+  /**
+   * What is wanted of one family.
+   *
+   * @param qualifiers null for all of them
+   * @param lowestTimestamp that is both selected and not expired
+   */
+  record Part(Family family, @Nullable NavigableSet<byte[]> qualifiers, long lowestTimestamp) {}
+
+  private final NavigableMap<Integer, Part> parts = new TreeMap<>();
+  private final Selection selection;
+  private final Schema schema;
+  private final long nowMicros;
+
+  /** An unknown family is an {@link InvalidRequestException}. */
+  public ReadPlan(Selection selection, Schema schema, long nowMicros) {
+    this.selection = selection;
+    this.schema = schema;
+    this.nowMicros = nowMicros;
+    if (selection.families().isEmpty() && selection.columns().isEmpty()) {
+      schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
+    }
+    for (String name : selection.families()) {
+      Family family = schema.named(name);
+      parts.put(family.id(), part(family, null));
+    }
+    for (Column column : selection.columns()) {
+      Family family = schema.named(column.family());
+      Part part =
+          parts.computeIfAbsent(
+              family.id(), _ -> part(family, new TreeSet<>(Arrays::compareUnsigned)));
+      if (part.qualifiers() != null) {
+        part.qualifiers().add(column.qualifier());
+      }
+    }
+  }
+
+  private Part part(Family family, @Nullable NavigableSet<byte[]> qualifiers) {
+    long lowest = Math.max(selection.fromMicros(), family.oldestKept(nowMicros));
+    return new Part(family, qualifiers, lowest);
+  }
+
+  /** The first wanted family whose id is at least {@code family}. */
+  @Nullable Part partFrom(int family) {
+    Map.Entry<Integer, Part> entry = parts.ceilingEntry(family);
+    return entry == null ? null : entry.getValue();
+  }
+
+  int idOf(String family) {
+    return schema.named(family).id();
+  }
+
+  boolean isTooNew(long timestamp) {
+    return selection.untilMicros() != 0 && timestamp >= selection.untilMicros();
+  }
+
+  int maxVersions() {
+    return selection.maxVersions() == 0 ? 1 : unsigned(selection.maxVersions());
+  }
+
+  int maxColumns() {
+    return selection.maxColumns() == 0 ? Integer.MAX_VALUE : unsigned(selection.maxColumns());
+  }
+
+  /** Limits are unsigned on the wire, so a negative one is merely very large. */
+  static int unsigned(int limit) {
+    return limit < 0 ? Integer.MAX_VALUE : limit;
+  }
+}

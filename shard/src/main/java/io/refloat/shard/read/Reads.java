@@ -1,0 +1,64 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.Kind;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Page;
+import io.refloat.shard.model.Row;
+import io.refloat.shard.model.Scan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Gets and scans over the cursors of a shard's sources. */
+public final class Reads {
+  private Reads() {}
+
+  /** The row of {@code beforeRow}, with no cells if there is none. */
+  public static Row row(
+      List<CellCursor> sources, StoredCell beforeRow, ReadPlan plan, long maxBytes) {
+    var cursor = new MergedCursor(sources, beforeRow);
+    return new RowReader(cursor, plan, beforeRow, maxBytes, Long.MAX_VALUE).read();
+  }
+
+  /**
+   * One page of a scan of a shard. Only a row that would fill a page alone is ever cut, so that
+   * every other is seen at one instant.
+   *
+   * @param maxMoves the page ends after this much work, even if it has found nothing
+   */
+  public static Page page(
+      List<CellCursor> sources, KeyRange shard, Scan scan, ReadPlan plan, long maxMoves) {
+    KeyRange range = scan.range().intersect(shard);
+    StoredCell start = StoredCell.beforeRow(range.start());
+    var cursor = new MergedCursor(sources, start);
+    List<Row> rows = new ArrayList<>();
+    long bytes = 0;
+    StoredCell cell;
+    while ((cell = cursor.current()) != null && cell.isBeforeEndOf(range)) {
+      if (rows.size() == scan.maxRows() || cursor.moves() >= maxMoves) {
+        return new Page(rows, cell.copyRow());
+      }
+      StoredCell afterRow = cell.afterScopeOf(Kind.DELETE_ROW);
+      var reader = new RowReader(cursor, plan, cell, scan.maxBytes(), maxMoves);
+      if (scan.afterColumn() != null && cell.hasRowOf(start)) {
+        reader.skipThrough(scan.afterColumn());
+      }
+      Row row = reader.read();
+      if (!row.cells().isEmpty()) {
+        bytes += reader.bytes();
+        boolean fits = rows.isEmpty() || (bytes <= scan.maxBytes() && !row.more());
+        if (fits) {
+          rows.add(row);
+        }
+        if (!fits || row.more()) {
+          return new Page(rows, row.key());
+        }
+      }
+      cursor.seek(afterRow);
+    }
+    return new Page(rows, Arrays.equals(range.end(), scan.range().end()) ? null : shard.end());
+  }
+}

@@ -1,0 +1,163 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.cells.Kind;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.Cell;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the row at which a cursor stands. It seeks past what is not wanted, so its cost follows the
+ * answer and the dead cells among it, not the width of the row. It leaves the cursor anywhere up to
+ * the next row.
+ */
+final class RowReader {
+  /** Counted for each cell besides its names and value, so that tiny cells fill a reply too. */
+  private static final int CELL_OVERHEAD = 24;
+
+  private final MergedCursor cursor;
+  private final ReadPlan plan;
+  private final StoredCell row;
+  private final long maxBytes;
+  private final long maxMoves;
+  private final long movesBefore;
+  private final List<Cell> cells = new ArrayList<>();
+
+  /** Cells before this key were returned by an earlier page. */
+  private StoredCell resumeAt;
+
+  private long bytes;
+  private int columns;
+  private boolean cut;
+
+  /** The row is cut once it has some cells, and has taken {@code maxBytes} or {@code maxMoves}. */
+  RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes, long maxMoves) {
+    this.cursor = cursor;
+    this.plan = plan;
+    this.row = row.beforeFamily(StoredCell.NO_FAMILY);
+    this.maxBytes = maxBytes;
+    this.maxMoves = maxMoves;
+    this.movesBefore = cursor.moves();
+    this.resumeAt = this.row;
+  }
+
+  void skipThrough(Column column) {
+    resumeAt =
+        row.beforeColumn(plan.idOf(column.family()), column.qualifier()).afterAllOf(Kind.PUT);
+  }
+
+  Row read() {
+    Sequence deleted = passTombstones(Kind.DELETE_ROW, Sequence.FIRST);
+    ReadPlan.Part part = plan.partFrom(resumeAt.family());
+    while (part != null && !isDone()) {
+      int family = part.family().id();
+      cursor.seek(row.beforeFamily(family));
+      StoredCell cell = inRow();
+      if (cell == null) {
+        break;
+      }
+      if (cell.family() == family) {
+        readFamily(part, passTombstones(Kind.DELETE_FAMILY, deleted));
+        part = plan.partFrom(family + 1);
+      } else {
+        part = plan.partFrom(cell.family());
+      }
+    }
+    return new Row(row.copyRow(), cells, cut);
+  }
+
+  /** Roughly what the row takes in a reply. */
+  long bytes() {
+    return bytes + row.rowTo() - row.rowFrom();
+  }
+
+  private void readFamily(ReadPlan.Part part, Sequence deleted) {
+    int family = part.family().id();
+    if (resumeAt.family() == family) {
+      cursor.seek(resumeAt);
+    }
+    StoredCell cell;
+    while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
+      byte[] qualifier = cell.copyQualifier();
+      byte[] wanted = part.qualifiers() == null ? qualifier : part.qualifiers().ceiling(qualifier);
+      if (wanted == null) {
+        return;
+      }
+      if (!Arrays.equals(wanted, qualifier)) {
+        cursor.seek(row.beforeColumn(family, wanted));
+      } else if (isFull()) {
+        cut = true;
+      } else {
+        StoredCell end = cell.afterScopeOf(Kind.DELETE_COLUMN);
+        var column = new Column(part.family().name(), qualifier);
+        readVersions(part, column, end, passTombstones(Kind.DELETE_COLUMN, deleted));
+        cursor.seek(end);
+      }
+    }
+  }
+
+  private void readVersions(ReadPlan.Part part, Column column, StoredCell end, Sequence deleted) {
+    int first = cells.size();
+    int allowed = ReadPlan.unsigned(part.family().maxVersions());
+    long previous = -1;
+    StoredCell cell;
+    while ((cell = cursor.current()) != null
+        && cell.compareTo(end) < 0
+        && cell.timestamp() >= part.lowestTimestamp()) {
+      // Of the puts at one timestamp the latest comes first, and replaces the others.
+      if (cell.timestamp() != previous && !cell.sequence().isBefore(deleted)) {
+        previous = cell.timestamp();
+        if (!plan.isTooNew(cell.timestamp())) {
+          add(new Cell(column, cell.timestamp(), cell.copyValue()));
+        }
+        if (--allowed == 0 || cells.size() - first == plan.maxVersions()) {
+          break;
+        }
+      }
+      cursor.next();
+    }
+    if (cells.size() > first) {
+      columns++;
+    }
+  }
+
+  /** Passes any tombstones of a kind here, and returns the latest of them and {@code deleted}. */
+  private Sequence passTombstones(Kind kind, Sequence deleted) {
+    StoredCell cell = inRow();
+    if (cell == null || cell.kind() != kind) {
+      return deleted;
+    }
+    Sequence latest = cell.sequence().max(deleted);
+    StoredCell endOfScope = cell.afterScopeOf(kind);
+    cursor.seek(cell.afterAllOf(kind));
+    cursor.skipHiddenBy(latest, endOfScope);
+    return latest;
+  }
+
+  private void add(Cell cell) {
+    cells.add(cell);
+    Column column = cell.column();
+    bytes += CELL_OVERHEAD + column.family().length() + column.qualifier().length;
+    bytes += cell.value().length;
+  }
+
+  private @Nullable StoredCell inRow() {
+    StoredCell cell = cursor.current();
+    return cell != null && cell.hasRowOf(row) ? cell : null;
+  }
+
+  // A scan resumes after the last cell that it got, so a row cannot be cut before it has one.
+  private boolean isFull() {
+    return !cells.isEmpty() && (bytes >= maxBytes || cursor.moves() - movesBefore >= maxMoves);
+  }
+
+  private boolean isDone() {
+    return cut || columns == plan.maxColumns();
+  }
+}
