@@ -58,6 +58,11 @@ public record Call(
     return outcome == Outcome.UNKNOWN ? NEVER : returned;
   }
 
+  /** The last row that the call was about, which only for a scan is not the first. */
+  public long lastRow() {
+    return kind == Kind.SCAN ? value : row;
+  }
+
   /** What this scan showed of one row. */
   public Call showing(long scannedRow, long seen) {
     return new Call(Kind.SCANNED, scannedRow, seen, argument, Outcome.OK, due, invoked, returned);

@@ -58,7 +58,7 @@ public final class HistoryCheck {
   }
 
   private static boolean reaches(Call scan, long row) {
-    return Long.compareUnsigned(row, scan.value()) <= 0;
+    return Long.compareUnsigned(row, scan.lastRow()) <= 0;
   }
 
   private static Optional<Violation> checkRow(List<Call> recorded, List<Call> covering) {

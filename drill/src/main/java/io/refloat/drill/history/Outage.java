@@ -23,7 +23,7 @@ public record Outage(RowRange rows, Window window) {
     history.forEach(
         call -> {
           int range = call.kind() == Call.Kind.SCANNED ? -1 : index.indexOf(call.row());
-          if (range >= 0) {
+          if (range >= 0 && index.ranges().get(range).contains(call.lastRow())) {
             (call.kind().writes() ? writes : reads).get(range).add(call);
           }
         });

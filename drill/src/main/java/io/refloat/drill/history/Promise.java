@@ -11,6 +11,8 @@ public enum Promise {
   ONE_WRITER,
   BACK_IN_TIME,
   WHOLE_OPERATIONS,
+  /** A valid request may time out or be pushed back, but is never called wrong. */
+  VALID_REQUEST,
   /** No promise of the store's: the check could not decide, which is never a pass. */
   DECIDED
 }

@@ -25,12 +25,19 @@ public final class RangeIndex {
 
   /** The place in {@link #ranges} of the one that holds {@code row}, or -1. */
   public int indexOf(long row) {
-    int found = Arrays.binarySearch(signedFirsts, row ^ Long.MIN_VALUE);
-    int index = found >= 0 ? found : -found - 2;
+    int index = floor(row);
     return index >= 0 && ranges.get(index).contains(row) ? index : -1;
   }
 
-  public boolean contains(long row) {
-    return indexOf(row) >= 0;
+  /** The place of the last range that begins at or before {@code row}, or -1. */
+  public int floor(long row) {
+    int found = Arrays.binarySearch(signedFirsts, row ^ Long.MIN_VALUE);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** Whether the call was about any row of these ranges. */
+  public boolean touches(Call call) {
+    int index = floor(call.lastRow());
+    return index >= 0 && Long.compareUnsigned(ranges.get(index).last(), call.row()) >= 0;
   }
 }

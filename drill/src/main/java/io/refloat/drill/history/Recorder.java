@@ -1,5 +1,6 @@
 package io.refloat.drill.history;
 
+import com.google.common.base.Suppliers;
 import io.refloat.environment.Environment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -30,7 +31,12 @@ public final class Recorder {
     this.environment = environment;
     this.originNanos = environment.nanos();
     this.sink = sink;
-    this.result = result;
+    this.result =
+        Suppliers.memoize(
+            () -> {
+              partitions.forEach(Partition::finish);
+              return result.get();
+            });
   }
 
   public static Recorder inMemory(Environment environment) {
@@ -60,9 +66,8 @@ public final class Recorder {
     partitions.get(History.partitionOf(call)).add(call);
   }
 
-  /** Ends the recording. Called once, after the last {@link #add}. */
+  /** Ends the recording, if it has not ended yet. Calls that are added later are dropped. */
   public History finish() {
-    partitions.forEach(Partition::flush);
     return result.get();
   }
 
@@ -70,6 +75,7 @@ public final class Recorder {
     private final ReentrantLock lock = new ReentrantLock();
     private final int number;
     private ByteBuffer buffer = ByteBuffer.allocate(FIRST_BLOCK_BYTES);
+    private boolean finished;
 
     Partition(int number) {
       this.number = number;
@@ -78,6 +84,9 @@ public final class Recorder {
     void add(Call call) {
       lock.lock();
       try {
+        if (finished) {
+          return;
+        }
         Block.pack(call, buffer);
         if (!buffer.hasRemaining()) {
           sink.accept(new Block(number, buffer.array()));
@@ -88,11 +97,11 @@ public final class Recorder {
       }
     }
 
-    void flush() {
+    void finish() {
       lock.lock();
       try {
         sink.accept(new Block(number, Arrays.copyOf(buffer.array(), buffer.position())));
-        buffer.clear();
+        finished = true;
       } finally {
         lock.unlock();
       }

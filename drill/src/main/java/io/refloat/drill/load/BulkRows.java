@@ -1,0 +1,177 @@
+package io.refloat.drill.load;
+
+import com.google.common.base.Preconditions;
+import io.refloat.client.BatchException;
+import io.refloat.client.Cell;
+import io.refloat.client.RefloatException;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.drill.history.Call;
+import io.refloat.drill.history.Promise;
+import io.refloat.drill.history.RowKeys;
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.history.Violation;
+import io.refloat.drill.history.Workers;
+import io.refloat.environment.Environment;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
+
+/**
+ * Writes new rows in batches as fast as the cluster takes them. They stay out of the history: two
+ * bits for each say whether it was acknowledged or refused, and scans are checked against those.
+ */
+final class BulkRows {
+  private static final int BATCH_ROWS = 1_000;
+  private static final int THREADS = 32;
+
+  private final Environment environment;
+  private final Table table;
+  private final Ledger ledger;
+  private final SplittableRandom random;
+  private final List<Written> fills = new CopyOnWriteArrayList<>();
+
+  BulkRows(Environment environment, Table table, Ledger ledger, SplittableRandom random) {
+    this.environment = environment;
+    this.table = table;
+    this.ledger = ledger;
+    this.random = random;
+  }
+
+  /** Returns how many rows were acknowledged, and throws if a whole batch fails. */
+  long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes) throws InterruptedException {
+    Written written = begin(groups, rowsEach, rowBytes);
+    int batches = Math.ceilDiv(written.fill.size(), BATCH_ROWS);
+    Workers.run(environment, "fill", Math.min(THREADS, batches), batches, written::sendBatch);
+    written.settled = true;
+    return written.acknowledged.cardinality();
+  }
+
+  private synchronized Written begin(List<List<RowRange>> groups, long rowsEach, int rowBytes) {
+    Preconditions.checkState(fills.size() < Fill.MAX_FILLS, "too many fills");
+    fills.add(new Written(new Fill(fills.size(), groups, rowsEach, random), rowBytes));
+    return fills.getLast();
+  }
+
+  /** Called just before a scan from {@code firstRow} is sent. */
+  Walk walkFrom(long firstRow) {
+    return new Walk(firstRow);
+  }
+
+  /** A bulk row's write is named after the row, by a number that does not compress. */
+  private static long numberFor(long row) {
+    return RowFormat.Shape.ONE_CELL.number(1 + (new SplittableRandom(row).nextLong() >>> 5));
+  }
+
+  private final class Written {
+    final Fill fill;
+    final int rowBytes;
+    final RowFormat format;
+    final BitSet acknowledged = new BitSet();
+    final BitSet refused = new BitSet();
+
+    /** Once set, the bits are final and may be read without the lock. */
+    volatile boolean settled;
+
+    Written(Fill fill, int rowBytes) {
+      this.fill = fill;
+      this.rowBytes = rowBytes;
+      this.format = new RowFormat(rowBytes);
+    }
+
+    void sendBatch(int batch) {
+      long from = (long) batch * BATCH_ROWS;
+      int[] numbers =
+          LongStream.range(from, Math.min(from + BATCH_ROWS, fill.size()))
+              .mapToInt(fill::numberAtTurn)
+              .toArray();
+      List<RowChange> changes =
+          Arrays.stream(numbers)
+              .mapToLong(fill::row)
+              .mapToObj(row -> format.put(row, numberFor(row)))
+              .toList();
+      try {
+        table.writeAll(changes);
+        note(numbers, Map.of());
+      } catch (BatchException e) {
+        if (e.failures().size() == numbers.length) {
+          throw e;
+        }
+        note(numbers, e.failures());
+      }
+    }
+
+    private synchronized void note(int[] numbers, Map<Integer, RefloatException> failures) {
+      for (int index = 0; index < numbers.length; index++) {
+        Call.Outcome outcome = ledger.outcomeOf(failures.get(index));
+        acknowledged.set(numbers[index], outcome == Call.Outcome.OK);
+        refused.set(numbers[index], outcome == Call.Outcome.REFUSED);
+      }
+      int count = numbers.length - failures.size();
+      ledger.acknowledgedWrites.add(count);
+      ledger.acknowledgedBytes.add((long) count * rowBytes);
+    }
+  }
+
+  /** Checks the bulk rows of one scan, which come in order of key. */
+  final class Walk {
+    private static final int UNSETTLED = -1;
+
+    /** For each fill that had settled when the scan began, the first row not yet accounted for. */
+    private final int[] next;
+
+    private Walk(long firstRow) {
+      next =
+          fills.stream()
+              .mapToInt(it -> it.settled ? countBelow(firstRow, it.fill) : UNSETTLED)
+              .toArray();
+    }
+
+    private static int countBelow(long row, Fill fill) {
+      return row == 0 ? 0 : fill.countThrough(row - 1);
+    }
+
+    void saw(long row, List<Cell> cells) {
+      int fill = Fill.fillOf(row);
+      int number = fill < fills.size() ? fills.get(fill).fill.countThrough(row) - 1 : -1;
+      if (number < 0
+          || fills.get(fill).fill.row(number) != row
+          || fills.get(fill).format.read(row, cells, ledger.findings) != numberFor(row)) {
+        report("a scan gave a bulk row that nobody wrote", row);
+      } else if (fill < next.length && next[fill] != UNSETTLED) {
+        if (fills.get(fill).refused.get(number)) {
+          report("a scan gave a bulk row whose write was refused", row);
+        }
+        expectNoneBefore(fill, number);
+        next[fill] = number + 1;
+      }
+    }
+
+    void endedAt(long lastRow) {
+      for (int fill = 0; fill < next.length; fill++) {
+        if (next[fill] != UNSETTLED) {
+          expectNoneBefore(fill, fills.get(fill).fill.countThrough(lastRow));
+        }
+      }
+    }
+
+    private void expectNoneBefore(int fill, int end) {
+      Written written = fills.get(fill);
+      int missing = written.acknowledged.nextSetBit(next[fill]);
+      if (missing >= 0 && missing < end) {
+        int count = written.acknowledged.get(missing, end).cardinality();
+        report("a scan left out " + count + " acknowledged bulk rows", written.fill.row(missing));
+      }
+    }
+
+    private void report(String summary, long row) {
+      List<String> evidence =
+          List.of("at row " + RowKeys.text(row), "seen at " + ledger.now() / 1e9 + " s");
+      ledger.findings.add(new Violation(Promise.LATEST_WRITE, summary, evidence));
+    }
+  }
+}

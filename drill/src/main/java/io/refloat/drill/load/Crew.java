@@ -1,0 +1,98 @@
+package io.refloat.drill.load;
+
+import io.refloat.client.RefloatException;
+import io.refloat.environment.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The threads of a load, and how long they keep trying once they have been told to stop. */
+final class Crew {
+  /** Twice the longest time for which a shard may be offline. */
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final Environment environment;
+  private final Ledger ledger;
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+  private final AtomicInteger working = new AtomicInteger();
+  private volatile long stoppedNanos;
+  private volatile boolean stopping;
+  private volatile boolean abandoned;
+
+  /** What one thread does. */
+  interface Work {
+    void run() throws InterruptedException;
+  }
+
+  Crew(Environment environment, Ledger ledger) {
+    this.environment = environment;
+    this.ledger = ledger;
+  }
+
+  void start(String name, Work work) {
+    working.incrementAndGet();
+    threads.add(environment.startDedicated(name, () -> run(work)));
+  }
+
+  private void run(Work work) {
+    try {
+      work.run();
+    } catch (InterruptedException | RuntimeException | Error e) {
+      ledger.noteBug(e);
+    } finally {
+      working.decrementAndGet();
+    }
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  boolean isOutOfPatience() {
+    return abandoned || (stopping && environment.since(stoppedNanos).compareTo(PATIENCE) > 0);
+  }
+
+  void sleep(Duration duration) throws InterruptedException {
+    environment.sleep(duration);
+  }
+
+  /** Repeats a call through passing failures until patience runs out. Other failures are thrown. */
+  <T> Optional<T> persist(Supplier<T> call) throws InterruptedException {
+    while (!isOutOfPatience()) {
+      try {
+        return Optional.of(call.get());
+      } catch (RefloatException e) {
+        if (!Ledger.isPassing(e)) {
+          throw e;
+        }
+        sleep(POLL);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Tells the threads to stop, and says whether they and all their requests ended in time. */
+  boolean stop() throws InterruptedException {
+    stoppedNanos = environment.nanos();
+    stopping = true;
+    BooleanSupplier ended = () -> working.get() == 0 && ledger.unanswered() == 0;
+    while (!ended.getAsBoolean()
+        && environment.since(stoppedNanos).compareTo(PATIENCE.multipliedBy(2)) < 0) {
+      sleep(POLL);
+    }
+    return ended.getAsBoolean();
+  }
+
+  /** Ends the threads without waiting for anything. */
+  void abandon() {
+    abandoned = true;
+    stopping = true;
+    threads.forEach(Thread::interrupt);
+  }
+}

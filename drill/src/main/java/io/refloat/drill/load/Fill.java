@@ -1,0 +1,100 @@
+package io.refloat.drill.load;
+
+import com.google.common.math.LongMath;
+import io.refloat.drill.history.RangeIndex;
+import io.refloat.drill.history.RowRange;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Where the rows of one bulk load lie. They are numbered in order of key and evenly spaced within
+ * each range, so a row's key and number follow from each other and nothing needs to be stored.
+ */
+final class Fill {
+  /** The last bits of a key tell its kind and then its fill, so fills may share ranges. */
+  static final int MAX_FILLS = 256;
+
+  private static final long TAG_MASK = (MAX_FILLS << RowKind.BITS) - 1;
+  private static final double UNEVENNESS = 0.8;
+
+  private final long tag;
+  private final RangeIndex ranges;
+  private final int[] firstNumbers;
+  private final long[] spacings;
+  private final long stride;
+
+  /** Gives each group of ranges {@code rowsEach} rows, which its ranges share log-normally. */
+  Fill(int fill, List<List<RowRange>> groups, long rowsEach, RandomGenerator random) {
+    tag = RowKind.BULK.rowAt((long) fill << RowKind.BITS);
+    Map<RowRange, Long> counts = new HashMap<>();
+    groups.forEach(group -> share(rowsEach, group, random, counts));
+    counts.values().removeIf(count -> count == 0);
+    ranges = new RangeIndex(counts.keySet());
+    firstNumbers = new int[counts.size() + 1];
+    spacings = new long[counts.size()];
+    for (int index = 0; index < spacings.length; index++) {
+      RowRange range = ranges.ranges().get(index);
+      long count = counts.getOrDefault(range, 0L);
+      firstNumbers[index + 1] = Math.toIntExact(firstNumbers[index] + count);
+      spacings[index] = Long.divideUnsigned(range.last() - range.first(), count + 2) & ~TAG_MASK;
+      if (spacings[index] == 0) {
+        throw new IllegalArgumentException(count + " rows do not fit in " + range);
+      }
+    }
+    long golden = (long) (size() * 0.618) + 1;
+    while (size() > 0 && LongMath.gcd(golden, size()) != 1) {
+      golden++;
+    }
+    stride = golden;
+  }
+
+  private static void share(
+      long rows, List<RowRange> group, RandomGenerator random, Map<RowRange, Long> counts) {
+    var sums = new double[group.size() + 1];
+    for (int index = 0; index < group.size(); index++) {
+      sums[index + 1] = sums[index] + Math.exp(random.nextGaussian(0, UNEVENNESS));
+    }
+    long given = 0;
+    for (int index = 0; index < group.size(); index++) {
+      long upTo = Math.round(rows * (sums[index + 1] / sums[group.size()]));
+      counts.put(group.get(index), upTo - given);
+      given = upTo;
+    }
+  }
+
+  static int fillOf(long row) {
+    return (int) ((row & TAG_MASK) >>> RowKind.BITS);
+  }
+
+  int size() {
+    return firstNumbers[spacings.length];
+  }
+
+  /** The row to send in this turn. Successive turns jump across all the ranges. */
+  int numberAtTurn(long turn) {
+    return (int) (turn * stride % size());
+  }
+
+  long row(int number) {
+    int found = Arrays.binarySearch(firstNumbers, number);
+    int index = found >= 0 ? found : -found - 2;
+    return firstRow(index) + (number - firstNumbers[index]) * spacings[index];
+  }
+
+  /** How many of the rows are at or below {@code row}. */
+  int countThrough(long row) {
+    int index = ranges.floor(row);
+    if (index < 0 || Long.compareUnsigned(row, firstRow(index)) < 0) {
+      return firstNumbers[Math.max(index, 0)];
+    }
+    long within = Long.divideUnsigned(row - firstRow(index), spacings[index]) + 1;
+    return (int) Math.min(firstNumbers[index] + within, firstNumbers[index + 1]);
+  }
+
+  private long firstRow(int index) {
+    return ((ranges.ranges().get(index).first() + spacings[index]) & ~TAG_MASK) | tag;
+  }
+}

@@ -1,0 +1,105 @@
+package io.refloat.drill.load;
+
+import com.google.common.base.Throwables;
+import io.refloat.client.RefloatException;
+import io.refloat.drill.history.Call;
+import io.refloat.drill.history.Findings;
+import io.refloat.drill.history.Promise;
+import io.refloat.drill.history.Recorder;
+import io.refloat.drill.history.Violation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What the workloads of one load share: its record, findings and totals. Safe from any thread. */
+final class Ledger {
+  final Recorder recorder;
+  final RowFormat format;
+  final Findings findings = new Findings();
+  final LongAdder acknowledgedWrites = new LongAdder();
+  final LongAdder acknowledgedBytes = new LongAdder();
+
+  private final AtomicLong serials = new AtomicLong();
+  private final AtomicLong unanswered = new AtomicLong();
+
+  Ledger(Recorder recorder, RowFormat format) {
+    this.recorder = recorder;
+    this.format = format;
+  }
+
+  long now() {
+    return recorder.now();
+  }
+
+  /** A number that no other write has. */
+  long nextNumber(RowFormat.Shape shape) {
+    return shape.number(serials.incrementAndGet());
+  }
+
+  long unanswered() {
+    return unanswered.get();
+  }
+
+  /** Records the call that {@code describe} makes of a request's result, or of its failure. */
+  <T> CompletableFuture<Call> record(
+      CompletableFuture<T> request, BiFunction<@Nullable T, @Nullable Throwable, Call> describe) {
+    unanswered.incrementAndGet();
+    return request.handle(
+        (result, failure) -> {
+          try {
+            return add(describe.apply(result, failure));
+          } catch (RuntimeException e) {
+            noteBug(e);
+            throw e;
+          } finally {
+            unanswered.decrementAndGet();
+          }
+        });
+  }
+
+  private Call add(Call call) {
+    recorder.add(call);
+    if (call.kind().writes() && call.outcome() == Call.Outcome.OK) {
+      acknowledgedWrites.increment();
+      acknowledgedBytes.add(format.bytesOf(call));
+    }
+    return call;
+  }
+
+  /** What the failure of a valid request means. One that no fault can excuse is reported. */
+  Call.Outcome outcomeOf(@Nullable Throwable failure) {
+    if (failure == null) {
+      return Call.Outcome.OK;
+    }
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof RefloatException told) {
+        if (!isPassing(told)) {
+          findings.add(
+              Violation.of(Promise.VALID_REQUEST, "it failed as " + told.code(), List.of(told)));
+        }
+        return told.effect() == RefloatException.Effect.NONE
+            ? Call.Outcome.REFUSED
+            : Call.Outcome.UNKNOWN;
+      }
+    }
+    noteBug(failure);
+    return Call.Outcome.UNKNOWN;
+  }
+
+  /** Whether faults or load can explain the failure, so that trying again makes sense. */
+  static boolean isPassing(RefloatException failure) {
+    return switch (failure.code()) {
+      case TIMED_OUT, OVERLOADED, FORGOTTEN, ABORTED -> true;
+      case INVALID, NOT_FOUND, ALREADY_EXISTS, ROW_TOO_LARGE, ROLLED_BACK, INTERNAL -> false;
+    };
+  }
+
+  /** The record has a hole, so it must not pass. */
+  void noteBug(Throwable failure) {
+    List<String> trace = Throwables.getStackTraceAsString(failure).lines().limit(8).toList();
+    findings.add(new Violation(Promise.DECIDED, "a workload failed", trace));
+  }
+}

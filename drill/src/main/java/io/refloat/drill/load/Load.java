@@ -1,0 +1,259 @@
+package io.refloat.drill.load;
+
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
+import io.refloat.client.ShardInfo;
+import io.refloat.client.Table;
+import io.refloat.drill.history.Call;
+import io.refloat.drill.history.History;
+import io.refloat.drill.history.HistoryCheck;
+import io.refloat.drill.history.OperationCheck;
+import io.refloat.drill.history.Outage;
+import io.refloat.drill.history.OwnerCheck;
+import io.refloat.drill.history.Promise;
+import io.refloat.drill.history.Recorder;
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.history.TableCall;
+import io.refloat.drill.history.Violation;
+import io.refloat.drill.history.Window;
+import io.refloat.drill.history.Workers;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.ServerLocation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+
+/**
+ * Recorded load on a table of its own, and the check of that record against docs/promises.md.
+ *
+ * {@snippet :
+ * try (Load load = Load.create(environment, client, LoadPlan.of(seed, 1_200, 10_000))) {
+ *   load.startTraffic();
+ *   // Cause faults, and heal them.
+ *   List<Violation> violations = load.verify().violations();
+ * }
+ * }
+ *
+ * <p>Call it from one thread; {@link #now} and the totals may be read from any.
+ */
+public final class Load implements AutoCloseable {
+  private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(60);
+  private static final int SIDE_TABLES = 2;
+  private static final int SIDE_TABLE_SHARDS = 4;
+  private static final int STRAIGHT_ROWS = 4;
+  private static final int CHECK_THREADS = 8;
+  private static final int SCAN_THREADS = 16;
+  private static final int ROWS_PER_SCAN = 20_000;
+
+  private final Environment environment;
+  private final RefloatClient client;
+  private final LoadPlan plan;
+  private final SplittableRandom random;
+  private final KeySpread spread;
+  private final Ledger ledger;
+  private final Crew crew;
+  private final BulkRows bulk;
+  private final Requests requests;
+  private final List<WatchedTable> watched = new ArrayList<>();
+  private final List<Window> excused = new ArrayList<>();
+  private final List<Window> fullScans = new ArrayList<>();
+  private final List<RowRange> firstShards;
+
+  private Load(Environment environment, RefloatClient client, LoadPlan plan) {
+    this.environment = environment;
+    this.client = client;
+    this.plan = plan;
+    firstShards = shards().stream().map(Load::rowsOf).toList();
+    random = new SplittableRandom(plan.seed());
+    spread = new KeySpread(random.nextLong());
+    var format = new RowFormat(plan.rowBytes());
+    Path file = plan.historyFile();
+    Recorder recorder =
+        file == null ? Recorder.inMemory(environment) : Recorder.onDisk(environment, file);
+    ledger = new Ledger(recorder, format);
+    crew = new Crew(environment, ledger);
+    Table table = client.table(plan.table());
+    bulk = new BulkRows(environment, table, ledger, random.split());
+    requests = new Requests(table, ledger, bulk);
+  }
+
+  /** Creates the plan's table, which must not exist. The client stays the caller's to close. */
+  public static Load create(Environment environment, RefloatClient client, LoadPlan plan) {
+    client
+        .admin()
+        .run(
+            OperationRequest.createTable(
+                plan.table(), RowFormat.FAMILIES, OperationRequest.evenHexSplits(plan.shards())));
+    return new Load(environment, client, plan);
+  }
+
+  public static RowRange rowsOf(ShardInfo shard) {
+    return RowRange.ofKeys(shard.start().toByteArray(), shard.end().toByteArray());
+  }
+
+  /** The table's shards, as the coordinator has them now. */
+  public List<ShardInfo> shards() {
+    return client.admin().shards(plan.table());
+  }
+
+  /** The clock of the record, in nanoseconds. */
+  public long now() {
+    return ledger.now();
+  }
+
+  public long acknowledgedWrites() {
+    return ledger.acknowledgedWrites.sum();
+  }
+
+  /** The keys and values of the acknowledged writes. */
+  public long acknowledgedBytes() {
+    return ledger.acknowledgedBytes.sum();
+  }
+
+  /**
+   * Writes {@code rowsEach} new, incompressible rows into each group of ranges (one server's
+   * shards, say), unevenly within a group, as fast as the cluster takes them. No two ranges may
+   * overlap, but a later call may use them again. Returns how many rows were acknowledged.
+   */
+  public long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes)
+      throws InterruptedException {
+    return bulk.fill(groups, rowsEach, rowBytes);
+  }
+
+  /** Starts the plan's open-loop traffic. Called at most once. */
+  public void startTraffic() {
+    new Traffic(plan, requests, ledger, spread).start(crew, random);
+  }
+
+  /**
+   * Starts random splits, merges, moves, alters and cancels on the table, and on side tables that
+   * are also dropped and created. Each table rests for {@code pause} between bursts. Called at most
+   * once, and only if nothing else runs operations on the table.
+   */
+  public void startOperations(Duration pause) {
+    startOperations(plan.table(), plan.shards(), false, pause);
+    for (int side = 1; side <= SIDE_TABLES; side++) {
+      startOperations(plan.table() + "-side-" + side, SIDE_TABLE_SHARDS, true, pause);
+    }
+  }
+
+  private void startOperations(String name, int shards, boolean side, Duration pause) {
+    var table = new WatchedTable(client, name, side, crew, ledger);
+    watched.add(table);
+    var chooser = new OperationChooser(name, shards, side, spread, random.split());
+    var stream = new OperationStream(environment, client.admin(), crew, ledger, table);
+    SplittableRandom own = random.split();
+    crew.start("operations-" + name, () -> stream.run(chooser, pause, own));
+  }
+
+  /** Starts sending straight to a server for shards that it has now, whatever becomes of them. */
+  public StraightTraffic sendStraightTo(String server, Network network) {
+    var targets = new ArrayList<StraightTraffic.Target>();
+    ServerLocation found = null;
+    for (ShardInfo shard : shards()) {
+      ServerLocation owner = shard.server();
+      if (owner != null && owner.getName().equals(server) && targets.size() < STRAIGHT_ROWS) {
+        found = owner;
+        long row = RowKind.OVERWRITTEN.rowAt(KeySpread.within(rowsOf(shard), random));
+        targets.add(new StraightTraffic.Target(shard.id(), row, new OwnerCheck(ledger.findings)));
+      }
+    }
+    if (found == null) {
+      throw new IllegalArgumentException(server + " has no shard of " + plan.table());
+    }
+    var traffic = new StraightTraffic(environment, network, found, targets, requests, ledger);
+    traffic.start(crew, this::shards);
+    return traffic;
+  }
+
+  /** Before a fault: writes the rows by which each range's blackout will be measured. */
+  public Canaries plantCanaries(List<RowRange> ranges) {
+    return new Canaries(ranges, requests, ledger, random);
+  }
+
+  /** Shards may be offline in this window, in which the faults left too little to serve with. */
+  public void excuseOutages(Window window) {
+    excused.add(window);
+  }
+
+  /** Stops all that was started, and waits for its requests and operations. Heal faults first. */
+  public void stop() throws InterruptedException {
+    if (!crew.isStopping() && !crew.stop()) {
+      String summary = "the load did not end; " + ledger.unanswered() + " requests are unanswered";
+      ledger.findings.add(new Violation(Promise.BACK_IN_TIME, summary, List.of()));
+    }
+  }
+
+  /**
+   * Stops, and adds a scan of the whole table to the record. {@link #verify} does this too, so a
+   * drill calls it only for a scan before one more fault.
+   */
+  public void scanAll() throws InterruptedException {
+    stop();
+    long from = now();
+    List<RowRange> parts =
+        RowRange.ALL.cut(Math.clamp(acknowledgedWrites() / ROWS_PER_SCAN, 4, 4_096));
+    int threads = Math.min(SCAN_THREADS, parts.size());
+    var failed = new AtomicBoolean();
+    Workers.run(
+        environment, "full-scan", threads, parts.size(), part -> scan(parts.get(part), failed));
+    fullScans.add(new Window(from, now()));
+  }
+
+  /** One failure is enough: each further one would take the client's whole timeout. */
+  private void scan(RowRange range, AtomicBoolean failed) {
+    if (!failed.get()) {
+      Call scan = requests.wholeScan(range);
+      if (scan.outcome() != Call.Outcome.OK) {
+        failed.set(true);
+        ledger.findings.add(
+            Violation.of(Promise.BACK_IN_TIME, "the table cannot be scanned", List.of(scan)));
+      }
+    }
+  }
+
+  /** Stops, scans the whole table and checks everything that was recorded. Called once. */
+  public LoadReport verify() throws InterruptedException {
+    scanAll();
+    List<TableCall> operations = checkOperations();
+    History history = ledger.recorder.finish();
+    HistoryCheck.check(environment, CHECK_THREADS, history, ledger.findings);
+    List<Window> notCounted = Stream.concat(excused.stream(), fullScans.stream()).toList();
+    Outage.longest(history, firstShards, notCounted)
+        .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.findings));
+    return new LoadReport(
+        ledger.findings.violations(),
+        acknowledgedWrites(),
+        operations,
+        history,
+        List.copyOf(fullScans));
+  }
+
+  private List<TableCall> checkOperations() {
+    try {
+      watched.forEach(WatchedTable::lookOnce);
+    } catch (RefloatException e) {
+      ledger.findings.add(
+          Violation.of(Promise.BACK_IN_TIME, "cannot take a last look at a table", List.of(e)));
+    }
+    List<TableCall> calls = watched.stream().flatMap(table -> table.calls().stream()).toList();
+    OperationCheck.check(calls, ledger.findings);
+    return calls.stream()
+        .filter(
+            it -> !(it.action() instanceof TableCall.Look || it.action() instanceof TableCall.Mark))
+        .toList();
+  }
+
+  /** Abandons whatever still runs. The history's file stays the caller's to delete. */
+  @Override
+  public void close() {
+    crew.abandon();
+    ledger.recorder.finish();
+  }
+}

@@ -1,0 +1,47 @@
+package io.refloat.drill.load;
+
+import com.google.common.base.Preconditions;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table that a {@link Load} creates, and its traffic.
+ *
+ * @param rowBytes key and value of a row with one cell
+ * @param historyFile where calls are recorded, at 50 bytes each; null keeps them in the heap
+ */
+public record LoadPlan(
+    long seed,
+    String table,
+    int shards,
+    int writesPerSecond,
+    int writesPerRead,
+    int rowBytes,
+    @Nullable Path historyFile) {
+  public LoadPlan {
+    Preconditions.checkArgument(
+        shards > 0 && writesPerSecond > 0 && writesPerRead > 0, "counts must be positive");
+  }
+
+  /** Rows of 200 bytes, one read to twenty writes, and a history in the heap. */
+  public static LoadPlan of(long seed, int shards, int writesPerSecond) {
+    return new LoadPlan(seed, "load", shards, writesPerSecond, 20, 200, null);
+  }
+
+  public LoadPlan withTable(String name) {
+    return new LoadPlan(seed, name, shards, writesPerSecond, writesPerRead, rowBytes, historyFile);
+  }
+
+  /** More reads catch more stale answers, so a drill that hunts bugs wants 2 or 3. */
+  public LoadPlan withWritesPerRead(int writes) {
+    return new LoadPlan(seed, table, shards, writesPerSecond, writes, rowBytes, historyFile);
+  }
+
+  public LoadPlan withRowBytes(int bytes) {
+    return new LoadPlan(seed, table, shards, writesPerSecond, writesPerRead, bytes, historyFile);
+  }
+
+  public LoadPlan withHistoryFile(Path file) {
+    return new LoadPlan(seed, table, shards, writesPerSecond, writesPerRead, rowBytes, file);
+  }
+}

@@ -1,0 +1,53 @@
+package io.refloat.drill.load;
+
+import io.refloat.drill.history.Call;
+import io.refloat.drill.history.History;
+import io.refloat.drill.history.Latencies;
+import io.refloat.drill.history.Outage;
+import io.refloat.drill.history.RangeIndex;
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.history.TableCall;
+import io.refloat.drill.history.Violation;
+import io.refloat.drill.history.Window;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What a load recorded, and what is wrong with it. Each query reads the history once, so its file
+ * must still be there. Times are those of {@link Load#now}.
+ *
+ * @param violations empty if every promise was kept
+ * @param operations the splits, merges and so on that were submitted
+ * @param fullScans when the whole table was being scanned, which the queries leave out
+ */
+public record LoadReport(
+    List<Violation> violations,
+    long acknowledgedWrites,
+    List<TableCall> operations,
+    History history,
+    List<Window> fullScans) {
+  public long operationsThat(TableCall.Ending ending) {
+    return operations.stream().filter(call -> call.ending() == ending).count();
+  }
+
+  /** For example {@code latencies(call -> call.kind().writes() && window.overlaps(call))}. */
+  public Latencies latencies(Predicate<Call> chosen) {
+    return Latencies.of(history, call -> chosen.test(call) && !isOfAFullScan(call));
+  }
+
+  /** The latencies, during {@code window}, of the calls that touched none of {@code orphans}. */
+  public Latencies bystanders(Collection<RowRange> orphans, Window window) {
+    var index = new RangeIndex(orphans);
+    return latencies(call -> window.overlaps(call) && !index.touches(call));
+  }
+
+  /** The longest outage of each of some disjoint ranges, in order of key. */
+  public List<Outage> outages(Collection<RowRange> ranges) {
+    return Outage.longest(history, ranges, fullScans);
+  }
+
+  private boolean isOfAFullScan(Call call) {
+    return call.kind() == Call.Kind.SCAN && fullScans.stream().anyMatch(it -> it.overlaps(call));
+  }
+}

@@ -1,0 +1,123 @@
+package io.refloat.drill.load;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.Row;
+import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
+import io.refloat.client.Scanner;
+import io.refloat.client.Table;
+import io.refloat.drill.history.Call;
+import io.refloat.drill.history.Call.Kind;
+import io.refloat.drill.history.Call.Outcome;
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.load.RowFormat.Shape;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends single requests through the client, and records each. Nothing here blocks, and each future
+ * gives the recorded call however the request ended.
+ */
+final class Requests {
+  static final int SHORT_SCAN_ROWS = 10;
+
+  private final Table table;
+  private final RowFormat format;
+  private final Ledger ledger;
+  private final BulkRows bulk;
+
+  Requests(Table table, Ledger ledger, BulkRows bulk) {
+    this.table = table;
+    this.format = ledger.format;
+    this.ledger = ledger;
+    this.bulk = bulk;
+  }
+
+  CompletableFuture<Call> put(long row, Shape shape, long due) {
+    long number = ledger.nextNumber(shape);
+    return write(Kind.PUT, row, number, 0, format.put(row, number), due);
+  }
+
+  CompletableFuture<Call> checkAndPut(long row, long expected, long due) {
+    long number = ledger.nextNumber(Shape.ONE_CELL);
+    RowChange change = format.checkAndPut(row, expected, number);
+    return write(Kind.CHECK_AND_PUT, row, number, expected, change, due);
+  }
+
+  CompletableFuture<Call> delete(long row, long due) {
+    RowChange change = RowChange.of(RowFormat.key(row)).deleteRow();
+    return write(Kind.DELETE, row, Call.ABSENT, 0, change, due);
+  }
+
+  CompletableFuture<Call> increment(long row, long due) {
+    RowChange change =
+        RowChange.of(RowFormat.key(row)).increment(RowFormat.FAMILY, RowFormat.QUALIFIER, 1);
+    return write(Kind.INCREMENT, row, 0, 0, change, due);
+  }
+
+  private CompletableFuture<Call> write(
+      Kind kind, long row, long number, long expected, RowChange change, long due) {
+    long invoked = ledger.now();
+    return ledger.record(
+        table.writeAsync(change),
+        (result, failure) -> {
+          Outcome outcome =
+              result == null || result.applied() ? ledger.outcomeOf(failure) : Outcome.NOT_MET;
+          long value =
+              result != null && kind == Kind.INCREMENT ? result.counters().getFirst() : number;
+          return new Call(kind, row, value, expected, outcome, due, invoked, ledger.now());
+        });
+  }
+
+  CompletableFuture<Call> get(long row, long due) {
+    long invoked = ledger.now();
+    return ledger.record(
+        table
+            .getAsync(RowFormat.key(row), RowFormat.EVERYTHING)
+            .thenApply(it -> it.map(Row::cells).orElse(List.of())),
+        (cells, failure) -> {
+          long returned = ledger.now();
+          long value = cells == null ? Call.ABSENT : format.read(row, cells, ledger.findings);
+          return new Call(
+              Kind.GET, row, value, 0, ledger.outcomeOf(failure), due, invoked, returned);
+        });
+  }
+
+  CompletableFuture<Call> shortScan(RowRange range, long due) {
+    var audit = new ScanAudit(range, SHORT_SCAN_ROWS, due, ledger, bulk);
+    return ledger.record(
+        pages(scanner(range, SHORT_SCAN_ROWS), audit), (_, failure) -> audit.finish(failure));
+  }
+
+  /** Blocks, because so many rows should not be checked on the client's threads. */
+  Call wholeScan(RowRange range) {
+    var audit = new ScanAudit(range, Long.MAX_VALUE, ledger.now(), ledger, bulk);
+    var scanned = new CompletableFuture<Void>();
+    try {
+      scanner(range, Long.MAX_VALUE).forEach(audit::accept);
+      scanned.complete(null);
+    } catch (RuntimeException e) {
+      scanned.completeExceptionally(e);
+    }
+    return ledger.record(scanned, (_, failure) -> audit.finish(failure)).join();
+  }
+
+  private Scanner scanner(RowRange range, long limit) {
+    // From the very start, so that a key below every recorded one is seen too.
+    ByteString start = range.first() == 0 ? ByteString.EMPTY : RowFormat.key(range.first());
+    Scan scan = Scan.range(start, ByteString.copyFrom(range.endKey()));
+    return table.scan(scan.select(RowFormat.EVERYTHING).limit(limit));
+  }
+
+  private static CompletableFuture<Void> pages(Scanner scanner, ScanAudit audit) {
+    return scanner
+        .nextPageAsync()
+        .thenCompose(
+            rows -> {
+              rows.forEach(audit::accept);
+              return rows.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : pages(scanner, audit);
+            });
+  }
+}
