@@ -1,0 +1,230 @@
+package io.refloat.fileservice.node;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.AppendReply;
+import io.refloat.protocol.files.AppendRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One writer's stream to one copy. The network thread only queues requests. A disk thread takes all
+ * that have queued, writes them, syncs once and answers once: that is the group commit.
+ */
+final class AppendStream extends ServerCall.Listener<AppendRequest> {
+  private static final Logger log = LoggerFactory.getLogger(AppendStream.class);
+
+  /** Past either bound no more is read, and the network pushes back on the writer. */
+  private static final int MAX_QUEUED_BYTES = 2 << 20;
+
+  private static final int MAX_QUEUED_REQUESTS = 1024;
+
+  private final ServerCall<AppendRequest, AppendReply> call;
+  private final Host host;
+
+  // Guarded by this.
+  private List<AppendRequest> queued = new ArrayList<>();
+  private long queuedBytes;
+  private boolean inputEnded;
+  private boolean diskThreadBusy;
+
+  // Used by one disk thread at a time.
+  private @Nullable Target target;
+  private FrameRange written = FrameRange.EMPTY;
+  private long syncedLength;
+  private boolean ended;
+
+  /** What the streams of one node share. */
+  record Host(
+      String name,
+      CopyStore store,
+      CopyFolder folder,
+      Executor diskThreads,
+      Runnable onStreamEnded) {}
+
+  private record Target(SegmentId segment, LiveCopy copy, CopyFile file) {}
+
+  AppendStream(ServerCall<AppendRequest, AppendReply> call, Host host) {
+    this.call = call;
+    this.host = host;
+    call.sendHeaders(new Metadata());
+    call.request(1);
+  }
+
+  @Override
+  public void onMessage(AppendRequest request) {
+    boolean room;
+    synchronized (this) {
+      queued.add(request);
+      queuedBytes += request.getFrames().size();
+      room = hasRoom();
+    }
+    if (room) {
+      call.request(1);
+    }
+    wakeDiskThread();
+  }
+
+  @Override
+  public void onHalfClose() {
+    synchronized (this) {
+      inputEnded = true;
+    }
+    wakeDiskThread();
+  }
+
+  @Override
+  public void onCancel() {
+    onHalfClose();
+  }
+
+  private boolean hasRoom() {
+    return queuedBytes < MAX_QUEUED_BYTES && queued.size() < MAX_QUEUED_REQUESTS;
+  }
+
+  private void wakeDiskThread() {
+    synchronized (this) {
+      if (diskThreadBusy) {
+        return;
+      }
+      diskThreadBusy = true;
+    }
+    takeTurn();
+  }
+
+  private void takeTurn() {
+    try {
+      host.diskThreads().execute(this::serveQueued);
+    } catch (RejectedExecutionException e) {
+      end(Status.UNAVAILABLE.withDescription("the node is shutting down"));
+    }
+  }
+
+  /** Serves one group, then goes to the back of the line so that no stream holds a thread. */
+  private void serveQueued() {
+    List<AppendRequest> group;
+    boolean wasFull;
+    boolean last;
+    synchronized (this) {
+      wasFull = !hasRoom();
+      last = inputEnded;
+      group = queued;
+      queued = new ArrayList<>();
+      queuedBytes = 0;
+    }
+    if (wasFull) {
+      call.request(1);
+    }
+    serve(group, last);
+    synchronized (this) {
+      if (ended || (queued.isEmpty() && !inputEnded)) {
+        diskThreadBusy = ended;
+        return;
+      }
+    }
+    takeTurn();
+  }
+
+  private void serve(List<AppendRequest> group, boolean last) {
+    try {
+      if (!group.isEmpty()) {
+        store(target == null ? open(group.getFirst()) : target, group);
+      }
+      if (last) {
+        end(Status.OK);
+      }
+    } catch (IOException e) {
+      // After a failed sync the page cache may hold what the disk does not: never try again.
+      host.store().writeFailed(e);
+      end(Refusals.diskFailed(e).getStatus());
+    } catch (RuntimeException e) {
+      end(Status.fromThrowable(e));
+    }
+  }
+
+  private Target open(AppendRequest first) throws IOException {
+    Refusals.checkAddressee(host.name(), first.getNode());
+    SegmentId segment = SegmentId.of(first.getSegment());
+    LiveCopy copy = host.store().live(segment).orElseThrow(() -> Refusals.tokenGone(segment));
+    if (!copy.claim(first.getToken())) {
+      throw Refusals.tokenGone(segment);
+    }
+    target = new Target(segment, copy, host.folder().open(segment));
+    return target;
+  }
+
+  private void store(Target to, List<AppendRequest> group) throws IOException {
+    if (to.copy.isRevoked()) {
+      throw Refusals.tokenGone(to.segment);
+    }
+    long before = written.length();
+    boolean sync = false;
+    for (AppendRequest request : group) {
+      to.copy.recordAcknowledged(FrameRange.of(request.getAcknowledged()));
+      write(to, request);
+      sync |= request.getSync();
+    }
+    if (sync) {
+      sync(to);
+    }
+    if (sync || written.length() > before) {
+      call.sendMessage(
+          AppendReply.newBuilder().setWritten(written.length()).setSynced(syncedLength).build());
+    }
+  }
+
+  private void write(Target to, AppendRequest request) throws IOException {
+    Frames frames =
+        Frames.validPrefix(
+            to.segment, written.nextNumber(), request.getFrames().asReadOnlyByteBuffer());
+    if (frames.range().length() != request.getFrames().size()) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("damaged or misplaced frames for segment " + to.segment)
+          .asRuntimeException();
+    }
+    to.file.write(written.length(), frames);
+    written = written.plus(frames.range());
+  }
+
+  private void sync(Target to) throws IOException {
+    to.file.sync();
+    if (syncedLength == 0 && !to.copy.forLog()) {
+      host.folder().syncName(to.segment);
+    }
+    if (!to.copy.recordSynced(written)) {
+      throw Refusals.tokenGone(to.segment);
+    }
+    syncedLength = written.length();
+  }
+
+  private void end(Status status) {
+    ended = true;
+    if (target != null) {
+      release(target);
+    }
+    host.onStreamEnded().run();
+    call.close(status, new Metadata());
+  }
+
+  private void release(Target from) {
+    from.copy.revoke();
+    if (!from.copy.forLog()) {
+      host.store().forget(from.segment);
+    }
+    try {
+      from.file.close();
+    } catch (IOException e) {
+      log.warn("Cannot close the copy of {}: {}", from.segment, e.toString());
+    }
+  }
+}

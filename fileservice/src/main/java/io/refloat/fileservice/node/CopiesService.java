@@ -1,0 +1,234 @@
+package io.refloat.fileservice.node;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.files.AppendReply;
+import io.refloat.protocol.files.AppendRequest;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.CreateReply;
+import io.refloat.protocol.files.CreateRequest;
+import io.refloat.protocol.files.DeleteCopiesReply;
+import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.FetchReply;
+import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
+import io.refloat.protocol.files.InventoryReply;
+import io.refloat.protocol.files.InventoryRequest;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import io.refloat.protocol.files.RevokeReply;
+import io.refloat.protocol.files.RevokeReply.Standing;
+import io.refloat.protocol.files.RevokeRequest;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * The calls of {@code file_node.proto}. Each kind of work has threads of its own, so that a backlog
+ * of reads or repairs never delays an append or a fence.
+ */
+final class CopiesService implements AutoCloseable {
+  /** Also the bound on files held open. */
+  private static final int MAX_STREAMS = 2048;
+
+  private static final int MAX_READ_BYTES = 4 << 20;
+  private static final int MAX_FOLLOW_MILLIS = 5_000;
+
+  private final String name;
+  private final CopyStore store;
+  private final CopyFolder folder;
+  private final Fetcher fetcher;
+  private final Scrubber scrubber;
+  private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
+  private final DiskThreads writes = new DiskThreads("write", 64);
+  private final DiskThreads reads = new DiskThreads("read", 16);
+  private final DiskThreads urgentFetches = new DiskThreads("fetch", 16);
+  private final DiskThreads repairs = new DiskThreads("repair", 4);
+  private final DiskThreads chores = new DiskThreads("chore", 2);
+
+  CopiesService(
+      String name, CopyStore store, CopyFolder folder, Fetcher fetcher, Scrubber scrubber) {
+    this.name = name;
+    this.store = store;
+    this.folder = folder;
+    this.fetcher = fetcher;
+    this.scrubber = scrubber;
+  }
+
+  Routes routes() {
+    var routes = new Routes();
+    add(
+        routes,
+        CopiesGrpc.getCreateMethod(),
+        CreateRequest::getNode,
+        request -> writes.answer(() -> create(request)));
+    add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
+    add(
+        routes,
+        CopiesGrpc.getReadMethod(),
+        ReadRequest::getNode,
+        request -> reads.answer(() -> read(request)));
+    add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
+    add(
+        routes,
+        CopiesGrpc.getFetchMethod(),
+        FetchRequest::getNode,
+        request -> (request.getUrgent() ? urgentFetches : repairs).answer(() -> fetch(request)));
+    add(
+        routes,
+        CopiesGrpc.getInventoryMethod(),
+        InventoryRequest::getNode,
+        request -> chores.answer(() -> inventory(request)));
+    add(
+        routes,
+        CopiesGrpc.getDeleteMethod(),
+        DeleteCopiesRequest::getNode,
+        request -> chores.answer(() -> delete(request)));
+    return routes;
+  }
+
+  ServerServiceDefinition appends() {
+    return ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
+        .addMethod(CopiesGrpc.getAppendMethod(), (call, headers) -> append(call))
+        .build();
+  }
+
+  @Override
+  public void close() {
+    List.of(writes, reads, urgentFetches, repairs, chores).forEach(DiskThreads::close);
+  }
+
+  private <Q, R> void add(
+      Routes routes,
+      MethodDescriptor<Q, R> method,
+      Function<Q, String> addressee,
+      Function<Q, CompletableFuture<R>> handler) {
+    routes.add(
+        method,
+        request -> {
+          Refusals.checkAddressee(name, addressee.apply(request));
+          return handler.apply(request);
+        });
+  }
+
+  private CreateReply create(CreateRequest request) throws IOException {
+    long token = store.create(SegmentId.of(request.getSegment()), request.getForLog());
+    return CreateReply.newBuilder().setToken(token).build();
+  }
+
+  private ServerCall.Listener<AppendRequest> append(ServerCall<AppendRequest, AppendReply> call) {
+    if (!streamPermits.tryAcquire()) {
+      call.close(Status.UNAVAILABLE.withDescription("too many streams"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    return new AppendStream(
+        call, new AppendStream.Host(name, store, folder, writes, streamPermits::release));
+  }
+
+  /** A witness answers from memory, so a fence does not wait for its disk. */
+  private CompletableFuture<RevokeReply> revoke(RevokeRequest request) {
+    SegmentId segment = SegmentId.of(request.getSegment());
+    Optional<LiveCopy> copy = store.live(segment);
+    if (copy.isPresent()) {
+      FrameRange synced = copy.get().revoke();
+      if (copy.get().token() == request.getToken()) {
+        return CompletableFuture.completedFuture(revokeReply(Standing.WITNESS, synced));
+      }
+    }
+    return writes.answer(() -> survey(segment));
+  }
+
+  private RevokeReply survey(SegmentId segment) throws IOException {
+    try {
+      CopyStore.Survey found = store.survey(segment);
+      return revokeReply(found.damaged() ? Standing.DAMAGED : Standing.FOUND, found.valid());
+    } catch (NoSuchFileException e) {
+      return revokeReply(Standing.MISSING, FrameRange.EMPTY);
+    }
+  }
+
+  private static RevokeReply revokeReply(Standing standing, FrameRange frames) {
+    return RevokeReply.newBuilder().setStanding(standing).setExtent(frames.toProto()).build();
+  }
+
+  private ReadReply read(ReadRequest request) throws IOException {
+    if (request.getOffset() < 0 || request.getLimit() <= request.getOffset()) {
+      throw new IllegalArgumentException("a read needs an offset below its limit");
+    }
+    SegmentId segment = SegmentId.of(request.getSegment());
+    int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_READ_BYTES);
+    try (CopyFile file = folder.open(segment)) {
+      Frames frames =
+          file.read(request.getOffset(), request.getLimit(), maxBytes, Frames.ANY_NUMBER);
+      if (!frames.range().isEmpty()) {
+        return ReadReply.newBuilder()
+            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
+            .build();
+      }
+    } catch (IOException e) {
+      scrubber.suspect(segment);
+      throw e;
+    }
+    scrubber.suspect(segment);
+    throw Refusals.damaged(segment, request.getOffset());
+  }
+
+  private CompletableFuture<FollowReply> follow(FollowRequest request) {
+    int millis = Math.clamp(request.getWaitMillis(), 0, MAX_FOLLOW_MILLIS);
+    return store
+        .live(SegmentId.of(request.getSegment()))
+        .map(copy -> copy.follow(request.getEntry(), Duration.ofMillis(millis)))
+        .orElseGet(
+            () ->
+                new CompletableFuture<FrameRange>()
+                    .completeOnTimeout(FrameRange.EMPTY, millis, TimeUnit.MILLISECONDS))
+        .thenApply(frames -> FollowReply.newBuilder().setAcknowledged(frames.toProto()).build());
+  }
+
+  private FetchReply fetch(FetchRequest request) throws IOException {
+    if (request.getLength() <= 0) {
+      throw new IllegalArgumentException("a fetch needs a length above 0");
+    }
+    fetcher.fetch(request);
+    return FetchReply.getDefaultInstance();
+  }
+
+  private InventoryReply inventory(InventoryRequest request) throws IOException {
+    int page = request.getPage();
+    if (page < 0 || page >= CopyFolder.BUCKETS) {
+      throw new IllegalArgumentException("no such page of the inventory: " + page);
+    }
+    var reply = InventoryReply.newBuilder().setStamp(fetcher.stamp());
+    store
+        .lengths(page)
+        .forEach((segment, length) -> reply.addCopies(Heartbeats.heldCopy(segment, length)));
+    return reply.setNextPage((page + 1) % CopyFolder.BUCKETS).build();
+  }
+
+  private DeleteCopiesReply delete(DeleteCopiesRequest request) throws IOException {
+    List<SegmentId> segments = request.getSegmentsList().stream().map(SegmentId::of).toList();
+    if (request.getIfStamp() != 0) {
+      fetcher.deleteSurplus(segments, request.getIfStamp());
+    } else {
+      for (SegmentId segment : segments) {
+        store.delete(segment);
+      }
+    }
+    return DeleteCopiesReply.getDefaultInstance();
+  }
+}

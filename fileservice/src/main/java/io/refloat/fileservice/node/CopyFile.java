@@ -1,0 +1,100 @@
+package io.refloat.fileservice.node;
+
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.function.IntConsumer;
+
+/** The open file of one copy. Only verified frames go in or come out. */
+final class CopyFile implements AutoCloseable {
+  /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
+  private static final int TRANSFER_BYTES = 256 << 10;
+
+  private final Disk disk;
+  private final SegmentId segment;
+  private final FileChannel channel;
+
+  CopyFile(Disk disk, SegmentId segment, FileChannel channel) {
+    this.disk = disk;
+    this.segment = segment;
+    this.channel = channel;
+  }
+
+  long size() throws IOException {
+    return channel.size();
+  }
+
+  void write(long offset, Frames frames) throws IOException {
+    ByteBuffer bytes = frames.bytes();
+    for (int at = 0; at < bytes.limit(); ) {
+      at += disk.write(channel, transferAt(bytes, at), offset + at);
+    }
+  }
+
+  void sync() throws IOException {
+    disk.sync(channel);
+  }
+
+  /**
+   * The valid frames from {@code offset} that end by {@code limit} and fit {@code maxBytes}, or the
+   * first alone if it is larger. None, if the first is damaged or cut short.
+   */
+  Frames read(long offset, long limit, int maxBytes, long firstNumber) throws IOException {
+    long available = Math.max(Math.min(limit, size()) - offset, 0);
+    ByteBuffer bytes =
+        bytesAt(offset, (int) Math.min(available, Math.max(maxBytes, Frames.HEADER_BYTES)));
+    int firstSize = Frames.sizeAt(bytes, 0);
+    if (firstSize > bytes.limit() && firstSize <= available) {
+      bytes = bytesAt(offset, firstSize);
+    }
+    return Frames.validPrefix(segment, firstNumber, bytes);
+  }
+
+  /**
+   * The prefix that verifies, up to {@code limit}. Tells {@code pace} of the bytes that it reads.
+   */
+  FrameRange scan(long limit, IntConsumer pace) throws IOException {
+    FrameRange valid = FrameRange.EMPTY;
+    while (true) {
+      FrameRange more = read(valid.length(), limit, TRANSFER_BYTES, valid.nextNumber()).range();
+      if (more.isEmpty()) {
+        return valid;
+      }
+      pace.accept((int) more.length());
+      valid = valid.plus(more);
+    }
+  }
+
+  /**
+   * Whether a good frame follows the bad one at {@code offset}, which a torn tail cannot explain.
+   */
+  boolean continuesPast(long offset) throws IOException {
+    int size = Frames.sizeAt(bytesAt(offset, Frames.HEADER_BYTES), 0);
+    return size > 0 && !read(offset + size, Long.MAX_VALUE, 0, Frames.ANY_NUMBER).range().isEmpty();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private ByteBuffer bytesAt(long offset, int length) throws IOException {
+    var bytes = ByteBuffer.allocate(length);
+    int at = 0;
+    while (at < length) {
+      int read = disk.read(channel, transferAt(bytes, at), offset + at);
+      if (read < 0) {
+        break;
+      }
+      at += read;
+    }
+    return bytes.limit(at);
+  }
+
+  private static ByteBuffer transferAt(ByteBuffer bytes, int at) {
+    return bytes.slice(at, Math.min(TRANSFER_BYTES, bytes.limit() - at));
+  }
+}

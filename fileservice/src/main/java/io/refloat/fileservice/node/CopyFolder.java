@@ -1,0 +1,178 @@
+package io.refloat.fileservice.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.refloat.fileservice.segment.SegmentId;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where copies lie on the disk: {@code copies-v1/<bucket>/<segment id>}, holding frames and nothing
+ * else. A copy that is being fetched is a <em>draft</em> beside it, until it is whole.
+ */
+final class CopyFolder implements AutoCloseable {
+  static final int BUCKETS = 64;
+
+  private static final String DRAFT = ".draft";
+
+  private final Disk disk;
+  private final Path copies;
+  private final FileChannel lock;
+
+  private CopyFolder(Disk disk, Path root, FileChannel lock) {
+    this.disk = disk;
+    this.copies = root.resolve("copies-v1");
+    this.lock = lock;
+  }
+
+  /** Takes the folder for this process alone, and clears away what a crash left half fetched. */
+  static CopyFolder open(Path root, Disk disk) throws IOException {
+    Files.createDirectories(root);
+    var folder = new CopyFolder(disk, root, FileChannel.open(root.resolve("lock"), CREATE, WRITE));
+    try {
+      if (!folder.tryLock()) {
+        throw new IOException("another file node is using it");
+      }
+      folder.makeBuckets();
+      folder.deleteDrafts();
+      return folder;
+    } catch (IOException | RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  /** Makes an empty copy, which must be new. It is not durable before {@link #syncName}. */
+  CopyFile create(SegmentId segment) throws IOException {
+    return make(segment, pathOf(segment), CREATE_NEW, WRITE);
+  }
+
+  /** Opens a copy, or throws {@link NoSuchFileException}. */
+  CopyFile open(SegmentId segment) throws IOException {
+    return new CopyFile(disk, segment, FileChannel.open(pathOf(segment), READ, WRITE));
+  }
+
+  CopyFile createDraft(SegmentId segment) throws IOException {
+    return make(segment, draftOf(segment), CREATE, TRUNCATE_EXISTING, WRITE);
+  }
+
+  /** Durably puts a synced draft in the place of the copy. */
+  void adoptDraft(SegmentId segment) throws IOException {
+    Files.move(draftOf(segment), pathOf(segment), StandardCopyOption.ATOMIC_MOVE);
+    syncName(segment);
+  }
+
+  void deleteDraft(SegmentId segment) throws IOException {
+    Files.deleteIfExists(draftOf(segment));
+  }
+
+  void syncName(SegmentId segment) throws IOException {
+    syncFolder(bucketOf(segment));
+  }
+
+  /** Not durable: a copy that comes back is garbage again. */
+  void delete(SegmentId segment) throws IOException {
+    Files.deleteIfExists(pathOf(segment));
+  }
+
+  /** The size of a copy; 0 if it is missing. */
+  long size(SegmentId segment) {
+    return pathOf(segment).toFile().length();
+  }
+
+  List<SegmentId> list(int bucket) throws IOException {
+    return filesIn(bucket).stream()
+        .flatMap(file -> SegmentId.parse(file.getFileName().toString()).stream())
+        .toList();
+  }
+
+  /** Unlimited if the folder has gone, since making a copy brings it back. */
+  long freeBytes() {
+    return Files.exists(copies) ? copies.toFile().getUsableSpace() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private CopyFile make(SegmentId segment, Path path, OpenOption... options) throws IOException {
+    try {
+      return new CopyFile(disk, segment, FileChannel.open(path, options));
+    } catch (NoSuchFileException e) {
+      makeBuckets(); // the disk was emptied under the running node
+      throw e;
+    }
+  }
+
+  private void makeBuckets() throws IOException {
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      Files.createDirectories(bucket(bucket));
+    }
+    Path root = copies.toAbsolutePath().resolve("..");
+    syncFolder(copies);
+    syncFolder(root);
+    syncFolder(root.resolve(".."));
+  }
+
+  private void deleteDrafts() throws IOException {
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      for (Path file : filesIn(bucket)) {
+        if (file.toString().endsWith(DRAFT)) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private List<Path> filesIn(int bucket) throws IOException {
+    try (Stream<Path> files = Files.list(bucket(bucket))) {
+      return files.toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  private void syncFolder(Path folder) throws IOException {
+    try (var channel = FileChannel.open(folder, READ)) {
+      disk.sync(channel);
+    }
+  }
+
+  private Path pathOf(SegmentId segment) {
+    return bucketOf(segment).resolve(segment.toString());
+  }
+
+  private Path draftOf(SegmentId segment) {
+    return bucketOf(segment).resolve(segment + DRAFT);
+  }
+
+  private Path bucketOf(SegmentId segment) {
+    return bucket(Math.floorMod(segment.random(), BUCKETS));
+  }
+
+  private Path bucket(int bucket) {
+    return copies.resolve(HexFormat.of().toHexDigits((byte) bucket));
+  }
+}

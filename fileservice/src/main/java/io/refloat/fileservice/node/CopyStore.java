@@ -1,0 +1,150 @@
+package io.refloat.fileservice.node;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copies: their files, together with what memory knows of them. Thread-safe. */
+final class CopyStore {
+  private static final Logger log = LoggerFactory.getLogger(CopyStore.class);
+
+  /** Writers are turned away while there is still room to finish the segments that are open. */
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  private static final Duration SHUN_AFTER_FAILURE = Duration.ofSeconds(2);
+
+  private final Environment environment;
+  private final CopyFolder folder;
+  private final RandomGenerator tokens = new SecureRandom();
+  private final Map<SegmentId, LiveCopy> live = new ConcurrentHashMap<>();
+  private final Map<SegmentId, Long> damagedAt = new ConcurrentHashMap<>();
+  private volatile long shunnedUntilNanos;
+
+  CopyStore(Environment environment, CopyFolder folder) {
+    this.environment = environment;
+    this.folder = folder;
+    this.shunnedUntilNanos = environment.nanos();
+  }
+
+  /**
+   * Makes an empty copy and returns its token. A log's is durable, so "missing" means a bad disk.
+   */
+  long create(SegmentId segment, boolean forLog) throws IOException {
+    try (CopyFile file = folder.create(segment)) {
+      if (forLog) {
+        file.sync();
+        folder.syncName(segment);
+      }
+    } catch (FileAlreadyExistsException e) {
+      throw e;
+    } catch (IOException e) {
+      writeFailed(e);
+      throw e;
+    }
+    var copy = new LiveCopy(tokens.nextLong(), forLog);
+    LiveCopy earlier = live.put(segment, copy);
+    if (earlier != null) {
+      earlier.revoke();
+    }
+    return copy.token();
+  }
+
+  Optional<LiveCopy> live(SegmentId segment) {
+    return Optional.ofNullable(live.get(segment));
+  }
+
+  /** Destroys the token, and stops being a witness. */
+  void forget(SegmentId segment) {
+    LiveCopy copy = live.remove(segment);
+    if (copy != null) {
+      copy.revoke();
+    }
+  }
+
+  /**
+   * Reads a whole copy, and makes what it finds durable: a killed process leaves unsynced bytes.
+   */
+  Survey survey(SegmentId segment) throws IOException {
+    try (CopyFile file = folder.open(segment)) {
+      FrameRange valid = file.scan(Long.MAX_VALUE, bytes -> {});
+      file.sync();
+      folder.syncName(segment);
+      return new Survey(valid, file.continuesPast(valid.length()));
+    }
+  }
+
+  /**
+   * Verifies a copy, and returns how many bytes it can serve. A witness that finds its bytes
+   * damaged steps down, or a sealer would for ever choose a length that nobody can supply.
+   */
+  long verify(SegmentId segment, IntConsumer pace) throws IOException {
+    Optional<LiveCopy> copy = live(segment);
+    long promised = copy.map(known -> known.synced().length()).orElse(0L);
+    boolean growing = copy.isPresent() && !copy.get().isRevoked();
+    long size = folder.size(segment);
+    long valid;
+    try (CopyFile file = folder.open(segment)) {
+      valid = file.scan(Long.MAX_VALUE, pace).length();
+    } catch (NoSuchFileException e) {
+      valid = 0;
+    }
+    if (valid < promised) {
+      forget(segment);
+    }
+    if (valid < size && (!growing || valid < promised)) {
+      damagedAt.put(segment, valid);
+    }
+    return valid;
+  }
+
+  /** The copy has been replaced, or verified as far as anyone needs it. */
+  void markSound(SegmentId segment) {
+    damagedAt.remove(segment);
+  }
+
+  boolean isDamaged(SegmentId segment) {
+    return damagedAt.containsKey(segment);
+  }
+
+  void delete(SegmentId segment) throws IOException {
+    forget(segment);
+    folder.delete(segment);
+    damagedAt.remove(segment);
+  }
+
+  /** The copies in one bucket, and the most that each can serve. */
+  Map<SegmentId, Long> lengths(int bucket) throws IOException {
+    var lengths = new HashMap<SegmentId, Long>();
+    for (SegmentId segment : folder.list(bucket)) {
+      lengths.put(
+          segment, Math.min(folder.size(segment), damagedAt.getOrDefault(segment, Long.MAX_VALUE)));
+    }
+    return lengths;
+  }
+
+  /** Keeps new segments away for a while. */
+  void writeFailed(IOException failure) {
+    log.warn("A write to the disk failed: {}", failure.toString());
+    shunnedUntilNanos = environment.nanos() + SHUN_AFTER_FAILURE.toNanos();
+  }
+
+  boolean isWritable() {
+    return environment.nanos() - shunnedUntilNanos >= 0 && folder.freeBytes() > RESERVE_BYTES;
+  }
+
+  /** The prefix of a copy that verifies, and whether frames are certainly lost beyond it. */
+  record Survey(FrameRange valid, boolean damaged) {}
+}

@@ -1,0 +1,187 @@
+package io.refloat.fileservice.node;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.grpc.Status;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import io.refloat.protocol.files.Source;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.NoSuchFileException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
+
+/**
+ * Gets this node a sound copy of a segment, for repair and for sealers; and deletes surplus copies,
+ * since the two must not cross. A copy is replaced only by a whole one that is longer than its own
+ * valid prefix, so nothing is ever truncated.
+ */
+final class Fetcher {
+  private static final int READ_BYTES = 1 << 20;
+  private static final int SYNC_EVERY_BYTES = 8 << 20;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Network network;
+  private final CopyStore store;
+  private final CopyFolder folder;
+  private final RateLimiter repairRate;
+
+  private final Lock lock = new ReentrantLock();
+  private final Set<SegmentId> fetching = new HashSet<>();
+  private volatile long stamp = new SecureRandom().nextLong(1, Long.MAX_VALUE / 2);
+
+  Fetcher(Network network, CopyStore store, CopyFolder folder, long repairBytesPerSecond) {
+    this.network = network;
+    this.store = store;
+    this.folder = folder;
+    this.repairRate = RateLimiter.create((double) repairBytesPerSecond);
+  }
+
+  /** Changes whenever a fetch begins or ends. */
+  long stamp() {
+    return stamp;
+  }
+
+  void fetch(FetchRequest request) throws IOException {
+    SegmentId segment = SegmentId.of(request.getSegment());
+    IntConsumer pace = request.getUrgent() ? bytes -> {} : repairRate::acquire;
+    if (!setFetching(segment, true)) {
+      throw Refusals.unavailable("segment " + segment + " is being fetched already");
+    }
+    try {
+      if (!holds(segment, request.getLength(), pace)) {
+        download(segment, request, pace);
+        store.forget(segment);
+        folder.adoptDraft(segment);
+      }
+      store.markSound(segment);
+    } finally {
+      try {
+        folder.deleteDraft(segment);
+      } finally {
+        setFetching(segment, false);
+      }
+    }
+  }
+
+  /**
+   * Deletes copies, unless a fetch has begun or ended since {@code seenStamp}, or has them in hand.
+   */
+  void deleteSurplus(List<SegmentId> segments, long seenStamp) throws IOException {
+    lock.lock();
+    try {
+      if (seenStamp != stamp || segments.stream().anyMatch(fetching::contains)) {
+        throw Status.ABORTED.withDescription("the inventory is out of date").asRuntimeException();
+      }
+      for (SegmentId segment : segments) {
+        store.delete(segment);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean setFetching(SegmentId segment, boolean now) {
+    lock.lock();
+    try {
+      stamp = Math.incrementExact(stamp);
+      return now ? fetching.add(segment) : fetching.remove(segment);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean holds(SegmentId segment, long length, IntConsumer pace) throws IOException {
+    try (CopyFile file = folder.open(segment)) {
+      if (file.size() < length || file.scan(length, pace).length() < length) {
+        return false;
+      }
+      file.sync();
+      folder.syncName(segment);
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  private void download(SegmentId segment, FetchRequest request, IntConsumer pace)
+      throws IOException {
+    var sources = new ArrayList<>(request.getSourcesList());
+    try (CopyFile draft = folder.createDraft(segment)) {
+      FrameRange have = FrameRange.EMPTY;
+      long synced = 0;
+      while (have.length() < request.getLength()) {
+        Frames frames = readFromAny(sources, segment, have, request.getLength());
+        pace.accept((int) frames.range().length());
+        draft.write(have.length(), frames);
+        have = have.plus(frames.range());
+        // One great sync at the end would hold up every log on this disk.
+        if (have.length() - synced >= SYNC_EVERY_BYTES) {
+          draft.sync();
+          synced = have.length();
+        }
+      }
+      draft.sync();
+    }
+  }
+
+  /** A source that fails goes to the back: it may yet be the one that has a later part whole. */
+  private Frames readFromAny(List<Source> sources, SegmentId segment, FrameRange have, long length)
+      throws InterruptedIOException {
+    var failures = new ArrayList<String>();
+    for (int tries = 0; tries < sources.size(); tries++) {
+      Source source = sources.getFirst();
+      try {
+        ReadReply reply = read(source, segment, have.length(), length);
+        Frames frames =
+            Frames.validPrefix(
+                segment, have.nextNumber(), reply.getFrames().asReadOnlyByteBuffer());
+        if (!frames.range().isEmpty()) {
+          return frames;
+        }
+        failures.add(source.getNode() + ": damaged frames");
+      } catch (ExecutionException e) {
+        failures.add(source.getNode() + ": " + e.getMessage());
+      }
+      Collections.rotate(sources, -1);
+    }
+    throw Refusals.unavailable("no source can supply segment " + segment + ": " + failures);
+  }
+
+  private ReadReply read(Source source, SegmentId segment, long offset, long limit)
+      throws ExecutionException, InterruptedIOException {
+    var request =
+        ReadRequest.newBuilder()
+            .setNode(source.getNode())
+            .setSegment(segment.toProto())
+            .setOffset(offset)
+            .setLimit(limit)
+            .setMaxBytes(READ_BYTES)
+            .build();
+    try {
+      return network
+          .call(
+              Address.parse(source.getAddress()), CopiesGrpc.getReadMethod(), request, READ_TIMEOUT)
+          .get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is shutting down");
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.refloat.fileservice.node;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.NodeInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.List;
+
+/** A running file node. It serves at once, and keeps trying the catalog until that hears it. */
+public final class FileNode implements AutoCloseable {
+  private final GrpcNetwork network = new GrpcNetwork();
+  private final CopyFolder folder;
+  private final Scrubber scrubber;
+  private final CopiesService service;
+  private final Network.Listener listener;
+  private final Thread heartbeating;
+
+  private FileNode(FileNodeSettings settings, CopyFolder folder) {
+    Environment environment = Environment.system();
+    var store = new CopyStore(environment, folder);
+    var heartbeats =
+        new Heartbeats(
+            environment, new CatalogClient(network, environment, settings.catalog()), store);
+    var fetcher = new Fetcher(network, store, folder, settings.repairBytesPerSecond());
+    this.folder = folder;
+    scrubber =
+        new Scrubber(environment, store, settings.scrubBytesPerSecond(), heartbeats::reportDamage);
+    service = new CopiesService(settings.name(), store, folder, fetcher, scrubber);
+    try {
+      listener = network.listen(settings.listen(), service.routes(), List.of(service.appends()));
+    } catch (RuntimeException e) {
+      release();
+      throw e;
+    }
+    NodeInfo self =
+        NodeInfo.newBuilder()
+            .setName(settings.name())
+            .setRack(settings.rack())
+            .setAddress(listener.address().toString())
+            .setBoot(new SecureRandom().nextLong())
+            .build();
+    heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self));
+  }
+
+  public static FileNode start(FileNodeSettings settings) {
+    return start(settings, Disk.REAL);
+  }
+
+  public static FileNode start(FileNodeSettings settings, Disk disk) {
+    try {
+      return new FileNode(settings, CopyFolder.open(settings.folder(), disk));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the folder " + settings.folder() + ": " + e, e);
+    }
+  }
+
+  /** Where it listens, with the port that was really bound. */
+  public Address address() {
+    return listener.address();
+  }
+
+  /** Stops as a crash would: nothing needs saving, and every token dies. */
+  @Override
+  public void close() {
+    heartbeating.interrupt();
+    listener.close();
+    release();
+  }
+
+  private void release() {
+    network.close();
+    service.close();
+    scrubber.close();
+    try {
+      folder.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.refloat.fileservice.node;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.HeldCopy;
+import io.refloat.protocol.files.NodeHeartbeat;
+import io.refloat.protocol.files.NodeInfo;
+import io.refloat.storage.StorageException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the catalog that this node is alive, where it is, and which copies need repair. */
+final class Heartbeats {
+  private static final Logger log = LoggerFactory.getLogger(Heartbeats.class);
+
+  private static final Duration EVERY = Duration.ofMillis(250);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** Any more are left for the next inventory to show. */
+  private static final int MAX_UNREPORTED = 10_000;
+
+  private final Environment environment;
+  private final CatalogClient catalog;
+  private final CopyStore store;
+  private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
+
+  Heartbeats(Environment environment, CatalogClient catalog, CopyStore store) {
+    this.environment = environment;
+    this.catalog = catalog;
+    this.store = store;
+  }
+
+  void reportDamage(SegmentId segment, long validLength) {
+    if (unreported.size() < MAX_UNREPORTED) {
+      unreported.put(segment, validLength);
+    }
+  }
+
+  /** Beats until the thread is interrupted. */
+  void run(NodeInfo self) {
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        beat(self);
+        environment.sleep(EVERY);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void beat(NodeInfo self) {
+    Map<SegmentId, Long> reports = Map.copyOf(unreported);
+    var heartbeat =
+        NodeHeartbeat.newBuilder().setNode(self.toBuilder().setWritable(store.isWritable()));
+    reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
+    try {
+      catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), PATIENCE);
+      reports.forEach(unreported::remove);
+    } catch (StorageException e) {
+      log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());
+    }
+  }
+
+  static HeldCopy heldCopy(SegmentId segment, long length) {
+    return HeldCopy.newBuilder().setSegment(segment.toProto()).setLength(length).build();
+  }
+}

@@ -1,0 +1,98 @@
+package io.refloat.fileservice.node;
+
+import io.refloat.fileservice.segment.FrameRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What this process remembers of a copy that it made. None of it is ever written down, and that is
+ * the point: a restart destroys the right to append, so a fence cannot be forgotten; and a node
+ * that still has this object is a <em>witness</em>, whatever has become of its disk. Never blocks.
+ */
+final class LiveCopy {
+  private static final int MAX_FOLLOWERS = 1024;
+
+  private final long token;
+  private final boolean forLog;
+  private final List<Follower> followers = new ArrayList<>(0);
+  private boolean claimed;
+  private boolean revoked;
+  private FrameRange synced = FrameRange.EMPTY;
+  private FrameRange acknowledged = FrameRange.EMPTY;
+
+  LiveCopy(long token, boolean forLog) {
+    this.token = token;
+    this.forLog = forLog;
+  }
+
+  long token() {
+    return token;
+  }
+
+  boolean forLog() {
+    return forLog;
+  }
+
+  /** Gives the right to append to the first who shows the token, and to nobody after. */
+  synchronized boolean claim(long shownToken) {
+    if (claimed || revoked || shownToken != token) {
+      return false;
+    }
+    claimed = true;
+    return true;
+  }
+
+  /**
+   * Counts frames as synced, so that they may be acknowledged; false if it is too late for that.
+   */
+  synchronized boolean recordSynced(FrameRange frames) {
+    if (!revoked) {
+      synced = frames;
+    }
+    return !revoked;
+  }
+
+  /** Destroys the token. Nothing beyond the result is ever acknowledged, even if it is mid-sync. */
+  synchronized FrameRange revoke() {
+    revoked = true;
+    return synced;
+  }
+
+  synchronized boolean isRevoked() {
+    return revoked;
+  }
+
+  synchronized FrameRange synced() {
+    return synced;
+  }
+
+  /** Passes on the writer's word of what all copies have synced. */
+  void recordAcknowledged(FrameRange frames) {
+    List<Follower> satisfied;
+    synchronized (this) {
+      if (frames.length() <= acknowledged.length() || frames.length() > synced.length()) {
+        return;
+      }
+      acknowledged = frames;
+      satisfied = followers.stream().filter(follower -> follower.entry < frames.end()).toList();
+      followers.removeAll(satisfied);
+    }
+    satisfied.forEach(follower -> follower.news.complete(frames));
+  }
+
+  /** What is acknowledged, as soon as that reaches {@code entry} or {@code wait} has passed. */
+  synchronized CompletableFuture<FrameRange> follow(long entry, Duration wait) {
+    followers.removeIf(follower -> follower.news.isDone());
+    if (entry < acknowledged.end() || followers.size() == MAX_FOLLOWERS) {
+      return CompletableFuture.completedFuture(acknowledged);
+    }
+    var news = new CompletableFuture<FrameRange>();
+    followers.add(new Follower(entry, news));
+    return news.completeOnTimeout(acknowledged, wait.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private record Follower(long entry, CompletableFuture<FrameRange> news) {}
+}

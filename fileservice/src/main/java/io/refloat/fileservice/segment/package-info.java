@@ -1,0 +1,5 @@
+/**
+ * The bytes of a segment, which are the same in a writer's memory, on the wire and on every disk:
+ * {@link io.refloat.fileservice.segment.Frames}. A log is a chain of segments, and a file is one.
+ */
+package io.refloat.fileservice.segment;
