@@ -1,0 +1,186 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a log by asking, again and again, which segment has the next entry: a sealed one, or else
+ * an open one whose writer has acknowledged it. Only the catalog can say that the log has ended.
+ */
+final class ChainReader implements LogReader {
+  /** How long the current segment may be quiet before the writer is looked for in the others. */
+  private static final Duration WATCH_CURRENT = Duration.ofMillis(25);
+
+  /** How long all may be quiet before the catalog is asked for news. */
+  private static final Duration WATCH_ALL = Duration.ofMillis(100);
+
+  private final Environment environment;
+  private final NodeDirectory nodes;
+  private final Names names;
+  private final Retries retries;
+  private final Follower follower;
+  private SegmentChain chain;
+  private @Nullable SegmentCursor cursor;
+  private long position;
+
+  ChainReader(NodeDirectory nodes, Names names, Retries retries, StoragePath path, long from) {
+    this.environment = nodes.environment();
+    this.nodes = nodes;
+    this.names = names;
+    this.retries = retries;
+    this.follower = new Follower(nodes);
+    this.chain = new SegmentChain(path, names.log(path));
+    this.position = from;
+    checkNotTrimmed();
+  }
+
+  @Override
+  public Next next(Duration wait) {
+    long start = environment.nanos();
+    return retries.call(
+        () -> {
+          try {
+            return next(start, wait);
+          } catch (StorageException e) {
+            throw explain(e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    cursor = null;
+  }
+
+  private Next next(long startNanos, Duration wait) {
+    while (true) {
+      if (cursor != null && cursor.hasMore()) {
+        List<byte[]> entries = unread(cursor.next());
+        if (!entries.isEmpty()) {
+          position += entries.size();
+          return new Entries(position - entries.size(), entries);
+        }
+      } else if (!findSealed()) {
+        if (chain.isFinal()) {
+          chain.toFencedLog(); // fails if this is a gap and not the end
+          return new End();
+        }
+        if (!findLive(wait.minus(environment.since(startNanos)))
+            && environment.since(startNanos).compareTo(wait) >= 0) {
+          return new Idle();
+        }
+      }
+    }
+  }
+
+  private List<byte[]> unread(Frames frames) {
+    List<ByteBuffer> payloads = frames.payloads();
+    int seen = Math.clamp(position - frames.range().first(), 0, payloads.size());
+    var entries = new ArrayList<byte[]>(payloads.size() - seen);
+    for (ByteBuffer payload : payloads.subList(seen, payloads.size())) {
+      var entry = new byte[payload.remaining()];
+      payload.get(entry);
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private boolean findSealed() {
+    checkNotTrimmed();
+    Optional<Segment> sealed = chain.sealedWith(position);
+    sealed.ifPresent(segment -> readFrom(segment, SegmentChain.framesOf(segment)));
+    return sealed.isPresent();
+  }
+
+  /** Whether there is news: an entry to read, or the end. */
+  private boolean findLive(Duration wait) {
+    if (cursor != null
+        && chain.open().contains(cursor.segment())
+        && watch(List.of(cursor.segment()), wait, WATCH_CURRENT)) {
+      return true;
+    }
+    reload();
+    if (findSealed() || chain.isFinal()) {
+      return true;
+    }
+    if (chain.open().isEmpty()) {
+      pause(shorter(wait, WATCH_CURRENT));
+      return false;
+    }
+    return watch(chain.open(), wait, WATCH_ALL);
+  }
+
+  private boolean watch(List<Segment> segments, Duration wait, Duration longest) {
+    Optional<Follower.Sighting> sighting =
+        follower.await(segments, position, shorter(wait, longest));
+    sighting.ifPresent(seen -> readFrom(seen.segment(), seen.acknowledged()));
+    return sighting.isPresent();
+  }
+
+  private void readFrom(Segment segment, FrameRange safe) {
+    if (cursor != null && cursor.segment().getId().equals(segment.getId())) {
+      cursor.update(segment, safe);
+    } else {
+      cursor = new SegmentCursor(nodes, segment, safe);
+    }
+  }
+
+  /** Copies that fail may have been trimmed, deleted or repaired elsewhere: the catalog knows. */
+  private StorageException explain(StorageException failure) {
+    if (failure.reason() != Reason.UNAVAILABLE && failure.reason() != Reason.CORRUPT) {
+      return failure;
+    }
+    reload();
+    checkNotTrimmed();
+    boolean outdated = cursor != null && !chain.log().getSegmentsList().contains(cursor.segment());
+    if (outdated) {
+      cursor = null;
+    }
+    return new StorageException(
+        outdated ? Reason.UNAVAILABLE : failure.reason(),
+        chain.ref() + ": " + failure.getMessage(),
+        failure);
+  }
+
+  private void reload() {
+    Log now = names.log(chain.path());
+    if (!now.getId().equals(chain.log().getId())) {
+      throw new StorageException(Reason.NOT_FOUND, chain.ref() + " has been deleted");
+    }
+    chain = new SegmentChain(chain.path(), now);
+  }
+
+  private void checkNotTrimmed() {
+    if (position < chain.log().getFirst()) {
+      throw new StorageException(
+          Reason.TRIMMED, "entry " + position + " has been trimmed from " + chain.ref());
+    }
+  }
+
+  private void pause(Duration time) {
+    try {
+      environment.sleep(time);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StorageException(Reason.UNAVAILABLE, "interrupted while following the log", e);
+    }
+  }
+
+  private static Duration shorter(Duration wait, Duration longest) {
+    return wait.isNegative() ? Duration.ZERO : Collections.min(List.of(wait, longest));
+  }
+}

@@ -1,0 +1,205 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.client.OpenSegment.Grant;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.CreateReply;
+import io.refloat.protocol.files.CreateRequest;
+import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.FollowRequest;
+import io.refloat.protocol.files.Source;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Makes copies on file nodes, and passes over those that are slow. Thread-safe. */
+final class CopyMaker {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WAIT_FOR_FIRST = Duration.ofSeconds(1);
+  private static final Duration WAIT_FOR_STRAGGLER = Duration.ofMillis(100);
+  private static final Duration WAIT_FOR_LAST_CANDIDATE = Duration.ofMillis(300);
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(200);
+  private static final long SLOWEST_FETCH_BYTES_PER_SECOND = 8 << 20;
+
+  private final Environment environment;
+  private final NodeDirectory nodes;
+  private final Placement placement;
+
+  CopyMaker(NodeDirectory nodes) {
+    this.environment = nodes.environment();
+    this.nodes = nodes;
+    this.placement = new Placement(nodes);
+  }
+
+  /** A new, empty segment on nodes that {@code allowed} accepts; or {@code UNAVAILABLE}. */
+  OpenSegment create(boolean forLog, Predicate<Node> allowed) {
+    return new Creation(nodes.newId(), forLog, allowed).run();
+  }
+
+  /**
+   * Has other nodes fetch a segment from {@code holders} until {@code wanted} have it, and returns
+   * them all. Settles for two rather than wait for a suspect; fewer is {@code UNAVAILABLE}.
+   */
+  List<Node> spread(SegmentId segment, long length, List<Node> holders, int wanted) {
+    var all = new ArrayList<>(holders);
+    var tried = new HashSet<Node>();
+    while (all.size() < wanted) {
+      boolean desperate = all.size() < Placement.MIN_COPIES;
+      Optional<Node> target =
+          placement.next(
+              all, node -> !tried.contains(node) && (desperate || !placement.isSuspect(node)));
+      if (target.isEmpty()) {
+        break;
+      }
+      tried.add(target.get());
+      if (fetch(target.get(), segment, length, all)) {
+        all.add(target.get());
+      }
+    }
+    if (all.size() < Placement.MIN_COPIES) {
+      throw new StorageException(
+          Reason.UNAVAILABLE, "cannot get segment " + segment + " onto two file nodes");
+    }
+    return all;
+  }
+
+  /** Frees the room of a segment that will never be registered. What this misses expires. */
+  void discard(OpenSegment segment) {
+    for (Node node : segment.nodes()) {
+      var request =
+          DeleteCopiesRequest.newBuilder().setNode(node.name()).addSegments(segment.id().toProto());
+      nodes.call(node, CopiesGrpc.getDeleteMethod(), request.build(), CALL_TIMEOUT);
+    }
+  }
+
+  private boolean fetch(Node target, SegmentId segment, long length, List<Node> holders) {
+    var request =
+        FetchRequest.newBuilder()
+            .setNode(target.name())
+            .setSegment(segment.toProto())
+            .setLength(length)
+            .setUrgent(true);
+    holders.forEach(
+        node ->
+            request.addSources(
+                Source.newBuilder().setNode(node.name()).setAddress(node.address().toString())));
+    // A fetch may rightly take long, so first make sure that anyone is there.
+    var ping = FollowRequest.newBuilder().setNode(target.name()).build();
+    Duration timeout = WAIT_FOR_FIRST.plusSeconds(1 + length / SLOWEST_FETCH_BYTES_PER_SECOND);
+    return succeeds(target, nodes.call(target, CopiesGrpc.getFollowMethod(), ping, PING_TIMEOUT))
+        && succeeds(
+            target, nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
+  }
+
+  private <R> boolean succeeds(Node node, CompletableFuture<R> call) {
+    var answers = new Answers<Node, R>();
+    answers.expect(node, call);
+    boolean succeeded = answers.next(Duration.ofDays(1)).map(Answer::reply).isPresent();
+    if (!succeeded) {
+      nodes.slowWriters().add(node);
+    }
+    return succeeded;
+  }
+
+  /** Asks three nodes at once, and a further one for each that fails or falls behind the others. */
+  private final class Creation {
+    private final SegmentId id;
+    private final boolean forLog;
+    private final Predicate<Node> allowed;
+    private final long startNanos = environment.nanos();
+    private final Answers<Node, CreateReply> answers = new Answers<>();
+    private final Set<String> asked = new HashSet<>();
+    private final List<Node> countedOn = new ArrayList<>();
+    private final List<Grant> grants = new ArrayList<>();
+    private Duration quickest = Duration.ZERO;
+
+    Creation(SegmentId id, boolean forLog, Predicate<Node> allowed) {
+      this.id = id;
+      this.forLog = forLog;
+      this.allowed = allowed;
+    }
+
+    OpenSegment run() {
+      if (placement.candidates(allowed).size() >= Placement.MIN_COPIES) {
+        gather();
+      }
+      var segment = new OpenSegment(id, List.copyOf(grants), environment.nanos());
+      if (grants.size() < Placement.MIN_COPIES) {
+        discard(segment);
+        throw new StorageException(
+            Reason.UNAVAILABLE, "fewer than two file nodes are alive and have room");
+      }
+      return segment;
+    }
+
+    private void gather() {
+      for (askMore(); grants.size() < Placement.COPIES && !answers.isExhausted(); askMore()) {
+        Optional<Answer<Node, CreateReply>> answer = answers.next(patience());
+        if (answer.isPresent()) {
+          take(answer.get());
+        } else if (countedOn.isEmpty() && grants.size() >= Placement.MIN_COPIES) {
+          return;
+        } else {
+          countedOn.forEach(nodes.slowWriters()::add);
+          countedOn.clear();
+        }
+      }
+    }
+
+    private Duration patience() {
+      if (grants.isEmpty()) {
+        return WAIT_FOR_FIRST;
+      }
+      return quickest.plus(countedOn.isEmpty() ? WAIT_FOR_LAST_CANDIDATE : WAIT_FOR_STRAGGLER);
+    }
+
+    private void askMore() {
+      while (grants.size() + countedOn.size() < Placement.COPIES) {
+        List<Node> chosen =
+            Stream.concat(grants.stream().map(Grant::node), countedOn.stream()).toList();
+        Optional<Node> next =
+            placement.next(chosen, allowed.and(node -> !asked.contains(node.name())));
+        if (next.isEmpty()) {
+          return;
+        }
+        Node node = next.get();
+        asked.add(node.name());
+        countedOn.add(node);
+        var request =
+            CreateRequest.newBuilder()
+                .setNode(node.name())
+                .setSegment(id.toProto())
+                .setForLog(forLog);
+        answers.expect(
+            node, nodes.call(node, CopiesGrpc.getCreateMethod(), request.build(), CALL_TIMEOUT));
+      }
+    }
+
+    private void take(Answer<Node, CreateReply> answer) {
+      countedOn.remove(answer.from());
+      CreateReply reply = answer.reply();
+      if (reply == null) {
+        nodes.slowWriters().add(answer.from());
+        return;
+      }
+      if (grants.isEmpty()) {
+        quickest = environment.since(startNanos);
+      }
+      if (forLog) {
+        nodes.slowWriters().clear(answer.from()); // it has just synced
+      }
+      grants.add(new Grant(answer.from(), reply.getToken()));
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package io.refloat.fileservice.client;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.AppendRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Sends batches of frames to all copies of a segment at once, and says which are stored on every
+ * copy and who is holding up the rest. For one thread.
+ */
+final class CopyStreams {
+  private final Environment environment;
+  private final OpenSegment segment;
+  private final List<CopyStream> streams = new ArrayList<>();
+  private final Deque<Batch> inFlight = new ArrayDeque<>();
+  private FrameRange sent = FrameRange.EMPTY;
+  private FrameRange stored = FrameRange.EMPTY;
+  private FrameRange announced = FrameRange.EMPTY;
+  private long progressAtNanos;
+
+  private static final class Batch {
+    final FrameRange through;
+    final boolean sync;
+    final long sentAtNanos;
+    boolean storedByAny;
+    long firstStoredAtNanos;
+
+    Batch(FrameRange through, boolean sync, long sentAtNanos) {
+      this.through = through;
+      this.sync = sync;
+      this.sentAtNanos = sentAtNanos;
+    }
+
+    boolean isStoredBy(CopyStream stream) {
+      return stream.has(through.length(), sync);
+    }
+  }
+
+  CopyStreams(NodeDirectory nodes, OpenSegment segment, Signal news) {
+    this.environment = nodes.environment();
+    this.segment = segment;
+    for (OpenSegment.Grant grant : segment.grants()) {
+      streams.add(new CopyStream(nodes.network(), segment.id(), grant, news));
+    }
+  }
+
+  OpenSegment segment() {
+    return segment;
+  }
+
+  /** The nodes that have not been dropped. */
+  List<Node> nodes() {
+    return streams.stream().map(CopyStream::node).toList();
+  }
+
+  FrameRange sent() {
+    return sent;
+  }
+
+  /** What every copy has, as of the last {@link #advance}. */
+  FrameRange stored() {
+    return stored;
+  }
+
+  int batchesInFlight() {
+    return inFlight.size();
+  }
+
+  void send(Frames frames, boolean sync) {
+    sent = sent.plus(frames.range());
+    if (inFlight.isEmpty()) {
+      progressAtNanos = environment.nanos();
+    }
+    inFlight.add(new Batch(sent, sync, environment.nanos()));
+    broadcast(
+        AppendRequest.newBuilder()
+            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
+            .setSync(sync));
+  }
+
+  boolean hasNewsForFollowers() {
+    return !announced.equals(stored);
+  }
+
+  /** Tells the copies what is stored on all of them, which every batch does in passing. */
+  void announce() {
+    broadcast(AppendRequest.newBuilder());
+  }
+
+  /** Takes in the copies' replies. */
+  void advance() {
+    long now = environment.nanos();
+    for (Batch batch : inFlight) {
+      if (!batch.storedByAny && copiesWith(batch) > 0) {
+        batch.storedByAny = true;
+        batch.firstStoredAtNanos = now;
+        progressAtNanos = now;
+      }
+    }
+    while (!inFlight.isEmpty()
+        && !streams.isEmpty()
+        && copiesWith(inFlight.getFirst()) == streams.size()) {
+      stored = inFlight.removeFirst().through;
+    }
+  }
+
+  /** Whether any stream has ended, so that nothing more can be stored on every copy. */
+  boolean isBroken() {
+    return streams.stream().anyMatch(stream -> stream.ending().isPresent());
+  }
+
+  /** The nodes whose stream has ended by their own fault, rather than by a fence. */
+  List<Node> failed() {
+    return streams.stream()
+        .filter(
+            stream ->
+                stream
+                    .ending()
+                    .filter(end -> end.getCode() != Status.Code.FAILED_PRECONDITION)
+                    .isPresent())
+        .map(CopyStream::node)
+        .toList();
+  }
+
+  /** The nodes whose stream has ended, for whatever reason. */
+  List<Node> ended() {
+    return streams.stream()
+        .filter(stream -> stream.ending().isPresent())
+        .map(CopyStream::node)
+        .toList();
+  }
+
+  /**
+   * The nodes that are too far behind the quickest copy: by {@code allowance}, and as long again as
+   * that one took. So when all disks are merely busy, nobody lags.
+   */
+  List<Node> lagging(Duration allowance) {
+    Batch oldest = inFlight.peekFirst();
+    if (oldest == null || !oldest.storedByAny) {
+      return List.of();
+    }
+    long quickestTook = oldest.firstStoredAtNanos - oldest.sentAtNanos;
+    if (environment.nanos() - oldest.firstStoredAtNanos < allowance.toNanos() + quickestTook) {
+      return List.of();
+    }
+    return streams.stream()
+        .filter(stream -> !oldest.isStoredBy(stream))
+        .map(CopyStream::node)
+        .toList();
+  }
+
+  /** Whether batches are in flight, and for {@code time} no copy has been first to store one. */
+  boolean hasBeenSilentFor(Duration time) {
+    return !inFlight.isEmpty() && environment.nanos() - progressAtNanos > time.toNanos();
+  }
+
+  /**
+   * Goes on without a copy. Only for a file: a log's sealer trusts that every copy was waited for.
+   */
+  void drop(Node node) {
+    streams.stream().filter(stream -> stream.node().equals(node)).forEach(CopyStream::abandon);
+    streams.removeIf(stream -> stream.node().equals(node));
+  }
+
+  /** Ends the streams, and with them the tokens. */
+  void close() {
+    if (hasNewsForFollowers()) {
+      announce();
+    }
+    for (CopyStream stream : streams) {
+      if (stream.has(sent.length(), false)) {
+        stream.finish();
+      } else {
+        stream.abandon();
+      }
+    }
+  }
+
+  private int copiesWith(Batch batch) {
+    int copies = 0;
+    for (CopyStream stream : streams) {
+      copies += batch.isStoredBy(stream) ? 1 : 0;
+    }
+    return copies;
+  }
+
+  private void broadcast(AppendRequest.Builder request) {
+    AppendRequest built = request.setAcknowledged(stored.toProto()).build();
+    announced = stored;
+    streams.forEach(stream -> stream.send(built));
+  }
+}

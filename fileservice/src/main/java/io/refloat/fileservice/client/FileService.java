@@ -1,0 +1,155 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A client of the file service. Connecting asks nobody; the first call that needs an answer waits.
+ */
+public final class FileService implements SharedStorage {
+  private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
+
+  private final GrpcNetwork network = new GrpcNetwork();
+  private final Set<LogWriter> writers = ConcurrentHashMap.newKeySet();
+  private final NodeDirectory nodes;
+  private final Names names;
+  private final Retries retries;
+  private final Sealer sealer;
+
+  private FileService(List<Address> catalogMembers, Duration patience) {
+    Environment environment = Environment.system();
+    var catalog = new CatalogClient(network, environment, catalogMembers);
+    nodes = new NodeDirectory(environment, network, catalog, patience);
+    names = new Names(catalog, patience);
+    retries = new Retries(environment, nodes, patience);
+    sealer = new Sealer(nodes, names);
+  }
+
+  public static FileService connect(List<Address> catalogMembers) {
+    return connect(catalogMembers, DEFAULT_PATIENCE);
+  }
+
+  /**
+   * A call is {@code UNAVAILABLE} after about {@code patience} of trouble. A log's writer, whose
+   * failure is final, holds out for twice as long.
+   */
+  public static FileService connect(List<Address> catalogMembers, Duration patience) {
+    return new FileService(catalogMembers, patience);
+  }
+
+  @Override
+  public FileWriter createFile(StoragePath path) {
+    return new ReplicatedFileWriter(nodes, names, retries, path);
+  }
+
+  @Override
+  public FileReader openFile(StoragePath path) {
+    return new ReplicatedFileReader(nodes, names, retries, path);
+  }
+
+  @Override
+  public LogWriter createLog(StoragePath path) {
+    var log = new LogRef(path, nodes.newId().toProto());
+    names.createLog(log);
+    var writer = new ReplicatedLogWriter(nodes, names, log, retries.patience().multipliedBy(2));
+    writers.add(writer);
+    writer.ended().thenRun(() -> writers.remove(writer));
+    return writer;
+  }
+
+  @Override
+  public LogReader readLog(StoragePath path, long from) {
+    if (from < 0) {
+      throw new IllegalArgumentException("entries are numbered from 0, not " + from);
+    }
+    return new ChainReader(nodes, names, retries, path, from);
+  }
+
+  @Override
+  public FencedLog fenceLog(StoragePath path) {
+    return retries.call(() -> fenceOnce(path)).toFencedLog();
+  }
+
+  /**
+   * Seals some open segments of a log without fencing it, so that they can be repaired. A writer
+   * that is still alive moves on to another segment.
+   */
+  public void seal(StoragePath path, Log log, List<Segment> open) {
+    sealer.seal(new LogRef(path, log.getId()), open);
+  }
+
+  @Override
+  public List<StoragePath> list(String prefix, String after, int limit) {
+    var found = new ArrayList<StoragePath>();
+    for (boolean more = limit > 0; more; ) {
+      int wanted = Math.min(limit - found.size(), Names.MAX_PAGE);
+      List<StoragePath> page =
+          names.list(prefix, found.isEmpty() ? after : found.getLast().name(), wanted);
+      found.addAll(page);
+      more = page.size() == wanted && found.size() < limit;
+    }
+    return List.copyOf(found);
+  }
+
+  @Override
+  public void delete(StoragePath path) {
+    EntryReply entry = names.lookUp(path);
+    if (entry.hasFile()) {
+      names.delete(path, entry.getFile().getId());
+    } else if (entry.hasLog()) {
+      var chain = new SegmentChain(path, entry.getLog());
+      SegmentChain fenced = chain.isFinal() ? chain : retries.call(() -> fenceOnce(path));
+      names.delete(path, fenced.log().getId());
+    }
+  }
+
+  @Override
+  public long generation(String counter) {
+    return names.generation(counter);
+  }
+
+  @Override
+  public boolean advanceGeneration(String counter, long expected) {
+    return names.advanceGeneration(counter, expected, nodes.newId().random());
+  }
+
+  @Override
+  public void close() {
+    writers.forEach(LogWriter::close);
+    nodes.close();
+    network.close();
+  }
+
+  private SegmentChain fenceOnce(StoragePath path) {
+    var marked = new SegmentChain(path, names.fence(path, nodes.newId().toProto()));
+    if (marked.isFinal()) {
+      return marked;
+    }
+    return sealer
+        .seal(marked.ref(), marked.open())
+        .filter(SegmentChain::isFinal)
+        .orElseThrow(
+            () ->
+                new StorageException(
+                    Reason.UNAVAILABLE, marked.ref() + " was deleted in mid-fence"));
+  }
+}

@@ -1,0 +1,65 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Watches open segments for an entry. Only the writer's word, passed on by a node, makes an entry
+ * safe: even one that is on every copy may be cut off by the writer's own seal.
+ */
+record Follower(NodeDirectory nodes) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration WAIT_FOR_STRAGGLERS = Duration.ofMillis(20);
+
+  /** A segment, and the frames of it that are acknowledged. */
+  record Sighting(Segment segment, FrameRange acknowledged) {}
+
+  private record Asked(Segment segment, Node node) {}
+
+  /** Asks every copy of {@code segments}. That none answers is a failure, not a lack of news. */
+  Optional<Sighting> await(List<Segment> segments, long entry, Duration wait) {
+    var answers = new Answers<Asked, FollowReply>();
+    for (Segment segment : segments) {
+      for (Node node : nodes.holding(segment.getCopiesList())) {
+        var request =
+            FollowRequest.newBuilder()
+                .setNode(node.name())
+                .setSegment(segment.getId())
+                .setEntry(entry)
+                .setWaitMillis((int) wait.toMillis());
+        answers.expect(
+            new Asked(segment, node),
+            nodes.call(node, CopiesGrpc.getFollowMethod(), request.build(), TIMEOUT));
+      }
+    }
+    boolean heard = false;
+    while (true) {
+      Optional<Answer<Asked, FollowReply>> answer =
+          answers.next(heard ? WAIT_FOR_STRAGGLERS : TIMEOUT);
+      if (answer.isEmpty()) {
+        break;
+      }
+      FollowReply reply = answer.get().reply();
+      if (reply != null) {
+        heard = true;
+        FrameRange acknowledged = FrameRange.of(reply.getAcknowledged());
+        if (acknowledged.contains(entry)) {
+          return Optional.of(new Sighting(answer.get().from().segment, acknowledged));
+        }
+      }
+    }
+    if (!heard) {
+      throw new StorageException(Reason.UNAVAILABLE, "no copy of an open segment answers");
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,135 @@
+package io.refloat.fileservice.client;
+
+import io.grpc.Status;
+import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One read of frames, which begins when it is made. It asks the likeliest copy, and the next one
+ * too as soon as that is slow or bad; the first answer that verifies wins. For one thread.
+ */
+final class HedgedRead {
+  static final int MAX_BYTES = 2 << 20;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration HEDGE_AFTER = Duration.ofMillis(30);
+  private static final long HEDGE_NANOS_PER_BYTE = 40;
+
+  private final NodeDirectory nodes;
+  private final SegmentId segment;
+  private final Part part;
+  private final Deque<Node> unasked;
+  private final Answers<Node, ReadReply> answers = new Answers<>();
+  private final List<String> failures = new ArrayList<>();
+  private int copiesNotKnownBad;
+
+  /**
+   * Frames from {@code offset} up to at most {@code limit}, the first of which has a known number.
+   */
+  record Part(long offset, long limit, long firstNumber) {}
+
+  HedgedRead(NodeDirectory nodes, Segment segment, Part part) {
+    this.nodes = nodes;
+    this.segment = SegmentId.of(segment.getId());
+    this.part = part;
+    this.unasked = likeliestFirst(nodes.holding(segment.getCopiesList()));
+    this.copiesNotKnownBad = segment.getCopiesCount();
+    askNext();
+  }
+
+  /** At least one frame. Fails with {@code CORRUPT} only if every copy is missing or damaged. */
+  Frames await() {
+    Duration hedge =
+        HEDGE_AFTER.plusNanos(HEDGE_NANOS_PER_BYTE * Math.min(part.limit - part.offset, MAX_BYTES));
+    while (!answers.isExhausted()) {
+      Optional<Answer<Node, ReadReply>> answer = answers.next(unasked.isEmpty() ? TIMEOUT : hedge);
+      Optional<Frames> frames = answer.flatMap(this::verify);
+      if (frames.isPresent()) {
+        return frames.get();
+      }
+      if (answer.isEmpty()) {
+        answers.awaited().forEach(nodes.slowReaders()::add);
+      }
+      askNext();
+    }
+    throw new StorageException(
+        copiesNotKnownBad == 0 ? Reason.CORRUPT : Reason.UNAVAILABLE,
+        "cannot read segment " + segment + " at " + part.offset + ": " + failures);
+  }
+
+  /** Each segment has its favourite copy, which spreads the load and still suits the page cache. */
+  private Deque<Node> likeliestFirst(List<Node> holders) {
+    var ranked = new ArrayList<>(holders);
+    Collections.rotate(ranked, (int) (segment.random() >>> 40));
+    ranked.sort(Comparator.comparingInt(this::doubt));
+    return new ArrayDeque<>(ranked);
+  }
+
+  private int doubt(Node node) {
+    if (!node.alive()) {
+      return 3;
+    }
+    if (nodes.slowReaders().contains(node) || nodes.slowWriters().contains(node)) {
+      return 2;
+    }
+    return nodes.slowReaders().countInRack(node.rack())
+                + nodes.slowWriters().countInRack(node.rack())
+            > 0
+        ? 1
+        : 0;
+  }
+
+  private void askNext() {
+    Node node = unasked.pollFirst();
+    if (node == null) {
+      return;
+    }
+    var request =
+        ReadRequest.newBuilder()
+            .setNode(node.name())
+            .setSegment(segment.toProto())
+            .setOffset(part.offset)
+            .setLimit(part.limit)
+            .setMaxBytes(MAX_BYTES);
+    CompletableFuture<ReadReply> call =
+        nodes.call(node, CopiesGrpc.getReadMethod(), request.build(), TIMEOUT);
+    answers.expect(node, call);
+  }
+
+  private Optional<Frames> verify(Answer<Node, ReadReply> answer) {
+    ReadReply reply = answer.reply();
+    Status status = Status.DATA_LOSS.withDescription("the frames do not verify");
+    if (reply != null) {
+      Frames frames =
+          Frames.validPrefix(segment, part.firstNumber, reply.getFrames().asReadOnlyByteBuffer());
+      if (!frames.range().isEmpty() && frames.range().length() <= part.limit - part.offset) {
+        return Optional.of(frames);
+      }
+    } else {
+      status = Status.fromThrowable(answer.failure());
+    }
+    failures.add(answer.from().name() + ": " + status.getCode() + " " + status.getDescription());
+    if (status.getCode() == Status.Code.DATA_LOSS || status.getCode() == Status.Code.NOT_FOUND) {
+      copiesNotKnownBad--;
+    } else {
+      nodes.slowReaders().add(answer.from());
+    }
+    return Optional.empty();
+  }
+}

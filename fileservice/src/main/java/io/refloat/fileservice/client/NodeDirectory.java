@@ -1,0 +1,149 @@
+package io.refloat.fileservice.client;
+
+import io.grpc.MethodDescriptor;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.NodesReply;
+import io.refloat.protocol.files.NodesRequest;
+import io.refloat.storage.StorageException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file nodes: who they are, how to reach them, and who is in trouble. Thread-safe. */
+final class NodeDirectory implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(NodeDirectory.class);
+
+  private static final Duration REFRESH_EVERY = Duration.ofMillis(500);
+  private static final Duration REFRESH_PATIENCE = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final GrpcNetwork network;
+  private final CatalogClient catalog;
+  private final Duration patience;
+  private final RandomGenerator ids = new SecureRandom();
+  private final Suspects slowWriters;
+  private final Suspects slowReaders;
+  private final Thread refresher;
+  private volatile @Nullable View view;
+
+  private record View(int era, long version, Map<String, Node> byName) {}
+
+  NodeDirectory(
+      Environment environment, GrpcNetwork network, CatalogClient catalog, Duration patience) {
+    this.environment = environment;
+    this.network = network;
+    this.catalog = catalog;
+    this.patience = patience;
+    this.slowWriters = new Suspects(environment);
+    this.slowReaders = new Suspects(environment);
+    this.refresher = environment.start("file-node-directory", this::keepFresh);
+  }
+
+  Environment environment() {
+    return environment;
+  }
+
+  GrpcNetwork network() {
+    return network;
+  }
+
+  /** Nodes that failed a write, or went silent. */
+  Suspects slowWriters() {
+    return slowWriters;
+  }
+
+  /** Kept apart, because reads give up on a node so readily that writers should not mind. */
+  Suspects slowReaders() {
+    return slowReaders;
+  }
+
+  SegmentId newId() {
+    return new SegmentId(view().era, ids.nextLong());
+  }
+
+  Collection<Node> all() {
+    return view().byName.values();
+  }
+
+  /** The nodes that hold {@code copies}. */
+  List<Node> holding(List<Copy> copies) {
+    if (!copies.stream().map(Copy::getNode).allMatch(view().byName::containsKey)) {
+      refresh();
+    }
+    return copies.stream()
+        .map(copy -> view().byName.get(copy.getNode()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Whether, as far as the catalog knows, the same process still runs and has room. */
+  boolean isUnchanged(Node node) {
+    Node now = view().byName.get(node.name());
+    return now != null && now.takesCopies() && now.boot() == node.boot();
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      Node node, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return network.call(node.address(), method, request, timeout);
+  }
+
+  /** Asks the catalog now, and keeps the old list if that fails. */
+  void refresh() {
+    try {
+      load(REFRESH_PATIENCE);
+    } catch (StorageException e) {
+      log.debug("Cannot refresh the list of file nodes: {}", e.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    refresher.interrupt();
+  }
+
+  private View view() {
+    View known = view;
+    return known != null ? known : load(patience);
+  }
+
+  private View load(Duration wait) {
+    View known = view;
+    var request =
+        NodesRequest.newBuilder().setKnownVersion(known == null ? 0 : known.version).build();
+    NodesReply reply = catalog.call(CatalogGrpc.getNodesMethod(), request, wait);
+    Map<String, Node> byName =
+        known != null && known.version == reply.getVersion()
+            ? known.byName
+            : reply.getNodesList().stream()
+                .map(Node::of)
+                .collect(Collectors.toMap(Node::name, node -> node));
+    var loaded = new View(reply.getEra(), reply.getVersion(), byName);
+    view = loaded;
+    return loaded;
+  }
+
+  private void keepFresh() {
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        refresh();
+        environment.sleep(REFRESH_EVERY);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

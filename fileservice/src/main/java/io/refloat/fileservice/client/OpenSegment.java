@@ -1,0 +1,36 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.Segment;
+import java.util.List;
+
+/** A segment whose copies exist, with the tokens that let its maker append to them. */
+record OpenSegment(SegmentId id, List<Grant> grants, Placement.Spread spread, long madeAtNanos) {
+  OpenSegment(SegmentId id, List<Grant> grants, long madeAtNanos) {
+    this(id, grants, Placement.Spread.of(grants.stream().map(Grant::node).toList()), madeAtNanos);
+  }
+
+  /** One node's leave to append. */
+  record Grant(Node node, long token) {}
+
+  List<Node> nodes() {
+    return grants.stream().map(Grant::node).toList();
+  }
+
+  Segment toProto() {
+    var segment = Segment.newBuilder().setId(id.toProto());
+    grants.forEach(
+        grant ->
+            segment.addCopies(Copy.newBuilder().setNode(grant.node.name()).setToken(grant.token)));
+    return segment.build();
+  }
+
+  /** How the catalog is told that {@code holders} have all of a segment, which ends as given. */
+  static Segment sealed(SegmentId id, FrameRange frames, List<Node> holders) {
+    var segment = Segment.newBuilder().setId(id.toProto()).setSealed(frames.toProto());
+    holders.forEach(node -> segment.addCopies(Copy.newBuilder().setNode(node.name())));
+    return segment.build();
+  }
+}

@@ -1,0 +1,246 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log's writer. Its one thread sends batches to every copy of the current segment, acknowledges
+ * what all have synced, and moves to a spare when a copy lags or fails or the segment is full.
+ *
+ * <p>A segment always begins with the first entry that is unacknowledged, and nothing is
+ * acknowledged from a segment once it is left. So wherever a fence cuts each segment, the chain has
+ * no gap.
+ */
+final class ReplicatedLogWriter implements LogWriter {
+  private static final Logger log = LoggerFactory.getLogger(ReplicatedLogWriter.class);
+
+  /** Small, so that a log lies on many disks and its recovery can be shared among many servers. */
+  private static final long SEGMENT_BYTES = 16 << 20;
+
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Past this many, small entries wait and share a message. */
+  private static final int SMALL_BATCHES_IN_FLIGHT = 3;
+
+  private static final Duration LAG_ALLOWED = Duration.ofMillis(100);
+  private static final Duration SILENCE_ALLOWED = Duration.ofSeconds(3);
+  private static final Duration TICK = Duration.ofMillis(10);
+
+  private final Environment environment;
+  private final NodeDirectory nodes;
+  private final Names names;
+  private final LogRef self;
+  private final Duration stallLimit;
+  private final AppendQueue queue = new AppendQueue();
+  private final Signal news;
+  private final Spares spares;
+  private final SegmentKeeper keeper;
+  private final AtomicReference<@Nullable StorageException> failure = new AtomicReference<>();
+  private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+  private final Thread sender;
+
+  // The sender's own.
+  private @Nullable CopyStreams current;
+  private List<Node> culprits = List.of();
+  private long progressAtNanos;
+  private boolean wasBusy;
+
+  /** Starts writing a log that has just been created. */
+  ReplicatedLogWriter(NodeDirectory nodes, Names names, LogRef self, Duration stallLimit) {
+    this.environment = nodes.environment();
+    this.nodes = nodes;
+    this.names = names;
+    this.self = self;
+    this.stallLimit = stallLimit;
+    this.news = new Signal(environment);
+    this.spares = new Spares(nodes);
+    this.keeper = new SegmentKeeper(nodes, names, self, spares, news, this::fail);
+    keeper.start();
+    this.sender = environment.startDedicated("writer of " + self, this::run);
+  }
+
+  @Override
+  public CompletableFuture<Long> append(byte[] entry) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException("a log entry has at most " + MAX_ENTRY_BYTES + " bytes");
+    }
+    CompletableFuture<Long> number = queue.add(entry, !isSender());
+    news.raise();
+    return number;
+  }
+
+  @Override
+  public void trim(long before) {
+    try {
+      names.trim(self, Math.clamp(before, 0, queue.acknowledged()));
+    } catch (StorageException e) {
+      if (e.reason() == Reason.FENCED) {
+        fail(e);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has been closed"));
+    try {
+      if (!isSender()) {
+        sender.join(SILENCE_ALLOWED);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Completes when the writer has stopped, for whatever reason. */
+  CompletableFuture<@Nullable Void> ended() {
+    return ended;
+  }
+
+  private boolean isSender() {
+    return Thread.currentThread().equals(sender);
+  }
+
+  private void fail(StorageException why) {
+    failure.compareAndSet(null, why);
+    news.raise();
+  }
+
+  private void run() {
+    try {
+      while (failure.get() == null) {
+        step();
+      }
+    } catch (InterruptedException | RuntimeException | Error e) {
+      log.error("The writer of {} has stopped", self, e);
+      fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has stopped", e));
+    }
+    queue.fail(Objects.requireNonNull(failure.get()));
+    leave();
+    keeper.stop();
+    ended.complete(null);
+  }
+
+  private void step() throws InterruptedException {
+    if (current != null) {
+      acknowledge(current);
+      moveIfDue(current);
+    }
+    if (current == null) {
+      spares.takeAvoiding(culprits).ifPresent(this::moveTo);
+    }
+    if (current != null) {
+      send(current);
+    }
+    boolean busy = queue.bytes() > 0;
+    checkProgress(busy);
+    if (busy || (current != null && current.hasNewsForFollowers())) {
+      news.await(TICK);
+    } else {
+      news.await();
+    }
+  }
+
+  private void acknowledge(CopyStreams streams) {
+    streams.advance();
+    if (streams.stored().end() > queue.acknowledged()) {
+      queue.acknowledge(streams.stored().end());
+      progressAtNanos = environment.nanos();
+    } else if (streams.hasNewsForFollowers()
+        && environment.nanos() - progressAtNanos > TICK.toNanos() / 2) {
+      streams.announce();
+    }
+  }
+
+  private void moveIfDue(CopyStreams streams) {
+    if (streams.isBroken()) {
+      blame(streams.failed());
+      leave();
+      return;
+    }
+    List<Node> lagging = streams.lagging(LAG_ALLOWED);
+    if (!lagging.isEmpty()) {
+      blame(lagging);
+      // With no spare to go to, the slow copy is still the best hope.
+      spares.takeAvoiding(lagging).ifPresent(this::moveTo);
+    } else if (streams.hasBeenSilentFor(SILENCE_ALLOWED)) {
+      blame(streams.nodes());
+      spares.takeAvoiding(List.of()).ifPresent(this::moveTo);
+    } else if (streams.batchesInFlight() == 0 && wantsSuccessor(streams)) {
+      spares.takeSuccessor().ifPresent(this::moveTo);
+    }
+  }
+
+  private boolean wantsSuccessor(CopyStreams streams) {
+    return streams.sent().length() >= SEGMENT_BYTES || spares.hasBetterThan(streams.segment());
+  }
+
+  private void blame(List<Node> atFault) {
+    if (!atFault.equals(culprits)) {
+      log.info(
+          "The writer of {} is held up by {}", self, atFault.stream().map(Node::name).toList());
+      culprits = atFault;
+      atFault.forEach(nodes.slowWriters()::add);
+      keeper.wake();
+    }
+  }
+
+  private void moveTo(OpenSegment spare) {
+    leave();
+    culprits = List.of();
+    current = new CopyStreams(nodes, spare, news);
+    keeper.wake();
+  }
+
+  private void leave() {
+    if (current != null) {
+      current.close();
+      keeper.seal(current.segment(), current.stored());
+      current = null;
+      queue.rewind();
+    }
+  }
+
+  private void send(CopyStreams streams) {
+    // To change segments without sending anything twice, let what is in flight land first.
+    while (!(streams.batchesInFlight() > 0 && wantsSuccessor(streams) && spares.hasSuccessor())) {
+      if (streams.batchesInFlight() >= SMALL_BATCHES_IN_FLIGHT
+          && queue.unsentBytes() < BATCH_BYTES) {
+        return;
+      }
+      long first = queue.nextToSend();
+      List<ByteBuffer> entries = queue.take(BATCH_BYTES);
+      if (entries.isEmpty()) {
+        return;
+      }
+      streams.send(Frames.encode(streams.segment().id(), first, entries), true);
+    }
+  }
+
+  private void checkProgress(boolean busy) {
+    if (busy && !wasBusy) {
+      progressAtNanos = environment.nanos();
+    }
+    wasBusy = busy;
+    if (busy && environment.nanos() - progressAtNanos > stallLimit.toNanos()) {
+      fail(
+          new StorageException(
+              Reason.UNAVAILABLE,
+              "no append to " + self + " has been stored for " + stallLimit.toSeconds() + " s"));
+    }
+  }
+}

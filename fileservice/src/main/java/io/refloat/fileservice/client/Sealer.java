@@ -1,0 +1,142 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.client.SealChoice.Testimony;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.RevokeReply;
+import io.refloat.protocol.files.RevokeRequest;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Seals open segments behind their writer's back: destroys the tokens, chooses a length, gets those
+ * bytes onto two nodes, and records it. Rivals may choose differently; the catalog keeps the first.
+ */
+final class Sealer {
+  private static final Duration REVOKE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A copy that answers in this time is spared being made again by repair. */
+  private static final Duration WAIT_TO_SAVE_REPAIR = Duration.ofMillis(10);
+
+  /** One that answers in this time spares the fence a copy, or is slack beyond the fault model. */
+  private static final Duration WAIT_FOR_SLACK = Duration.ofMillis(40);
+
+  private final NodeDirectory nodes;
+  private final Names names;
+  private final CopyMaker maker;
+
+  Sealer(NodeDirectory nodes, Names names) {
+    this.nodes = nodes;
+    this.names = names;
+    this.maker = new CopyMaker(nodes);
+  }
+
+  /**
+   * Makes one attempt at each of {@code open}, all at once, and returns the chain with none of them
+   * open; empty if the log has been deleted. What it could seal stays sealed if it fails.
+   */
+  Optional<SegmentChain> seal(LogRef log, List<Segment> open) {
+    var attempts = new Answers<Segment, Segment>();
+    for (Segment segment : open) {
+      attempts.expect(
+          segment,
+          CompletableFuture.supplyAsync(
+              () -> close(segment), work -> nodes.environment().start("sealer of " + log, work)));
+    }
+    var ended = new ArrayList<Answer<Segment, Segment>>();
+    while (!attempts.isExhausted()) {
+      attempts.next(REVOKE_TIMEOUT).ifPresent(ended::add);
+    }
+    List<Segment> sealed = ended.stream().map(Answer::reply).filter(Objects::nonNull).toList();
+    Optional<SegmentChain> chain =
+        names.sealAndRead(log, sealed).map(now -> new SegmentChain(log.path(), now));
+    List<Segment> stillOpen = chain.map(SegmentChain::open).orElse(List.of());
+    for (Answer<Segment, Segment> attempt : ended) {
+      // A failure is nothing if a rival has sealed that segment meanwhile.
+      if (attempt.failure() != null && stillOpen.contains(attempt.from())) {
+        throw explain(log, attempt.failure());
+      }
+    }
+    return chain;
+  }
+
+  private static StorageException explain(LogRef log, Throwable failure) {
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    Reason reason = cause instanceof StorageException known ? known.reason() : Reason.UNAVAILABLE;
+    return new StorageException(reason, "cannot seal " + log + ": " + cause.getMessage(), cause);
+  }
+
+  private Segment close(Segment segment) {
+    SegmentId id = SegmentId.of(segment.getId());
+    SealChoice choice = hearCopies(segment);
+    List<Node> holders =
+        choice.needsCopying()
+            ? maker.spread(id, choice.frames().length(), choice.holders(), Placement.MIN_COPIES)
+            : choice.holders();
+    return OpenSegment.sealed(id, choice.frames(), holders);
+  }
+
+  private SealChoice hearCopies(Segment segment) {
+    Answers<Node, RevokeReply> answers = revoke(segment);
+    var heard = new ArrayList<Testimony>();
+    Optional<SealChoice> choice = Optional.empty();
+    while (true) {
+      Optional<Answer<Node, RevokeReply>> answer =
+          answers.next(choice.map(Sealer::worthWaiting).orElse(REVOKE_TIMEOUT));
+      if (answer.isEmpty()) {
+        break;
+      }
+      RevokeReply reply = answer.get().reply();
+      if (reply != null) {
+        heard.add(
+            new Testimony(
+                answer.get().from(), reply.getStanding(), FrameRange.of(reply.getExtent())));
+        choice = SealChoice.from(heard, segment.getCopiesCount());
+      }
+    }
+    if (choice.isPresent() && choice.get().needsCopying()) {
+      answers.awaited().forEach(nodes.slowWriters()::add);
+    }
+    String name = "segment " + SegmentId.of(segment.getId());
+    return choice.orElseThrow(
+        () ->
+            heard.size() == segment.getCopiesCount()
+                ? new StorageException(
+                    Reason.CORRUPT, "every copy of " + name + " is missing or damaged")
+                : new StorageException(
+                    Reason.UNAVAILABLE, "too few copies of " + name + " answer"));
+  }
+
+  private Answers<Node, RevokeReply> revoke(Segment segment) {
+    var answers = new Answers<Node, RevokeReply>();
+    for (Copy copy : segment.getCopiesList()) {
+      for (Node node : nodes.holding(List.of(copy))) {
+        var request =
+            RevokeRequest.newBuilder()
+                .setNode(node.name())
+                .setSegment(segment.getId())
+                .setToken(copy.getToken());
+        answers.expect(
+            node, nodes.call(node, CopiesGrpc.getRevokeMethod(), request.build(), REVOKE_TIMEOUT));
+      }
+    }
+    return answers;
+  }
+
+  private static Duration worthWaiting(SealChoice choice) {
+    if (!choice.witnessed() || choice.needsCopying()) {
+      return WAIT_FOR_SLACK;
+    }
+    return choice.frames().isEmpty() ? Duration.ZERO : WAIT_TO_SAVE_REPAIR;
+  }
+}

@@ -1,0 +1,159 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does all of a log writer's business with the catalog, on a thread of its own: registers spares
+ * before they are needed, and seals the segments that the writer has left.
+ */
+final class SegmentKeeper {
+  private static final Logger log = LoggerFactory.getLogger(SegmentKeeper.class);
+
+  private static final Duration CHECK_EVERY = Duration.ofMillis(200);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
+
+  /** More than a log ever needs, so that a round ends even while nodes keep failing. */
+  private static final int MAX_SPARES_A_ROUND = 6;
+
+  private final Environment environment;
+  private final Names names;
+  private final CopyMaker maker;
+  private final LogRef owner;
+  private final Spares spares;
+  private final Signal work;
+  private final Signal spareAdded;
+  private final Consumer<StorageException> onFenced;
+
+  /** Bounded by the spares that were registered while the catalog answered. */
+  private final Queue<Segment> unrecordedSeals = new ConcurrentLinkedQueue<>();
+
+  private @Nullable Made unregistered;
+  private volatile boolean stopping;
+
+  private record Made(Spares.Need need, OpenSegment segment) {}
+
+  SegmentKeeper(
+      NodeDirectory nodes,
+      Names names,
+      LogRef owner,
+      Spares spares,
+      Signal spareAdded,
+      Consumer<StorageException> onFenced) {
+    this.environment = nodes.environment();
+    this.names = names;
+    this.maker = new CopyMaker(nodes);
+    this.owner = owner;
+    this.spares = spares;
+    this.work = new Signal(environment);
+    this.spareAdded = spareAdded;
+    this.onFenced = onFenced;
+  }
+
+  /** Makes the first spares on the calling thread, if it can, and goes on in the background. */
+  void start() {
+    tryRound();
+    environment.start("keeper of " + owner, this::run);
+  }
+
+  /** A spare has been taken, or a node has come under suspicion. */
+  void wake() {
+    work.raise();
+  }
+
+  /**
+   * Seals a segment that the writer will never use again. No node need be asked: every copy has
+   * what was acknowledged, and what was not is sent again or failed.
+   */
+  void seal(OpenSegment segment, FrameRange acknowledged) {
+    unrecordedSeals.add(OpenSegment.sealed(segment.id(), acknowledged, segment.nodes()));
+    work.raise();
+  }
+
+  /** Tries once more to seal everything, which only saves a later fence the work, and ends. */
+  void stop() {
+    stopping = true;
+    work.raise();
+  }
+
+  private void run() {
+    try {
+      while (!stopping) {
+        work.await(CHECK_EVERY);
+        if (!stopping && !tryRound()) {
+          environment.sleep(PAUSE_AFTER_FAILURE);
+          work.raise();
+        }
+      }
+      spares.takeAll().forEach(spare -> seal(spare, FrameRange.EMPTY));
+      recordSeals();
+    } catch (InterruptedException | StorageException e) {
+      log.debug("Segments of {} are left for its fence to seal: {}", owner, e.toString());
+    }
+  }
+
+  private boolean tryRound() {
+    try {
+      spares.takeStale().forEach(spare -> seal(spare, FrameRange.EMPTY));
+      try {
+        replenish();
+      } finally {
+        recordSeals();
+      }
+      return true;
+    } catch (StorageException e) {
+      if (e.reason() == Reason.FENCED) {
+        onFenced.accept(e);
+      }
+      log.debug("Cannot look after the segments of {}: {}", owner, e.getMessage());
+      return false;
+    }
+  }
+
+  private void replenish() {
+    for (int made = 0; made < MAX_SPARES_A_ROUND && !stopping; made++) {
+      Optional<Spares.Need> need = spares.need();
+      if (need.isEmpty()) {
+        return;
+      }
+      register(
+          unregistered != null
+              ? unregistered
+              : new Made(need.get(), maker.create(true, need.get().allowed())));
+    }
+  }
+
+  /**
+   * A registration that may have taken effect is repeated, lest open segments pile up in the log.
+   */
+  private void register(Made made) {
+    unregistered = made;
+    boolean registered = names.addSegment(owner, made.segment.toProto());
+    unregistered = null;
+    if (registered) {
+      spares.add(made.need, made.segment);
+      spareAdded.raise();
+    }
+  }
+
+  private void recordSeals() {
+    List<Segment> seals = List.copyOf(unrecordedSeals);
+    if (!seals.isEmpty()) {
+      names.seal(owner, seals);
+      unrecordedSeals.removeAll(seals);
+    }
+  }
+}
