@@ -2,10 +2,19 @@ package io.refloat.cli;
 
 import io.refloat.cli.cluster.ClusterCommand;
 import io.refloat.cli.cluster.StatusCommand;
+import io.refloat.cli.data.DeleteCommand;
+import io.refloat.cli.data.GetCommand;
+import io.refloat.cli.data.ImportCommand;
+import io.refloat.cli.data.IncrementCommand;
+import io.refloat.cli.data.PutCommand;
+import io.refloat.cli.data.ScanCommand;
 import io.refloat.cli.drill.DrillCommand;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
+import io.refloat.cli.operations.OpCommand;
+import io.refloat.cli.operations.ShardCommand;
+import io.refloat.cli.operations.TableCommand;
 import io.refloat.cli.run.RunCommand;
 import picocli.CommandLine.Command;
 
@@ -17,6 +26,15 @@ import picocli.CommandLine.Command;
     subcommands = {
       ClusterCommand.class,
       StatusCommand.class,
+      TableCommand.class,
+      PutCommand.class,
+      GetCommand.class,
+      DeleteCommand.class,
+      IncrementCommand.class,
+      ImportCommand.class,
+      ScanCommand.class,
+      ShardCommand.class,
+      OpCommand.class,
       DrillCommand.class,
       RunCommand.class,
     })

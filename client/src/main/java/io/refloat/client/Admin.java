@@ -126,6 +126,16 @@ public final class Admin {
         .toList();
   }
 
+  public TableInfo table(String name) {
+    return tables().stream()
+        .filter(table -> table.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new RefloatException(
+                    Code.NOT_FOUND, Effect.NONE, "there is no table '" + name + "'"));
+  }
+
   /** A table's shards, in order of key. */
   public List<ShardInfo> shards(String table) {
     WatchMapReply map =

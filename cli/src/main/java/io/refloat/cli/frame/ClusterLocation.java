@@ -24,11 +24,22 @@ public sealed interface ClusterLocation {
   /** The folder, for a command that works only on a local cluster. */
   Path folder();
 
+  /** Fails at once if it can be seen from here that the cluster is down. */
+  default void requireRunning() {}
+
   /** A cluster on this machine, which need not exist yet. */
   record Local(Path folder) implements ClusterLocation {
     @Override
     public List<Address> coordinators() {
       return LocalCluster.open(folder).layout().coordinators();
+    }
+
+    @Override
+    public void requireRunning() {
+      LocalCluster local = LocalCluster.open(folder);
+      if (local.layout().nodes().stream().allMatch(node -> local.process(node).isEmpty())) {
+        throw new CommandFailure("the cluster in " + folder + " is down; run 'refloat cluster up'");
+      }
     }
   }
 

@@ -5,4 +5,8 @@ public final class CommandFailure extends RuntimeException {
   public CommandFailure(String line) {
     super(line);
   }
+
+  public CommandFailure(String line, Throwable cause) {
+    super(line, cause);
+  }
 }

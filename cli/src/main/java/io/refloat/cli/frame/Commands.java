@@ -4,6 +4,7 @@ import io.refloat.protocol.Address;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +30,7 @@ public final class Commands {
         new CommandLine(rootCommand)
             .addMixin(SharedOptions.NAME, new SharedOptions(output))
             .registerConverter(Address.class, converter(Address::parse))
+            .registerConverter(Duration.class, converter(Durations::parse))
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExpandAtFiles(false)
             .setUsageHelpWidth(100)

@@ -1,0 +1,97 @@
+package io.refloat.cli.data;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.protobuf.ByteString;
+import io.refloat.cli.frame.ClientCommand;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.client.Family;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code refloat import}. */
+@Command(
+    name = "import",
+    description = {
+      "Write the cells on standard input: row, F:Q and value, with tabs between them.",
+      "Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. The input is first copied to a temporary"
+          + " file and checked, so a bad line changes nothing. Of two lines for one cell the later"
+          + " wins. Exit code 0 means that every cell was acknowledged."
+    },
+    footer = "refloat import metrics < cells.tsv")
+public final class ImportCommand extends ClientCommand {
+  private static final int BATCH_CELLS = 20_000;
+  private static final int BATCH_BYTES = 4 << 20;
+
+  @Parameters(paramLabel = "TABLE")
+  private String table;
+
+  @Override
+  protected void run(RefloatClient client) throws IOException {
+    Set<String> families =
+        client.admin().table(table).families().stream().map(Family::name).collect(toSet());
+    var file = Files.createTempFile("refloat-import", ".tsv");
+    try (var spool = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
+      output().progress("reading");
+      System.in.transferTo(Channels.newOutputStream(spool));
+      long cells = check(linesOf(spool, families));
+      write(client.table(table), linesOf(spool, families), cells);
+      output().result(Map.of("cells", cells), () -> "Imported " + cells + " cell(s).");
+    }
+  }
+
+  private static CellLines linesOf(FileChannel spool, Set<String> families) throws IOException {
+    return new CellLines(Channels.newInputStream(spool.position(0)), families);
+  }
+
+  private long check(CellLines lines) throws IOException {
+    output().progress("checking");
+    long cells = 0;
+    try {
+      while (lines.next() != null) {
+        cells++;
+      }
+    } catch (CommandFailure badLine) {
+      throw new CommandFailure(badLine.getMessage() + "; nothing was imported", badLine);
+    }
+    return cells;
+  }
+
+  /** One batch at a time, which keeps two lines for the same cell in their order. */
+  private void write(Table target, CellLines lines, long total) throws IOException {
+    for (long written = 0; written < total; ) {
+      output().progress("imported %,d of %,d cells".formatted(written, total));
+      var batch = new LinkedHashMap<ByteString, RowChange>();
+      int cells = 0;
+      CellLines.Line line;
+      for (int bytes = 0;
+          cells < BATCH_CELLS && bytes < BATCH_BYTES && (line = lines.next()) != null;
+          bytes += line.bytes()) {
+        line.addTo(batch.computeIfAbsent(line.row(), RowChange::of));
+        cells++;
+      }
+      try {
+        target.writeAll(List.copyOf(batch.values()));
+      } catch (RefloatException e) {
+        throw new CommandFailure(
+            "the first %d cells were imported, and then %s".formatted(written, e.getMessage()), e);
+      }
+      written += cells;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.refloat.cli.data;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+
+import com.google.protobuf.ByteString;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code refloat put}. */
+@Command(
+    name = "put",
+    description = "Write one cell.",
+    footer = {
+      "refloat put metrics 0badcafe m:cpu 0.93",
+      "refloat put metrics 0badcafe m:owner bea --if-value ada"
+    })
+public final class PutCommand extends RowCommand {
+  @Parameters(index = "2", paramLabel = "F:Q", description = "Family and qualifier.")
+  private String column;
+
+  @Parameters(index = "3", paramLabel = "VALUE")
+  private String value;
+
+  @Option(names = "--if-value", paramLabel = "OLD", description = "Only if the cell holds this.")
+  private @Nullable String expected;
+
+  @Option(names = "--if-absent", description = "Only if the cell holds nothing.")
+  private boolean ifAbsent;
+
+  @Override
+  void run(Table table, ByteString row) {
+    ColumnName name = ColumnName.parse(column);
+    ByteString qualifier = name.requireQualifier();
+    RowChange change = RowChange.of(row).put(name.family(), qualifier, copyFromUtf8(value));
+    if (expected != null) {
+      change.onlyIf(name.family(), qualifier, copyFromUtf8(expected));
+    }
+    if (ifAbsent) {
+      change.onlyIfAbsent(name.family(), qualifier);
+    }
+    if (!table.write(change).applied()) {
+      throw new CommandFailure("the condition was not met, so nothing was written");
+    }
+  }
+}

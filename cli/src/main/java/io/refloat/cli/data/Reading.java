@@ -1,0 +1,86 @@
+package io.refloat.cli.data;
+
+import static io.refloat.cli.frame.Escapes.escape;
+
+import com.google.protobuf.ByteString;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Output;
+import io.refloat.client.Cell;
+import io.refloat.client.Cells;
+import io.refloat.client.Row;
+import io.refloat.client.Scan;
+import io.refloat.client.Table;
+import java.io.PrintStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** What {@code get} and {@code scan} share: which cells to read, and how they are printed. */
+final class Reading {
+  private static final int CELLS_BETWEEN_CHECKS = 4_096;
+
+  @Option(names = "--column", paramLabel = "F[:Q]", description = "Only this; may be repeated.")
+  private List<String> columns = new ArrayList<>();
+
+  @Option(names = "--versions", paramLabel = "N", description = "Of each cell. Default: 1.")
+  private int versions = 1;
+
+  @Option(names = "--tsv", description = "Row, F:Q and value, as 'refloat import' reads them.")
+  private boolean tsv;
+
+  private record PrintedCell(String row, String column, String value, long timestampMicros) {}
+
+  /** Prints cells as they come, and returns how many there were. */
+  long print(Table table, Scan scan, Output output) {
+    Cells cells = Cells.NEWEST.versions(versions);
+    for (String column : columns) {
+      cells = ColumnName.parse(column).addTo(cells);
+    }
+    long count = 0;
+    try {
+      for (Row row : table.scan(scan.select(cells).inPieces())) {
+        for (Cell cell : row.cells()) {
+          print(row.key(), cell, count++, output);
+        }
+      }
+    } finally {
+      if (output.json() && count > 0) {
+        output.stream().println("\n]");
+      }
+    }
+    if (count == 0) {
+      output.result(List.of(), () -> "");
+    }
+    return count;
+  }
+
+  private void print(ByteString key, Cell cell, long position, Output output) {
+    var printed =
+        new PrintedCell(
+            escape(key),
+            cell.family() + ":" + escape(cell.qualifier()),
+            escape(cell.value()),
+            cell.timestampMicros());
+    PrintStream out = output.stream();
+    if (output.json()) {
+      out.print((position == 0 ? "[\n" : ",\n") + Output.toJson(printed));
+    } else if (tsv) {
+      out.print(printed.row() + "\t" + printed.column() + "\t" + printed.value() + "\n");
+    } else {
+      Instant time = Instant.EPOCH.plus(cell.timestampMicros(), ChronoUnit.MICROS);
+      String value =
+          looksLikeCounter(cell.value()) ? cell.counter() + " (counter)" : printed.value();
+      out.println(printed.row() + "  " + printed.column() + "  " + time + "  " + value);
+    }
+    if (position % CELLS_BETWEEN_CHECKS == CELLS_BETWEEN_CHECKS - 1 && out.checkError()) {
+      throw new CommandFailure("cannot write to standard output");
+    }
+  }
+
+  /** No text begins with either byte, and every counter of ordinary size does. */
+  private static boolean looksLikeCounter(ByteString value) {
+    return value.size() == Long.BYTES && (value.byteAt(0) == 0 || value.byteAt(0) == -1);
+  }
+}

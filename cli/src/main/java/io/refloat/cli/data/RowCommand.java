@@ -1,0 +1,23 @@
+package io.refloat.cli.data;
+
+import com.google.protobuf.ByteString;
+import io.refloat.cli.frame.ClientCommand;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.Table;
+import picocli.CommandLine.Parameters;
+
+/** A command whose first two arguments name a row. */
+abstract class RowCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "TABLE")
+  private String table;
+
+  @Parameters(index = "1", paramLabel = "ROW", description = "The row's key.")
+  private String row;
+
+  abstract void run(Table table, ByteString row);
+
+  @Override
+  protected final void run(RefloatClient client) {
+    run(client.table(table), ByteString.copyFromUtf8(row));
+  }
+}

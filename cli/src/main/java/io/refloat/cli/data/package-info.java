@@ -1,0 +1,2 @@
+/** Commands that read and write cells. */
+package io.refloat.cli.data;

@@ -1,0 +1,54 @@
+package io.refloat.cli.frame;
+
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Option;
+
+/** A command that works through the client library. */
+public abstract class ClientCommand extends Subcommand {
+  /** Long enough for any takeover, yet a wrong address does not cost a whole request's timeout. */
+  private static final Duration FIRST_CONTACT = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      order = 1000,
+      description = "How long to retry a request, such as 500ms or 2m. Default: 70s.")
+  private Duration timeout = ClientOptions.DEFAULT.timeout();
+
+  protected abstract void run(RefloatClient client) throws Exception;
+
+  @Override
+  protected final void run() throws Exception {
+    cluster().requireRunning();
+    List<Address> coordinators = cluster().coordinators();
+    var network = new GrpcNetwork();
+    var options = ClientOptions.DEFAULT.withTimeout(timeout);
+    try (var client = RefloatClient.connect(coordinators, options, network, Environment.system())) {
+      makeContact(coordinators, network);
+      run(client);
+    }
+  }
+
+  private void makeContact(List<Address> coordinators, Network network)
+      throws InterruptedException {
+    Duration patience = timeout.compareTo(FIRST_CONTACT) < 0 ? timeout : FIRST_CONTACT;
+    try {
+      new ActiveCoordinator(coordinators, network, Environment.system())
+          .call(AdminGrpc.getLocateMethod(), LocateRequest.getDefaultInstance(), patience)
+          .get();
+    } catch (ExecutionException e) {
+      throw new CommandFailure("found no active coordinator at " + coordinators, e);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.refloat.cli.operations;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.cli.frame.Escapes.escape;
+
+import io.refloat.cli.frame.ClientCommand;
+import io.refloat.cli.frame.TextTable;
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.ShardInfo;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code refloat shard}. */
+@Command(
+    name = "shard",
+    description = "List, split, merge and move shards. A shard is named by any key in it.",
+    footer = "refloat shard list metrics",
+    subcommands = {
+      ShardCommand.ListAll.class,
+      ShardCommand.Split.class,
+      ShardCommand.Merge.class,
+      ShardCommand.Move.class
+    })
+public final class ShardCommand {
+  @Command(
+      name = "list",
+      description = "List a table's shards. The first start and the last end are empty.",
+      footer = "refloat shard list metrics --json")
+  static final class ListAll extends ClientCommand {
+    @Parameters(paramLabel = "TABLE")
+    private String table;
+
+    private record Listed(
+        String start, String end, @Nullable String server, String state, long id, long epoch) {
+      static Listed of(ShardInfo shard) {
+        return new Listed(
+            escape(shard.start()),
+            escape(shard.end()),
+            shard.server() == null ? null : shard.server().getName(),
+            shard.state().name().toLowerCase(Locale.ROOT),
+            shard.id(),
+            shard.epoch());
+      }
+    }
+
+    @Override
+    protected void run(RefloatClient client) {
+      List<Listed> shards = client.admin().shards(table).stream().map(Listed::of).toList();
+      var text = new TextTable("START", "END", "SERVER", "STATE");
+      shards.forEach(shard -> text.row(shard.start(), shard.end(), shard.server(), shard.state()));
+      output().result(shards, text::toString);
+    }
+  }
+
+  @Command(
+      name = "split",
+      description = "Split a shard in two, without copying data.",
+      footer = "refloat shard split metrics 18000000")
+  static final class Split extends SubmittingCommand {
+    @Parameters(index = "1", paramLabel = "KEY", description = "The first key of the upper half.")
+    private String key;
+
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.splitShard(table, copyFromUtf8(key));
+    }
+  }
+
+  @Command(
+      name = "merge",
+      description = "Join a shard with the next, without copying data.",
+      footer = "refloat shard merge metrics 10000000")
+  static final class Merge extends SubmittingCommand {
+    @Parameters(index = "1", paramLabel = "KEY", description = "Any key in the lower shard.")
+    private String key;
+
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.mergeShards(table, copyFromUtf8(key));
+    }
+  }
+
+  @Command(
+      name = "move",
+      description = "Move a shard to another server.",
+      footer = "refloat shard move metrics 10000000 server-2")
+  static final class Move extends SubmittingCommand {
+    @Parameters(index = "1", paramLabel = "KEY", description = "Any key in the shard.")
+    private String key;
+
+    @Parameters(index = "2", paramLabel = "SERVER", description = "A name from 'refloat status'.")
+    private String server;
+
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.moveShard(table, copyFromUtf8(key), server);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.refloat.cli.operations;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import io.refloat.cli.frame.ClientCommand;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Escapes;
+import io.refloat.cli.frame.TextTable;
+import io.refloat.client.Admin;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.TableInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code refloat table}. */
+@Command(
+    name = "table",
+    description = "Create, list, alter and drop tables.",
+    footer = "refloat table create metrics --family m --shards 16",
+    subcommands = {
+      TableCommand.Create.class,
+      TableCommand.ListAll.class,
+      TableCommand.Alter.class,
+      TableCommand.Drop.class,
+      TableCommand.Hold.class
+    })
+public final class TableCommand {
+  @Command(
+      name = "create",
+      description = "Create a table.",
+      footer =
+          "refloat table create metrics --family m,versions=3,age=30d --family tags --shards 16")
+  static final class Create extends SubmittingCommand {
+    @Option(
+        names = "--family",
+        required = true,
+        paramLabel = FamilyText.LABEL,
+        description = "May be repeated. By default a family keeps one version, for ever.")
+    private List<String> families;
+
+    @Option(
+        names = "--shards",
+        paramLabel = "N",
+        description = "Even ranges over keys that start with 8 lower-case hex digits. Default: 1.")
+    private @Nullable Integer shards;
+
+    @Option(
+        names = "--splits",
+        paramLabel = "FILE",
+        description = "Instead, the first key of each shard but the first, one to a line.")
+    private @Nullable Path splits;
+
+    @Override
+    OperationRequest request(String table, Admin admin) throws IOException {
+      List<Family> parsed = families.stream().map(it -> FamilyText.parse(it, List.of())).toList();
+      return OperationRequest.createTable(table, parsed, splitKeys());
+    }
+
+    private List<ByteString> splitKeys() throws IOException {
+      if (splits == null) {
+        return OperationRequest.evenHexSplits(shards == null ? 1 : shards);
+      }
+      if (shards != null) {
+        throw new CommandFailure("give either --shards or --splits");
+      }
+      return Files.readAllLines(splits, ISO_8859_1).stream()
+          .filter(line -> !line.isEmpty())
+          .map(Escapes::unescape)
+          .sorted(ByteString.unsignedLexicographicalComparator())
+          .toList();
+    }
+  }
+
+  @Command(name = "list", description = "List the tables.", footer = "refloat table list")
+  static final class ListAll extends ClientCommand {
+    private record Listed(String name, List<ListedFamily> families, int shards) {}
+
+    private record ListedFamily(String name, int maxVersions, @Nullable Double maxAgeS) {}
+
+    @Override
+    protected void run(RefloatClient client) {
+      var listed = new ArrayList<Listed>();
+      var text = new TextTable("TABLE", "SHARDS", "FAMILIES");
+      for (TableInfo table : client.admin().tables()) {
+        List<Family> families = table.families();
+        listed.add(
+            new Listed(
+                table.name(), families.stream().map(ListAll::listed).toList(), table.shards()));
+        text.row(
+            table.name(),
+            table.shards(),
+            families.stream().map(FamilyText::format).collect(joining(" ")));
+      }
+      output().result(listed, text::toString);
+    }
+
+    private static ListedFamily listed(Family family) {
+      Double age = family.maxAge().isZero() ? null : family.maxAge().toMillis() / 1e3;
+      return new ListedFamily(family.name(), family.maxVersions(), age);
+    }
+  }
+
+  @Command(
+      name = "alter",
+      description = "Add or drop families, or change their limits, while the table serves.",
+      footer = "refloat table alter metrics --family m,age=7d --drop-family tags --yes")
+  static final class Alter extends SubmittingCommand {
+    @Option(
+        names = {"--family", "--add-family"},
+        paramLabel = FamilyText.LABEL,
+        description = "Add this family, or change the limits given. An age of 0 is for ever.")
+    private List<String> set = new ArrayList<>();
+
+    @Option(names = "--drop-family", paramLabel = "F", description = "Delete it and its cells.")
+    private List<String> drop = new ArrayList<>();
+
+    @Option(names = "--yes", description = "Confirm that cells are to be deleted.")
+    private boolean confirmed;
+
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      if (!drop.isEmpty() && !confirmed) {
+        throw new CommandFailure(
+            "dropping a family deletes its cells for good; confirm with --yes");
+      }
+      List<Family> existing = admin.table(table).families();
+      return OperationRequest.alterTable(
+          table, set.stream().map(it -> FamilyText.parse(it, existing)).toList(), drop);
+    }
+  }
+
+  @Command(
+      name = "drop",
+      description = "Delete a table and all that is in it.",
+      footer = "refloat table drop metrics --yes")
+  static final class Drop extends SubmittingCommand {
+    @Option(names = "--yes", description = "Confirm that the data is to be deleted.")
+    private boolean confirmed;
+
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      if (!confirmed) {
+        throw new CommandFailure("dropping a table deletes its data for good; confirm with --yes");
+      }
+      return OperationRequest.dropTable(table);
+    }
+  }
+
+  @Command(
+      name = "hold",
+      description =
+          "Keep other operations off a table until the deadline or 'refloat op cancel'. It goes on"
+              + " serving, and lost shards are still recovered.",
+      footer = "refloat table hold metrics --deadline 10m --no-wait")
+  static final class Hold extends SubmittingCommand {
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.holdTable(table);
+    }
+  }
+}
