@@ -1,2 +1,11 @@
-/** The storage server: write path, log splitting, flush and compaction. */
+/**
+ * The storage server. {@link io.refloat.server.StorageServer} is the process, which lives through
+ * one incarnation after another. Within an incarnation:
+ *
+ * <pre>
+ * clients ──────► serving ──► hosting ──► log ──► shared storage
+ * coordinator ──► hosting (open, flush, close), recovery (split a dead server's log)
+ * upkeep ───────► flushes, compacts and trims; hosting reports the files to the coordinator
+ * </pre>
+ */
 package io.refloat.server;

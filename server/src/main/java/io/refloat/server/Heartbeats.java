@@ -1,0 +1,73 @@
+package io.refloat.server;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.server.hosting.Host;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import java.time.Duration;
+
+/**
+ * Tells the coordinator that an incarnation lives. Load must not pass for death, so this has a
+ * thread of its own, joins no queue, and does not wait for one answer before it sends the next.
+ */
+final class Heartbeats {
+  private static final Duration EVERY = Duration.ofMillis(250);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int BEATS_PER_LOAD_REPORT = 20;
+
+  private final long incarnation;
+  private final ActiveCoordinator coordinator;
+  private final Host host;
+  private final HostedShards shards;
+  private final Environment environment;
+  private long loadsReportedNanos;
+
+  Heartbeats(long incarnation, ActiveCoordinator coordinator, Host host, HostedShards shards) {
+    this.incarnation = incarnation;
+    this.coordinator = coordinator;
+    this.host = host;
+    this.shards = shards;
+    this.environment = host.lifetime().environment();
+    this.loadsReportedNanos = environment.nanos();
+  }
+
+  void beatUntilOver() throws InterruptedException {
+    for (long beat = 1; !host.lifetime().isOver(); beat++) {
+      var request =
+          HeartbeatRequest.newBuilder()
+              .setIncarnation(incarnation)
+              .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()));
+      if (beat % BEATS_PER_LOAD_REPORT == 0) {
+        addLoads(request);
+      }
+      coordinator
+          .call(MembershipGrpc.getHeartbeatMethod(), request.build(), TIMEOUT)
+          .thenAccept(
+              reply -> {
+                if (reply.getDismissed()) {
+                  host.lifetime().end("the coordinator has declared it dead");
+                }
+              });
+      environment.sleep(EVERY);
+    }
+  }
+
+  private void addLoads(HeartbeatRequest.Builder request) {
+    long millis = Math.max(environment.since(loadsReportedNanos).toMillis(), 1);
+    loadsReportedNanos = environment.nanos();
+    for (HostedShard shard : shards.all()) {
+      request
+          .addLoadsBuilder()
+          .setShardId(shard.id().value())
+          .setRequestsPerSecond(saturated(Math.ceilDiv(shard.takeRequestCount() * 1000, millis)))
+          .setUnflushedBytes(shard.ledger().unrecordedBytes());
+    }
+  }
+
+  private static int saturated(long value) {
+    return Math.clamp(value, 0, Integer.MAX_VALUE);
+  }
+}

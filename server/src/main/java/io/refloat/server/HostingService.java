@@ -1,0 +1,139 @@
+package io.refloat.server;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.control.Addressee;
+import io.refloat.protocol.control.AttendReply;
+import io.refloat.protocol.control.AttendRequest;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.InspectReply;
+import io.refloat.protocol.control.SplitLogReply;
+import io.refloat.protocol.control.SplitLogRequest;
+import io.refloat.protocol.control.UnflushedEpoch;
+import io.refloat.server.life.Counters;
+import io.refloat.server.recovery.SplitTask;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The door for coordinators. It turns away deposed ones, and calls for another incarnation. */
+final class HostingService {
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+  private final Incarnations incarnations;
+  private final Surroundings process;
+  private final AtomicLong highestGeneration = new AtomicLong();
+
+  HostingService(Incarnations incarnations, Surroundings process) {
+    this.incarnations = incarnations;
+    this.process = process;
+  }
+
+  void addTo(Routes routes) {
+    routes
+        .addBlocking(HostingGrpc.getCommandMethod(), process.environment(), this::command)
+        .add(HostingGrpc.getSplitLogMethod(), this::splitLog)
+        .add(HostingGrpc.getAttendMethod(), this::attend)
+        .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
+  }
+
+  private CommandReply command(CommandRequest request)
+      throws InterruptedException, ExecutionException {
+    Incarnation incarnation = addressed(request.getTo());
+    CommandReply reply = incarnation.commands().obey(request, bounded(request.getWaitMillis()));
+    if (incarnation.lifetime().isOver()) {
+      throw notAlive(request.getTo());
+    }
+    return reply;
+  }
+
+  private CompletableFuture<SplitLogReply> splitLog(SplitLogRequest request) {
+    var flushedThrough = new TreeMap<Long, Long>();
+    for (UnflushedEpoch epoch : request.getEpochsList()) {
+      flushedThrough.merge(epoch.getEpoch(), epoch.getFlushedThrough(), Math::min);
+    }
+    var task =
+        new SplitTask(
+            new StoragePath(request.getLog()),
+            request.getFirstEntry(),
+            request.getEndEntry(),
+            flushedThrough,
+            new StoragePath(request.getOutput()));
+    return addressed(request.getTo()).splitter().split(task).thenApply(HostingService::piecesOf);
+  }
+
+  private static SplitLogReply piecesOf(List<SplitTask.Extent> extents) {
+    var reply = SplitLogReply.newBuilder();
+    for (SplitTask.Extent extent : extents) {
+      reply
+          .addPiecesBuilder()
+          .setEpoch(extent.epoch())
+          .setOffset(extent.offset())
+          .setBytes(extent.bytes())
+          .setEdits(extent.edits());
+    }
+    return reply.build();
+  }
+
+  private CompletableFuture<AttendReply> attend(AttendRequest request) {
+    checkGeneration(request.getTo());
+    CompletableFuture<Boolean> resigned =
+        incarnations.hasResigned(request.getTo().getIncarnation())
+            ? CompletableFuture.completedFuture(true)
+            : addressed(request.getTo()).lifetime().endsWithin(bounded(request.getWaitMillis()));
+    return resigned.thenApply(over -> AttendReply.newBuilder().setResigned(over).build());
+  }
+
+  private InspectReply inspect() {
+    Counters counters = process.counters();
+    var reply =
+        InspectReply.newBuilder()
+            .setName(process.settings().identity().name())
+            .setFlushes(counters.flushes().sum())
+            .setCompactions(counters.compactions().sum())
+            .setLogBytesSplit(counters.logBytesSplit().sum())
+            .setEditsReplayed(counters.editsReplayed().sum())
+            .setChangesApplied(counters.changesApplied().sum())
+            .setRequestsRefused(counters.requestsRefused().sum());
+    Incarnation incarnation = incarnations.current();
+    if (incarnation != null) {
+      incarnation.describe(reply);
+    }
+    return reply.build();
+  }
+
+  private Incarnation addressed(Addressee to) {
+    checkGeneration(to);
+    Incarnation incarnation = incarnations.current();
+    if (incarnation == null || incarnation.number() != to.getIncarnation()) {
+      throw notAlive(to);
+    }
+    return incarnation;
+  }
+
+  private void checkGeneration(Addressee to) {
+    long highest = highestGeneration.accumulateAndGet(to.getGeneration(), Math::max);
+    if (to.getGeneration() < highest) {
+      throw refusal("generation " + to.getGeneration() + " has been succeeded by " + highest);
+    }
+  }
+
+  private static Duration bounded(int waitMillis) {
+    return Duration.ofMillis(Math.min(Integer.toUnsignedLong(waitMillis), LONGEST_WAIT.toMillis()));
+  }
+
+  private static StatusRuntimeException notAlive(Addressee to) {
+    return refusal("incarnation " + to.getIncarnation() + " is not alive here");
+  }
+
+  private static StatusRuntimeException refusal(String why) {
+    return Status.FAILED_PRECONDITION.withDescription(why).asRuntimeException();
+  }
+}

@@ -1,0 +1,32 @@
+package io.refloat.server;
+
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Limits;
+
+/**
+ * Who and where a server is.
+ *
+ * @param advertised where others reach it; a port of 0 stands for the one that was bound
+ */
+public record Identity(String name, String rack, Address listen, Address advertised) {
+  public Identity {
+    checkName("server", name);
+    checkName("rack", rack);
+  }
+
+  /** A server that others reach where it listens. */
+  public Identity(String name, String rack, Address address) {
+    this(name, rack, address, address);
+  }
+
+  Address advertisedWhenBoundTo(Address bound) {
+    return advertised.port() == 0 ? new Address(advertised.host(), bound.port()) : advertised;
+  }
+
+  private static void checkName(String of, String name) {
+    if (name.isEmpty() || name.length() > Limits.MAX_NAME_LENGTH) {
+      throw new IllegalArgumentException(
+          "a " + of + "'s name has 1 to " + Limits.MAX_NAME_LENGTH + " characters");
+    }
+  }
+}

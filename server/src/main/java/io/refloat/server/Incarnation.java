@@ -1,0 +1,113 @@
+package io.refloat.server;
+
+import io.refloat.protocol.control.InspectReply;
+import io.refloat.server.hosting.Commands;
+import io.refloat.server.hosting.FileReports;
+import io.refloat.server.hosting.Host;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.MemoryGauge;
+import io.refloat.server.hosting.Opener;
+import io.refloat.server.life.Counters;
+import io.refloat.server.life.Lifetime;
+import io.refloat.server.log.ReadLease;
+import io.refloat.server.log.WriteAheadLog;
+import io.refloat.server.recovery.LogSplitter;
+import io.refloat.server.serving.DataService;
+import io.refloat.server.serving.Reads;
+import io.refloat.server.serving.Writes;
+import io.refloat.server.upkeep.Upkeep;
+import io.refloat.shard.ShardContext;
+import io.refloat.shard.file.BlockCache;
+import io.refloat.storage.LogWriter;
+
+/**
+ * A server from its joining to the loss of its log. It is never repaired: when its lifetime ends,
+ * for whatever reason, it is thrown away whole and deletes nothing.
+ */
+final class Incarnation {
+  private final long number;
+  private final Lifetime lifetime;
+  private final HostedShards shards = new HostedShards();
+  private final MemoryGauge memory;
+  private final Upkeep upkeep;
+  private final Commands commands;
+  private final LogSplitter splitter;
+  private final DataService.Desk desk;
+  private final Heartbeats heartbeats;
+
+  Incarnation(long number, LogWriter writer, Surroundings process) {
+    ServerSettings settings = process.settings();
+    Counters counters = process.counters();
+    this.number = number;
+    lifetime =
+        new Lifetime(
+            "Incarnation " + number + " of " + settings.identity().name(), process.environment());
+    var log = new WriteAheadLog(writer, lifetime);
+    var host = new Host(lifetime, log, new FileReports(number, process.coordinator(), lifetime));
+    var context =
+        new ShardContext(
+            process.environment(),
+            process.storage(),
+            new BlockCache(settings.blockCacheBytes()),
+            settings.shardSettings());
+    memory = new MemoryGauge(shards, log, settings.flush().memoryLimit());
+    upkeep = new Upkeep(settings.flush(), shards, host, memory, counters);
+    commands = new Commands(shards, host, new Opener(context, memory, lifetime, counters));
+    splitter = new LogSplitter(process.storage(), settings.splitBytes(), lifetime, counters);
+    desk =
+        new DataService.Desk(
+            new Writes(shards, host, upkeep),
+            new Reads(shards, new ReadLease(log, settings.lease(), lifetime)));
+    heartbeats = new Heartbeats(number, process.coordinator(), host, shards);
+  }
+
+  /** Begins to heartbeat, which asks for shards, and returns when the incarnation is over. */
+  void live() throws InterruptedException {
+    try {
+      lifetime.startDedicated("heartbeat", heartbeats::beatUntilOver);
+      lifetime.awaitEnd();
+    } finally {
+      lifetime.end("the server is stopping");
+      shards.abandonAll();
+    }
+  }
+
+  long number() {
+    return number;
+  }
+
+  Lifetime lifetime() {
+    return lifetime;
+  }
+
+  Commands commands() {
+    return commands;
+  }
+
+  LogSplitter splitter() {
+    return splitter;
+  }
+
+  DataService.Desk desk() {
+    return desk;
+  }
+
+  void describe(InspectReply.Builder reply) {
+    int open = 0;
+    long unflushedBytes = 0;
+    long unflushedEdits = 0;
+    for (HostedShard shard : shards.all()) {
+      open += shard.serving() == null ? 0 : 1;
+      unflushedBytes += shard.ledger().unrecordedBytes();
+      unflushedEdits += shard.ledger().unrecordedEdits();
+    }
+    reply
+        .setIncarnation(number)
+        .setOpenShards(open)
+        .setUnflushedBytes(unflushedBytes)
+        .setUnflushedEdits(unflushedEdits)
+        .setMemoryTableBytes(memory.measure())
+        .setFlushesRunning(upkeep.flushesRunning());
+  }
+}

@@ -1,0 +1,90 @@
+package io.refloat.server;
+
+import io.refloat.protocol.Address;
+import io.refloat.server.upkeep.FlushThresholds;
+import io.refloat.shard.ShardSettings;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a storage server is set up.
+ *
+ * @param lease how long reads are answered after an append that succeeded, which is also how long
+ *     the next owner of a shard must wait; zero confirms every batch of reads with an append
+ * @param heapBytes the memory that the server may plan with; what is not for memory tables is
+ *     shared out by the methods below, leaving at least a quarter for the garbage collector
+ */
+public record ServerSettings(
+    Identity identity,
+    List<Address> coordinators,
+    Duration lease,
+    long heapBytes,
+    FlushThresholds flush) {
+  public static final Duration DEFAULT_LEASE = Duration.ofMillis(200);
+
+  private static final Duration MAX_LEASE = Duration.ofSeconds(10);
+
+  public ServerSettings {
+    coordinators = List.copyOf(coordinators);
+    require(!coordinators.isEmpty(), "a server needs the address of at least one coordinator");
+    require(
+        !lease.isNegative() && lease.compareTo(MAX_LEASE) <= 0,
+        "the read lease is between 0 and " + MAX_LEASE.toSeconds() + " s");
+    require(
+        lease.equals(Duration.ofMillis(lease.toMillis())), "the read lease is whole milliseconds");
+    require(
+        flush.memoryLimit() <= heapBytes * 3 / 4,
+        "memory tables may grow to %d MiB, which is over three quarters of the heap of %d MiB"
+            .formatted(flush.memoryLimit() >> 20, heapBytes >> 20));
+  }
+
+  /** The defaults for a server that has this JVM to itself. */
+  public static ServerSettings of(Identity identity, List<Address> coordinators) {
+    long heap = Runtime.getRuntime().maxMemory();
+    return new ServerSettings(
+        identity, coordinators, DEFAULT_LEASE, heap, FlushThresholds.forHeap(heap));
+  }
+
+  public ServerSettings withLease(Duration lease) {
+    return new ServerSettings(identity, coordinators, lease, heapBytes, flush);
+  }
+
+  /** Also resets the flush thresholds to those that suit this heap. */
+  public ServerSettings withHeap(long heapBytes) {
+    return new ServerSettings(
+        identity, coordinators, lease, heapBytes, FlushThresholds.forHeap(heapBytes));
+  }
+
+  public ServerSettings withFlush(FlushThresholds flush) {
+    return new ServerSettings(identity, coordinators, lease, heapBytes, flush);
+  }
+
+  long blockCacheBytes() {
+    return spareBytes() / 8;
+  }
+
+  /** As they are on the wire. While it is being handled a request takes several times that. */
+  long requestBytes() {
+    return Math.min(spareBytes() / 8, 256L << 20) / 4;
+  }
+
+  long splitBytes() {
+    return spareBytes() / 4;
+  }
+
+  ShardSettings shardSettings() {
+    ShardSettings usual = ShardSettings.DEFAULT;
+    long retryMemoryBytes = Math.min(usual.retryMemoryBytes(), spareBytes() / 32);
+    return new ShardSettings(usual.blockBytes(), retryMemoryBytes, usual.pageWork());
+  }
+
+  private long spareBytes() {
+    return heapBytes - flush.memoryLimit();
+  }
+
+  private static void require(boolean condition, String rule) {
+    if (!condition) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.refloat.server;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.server.life.Counters;
+import io.refloat.server.serving.DataService;
+import io.refloat.storage.SharedStorage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A storage server. It joins the cluster, hosts the shards that the coordinator gives it, and when
+ * it has been fenced or has lost its log, joins again by itself. It keeps nothing on a local disk.
+ */
+public final class StorageServer implements AutoCloseable {
+  private final Incarnations incarnations;
+  private final Network.Listener listener;
+  private final Address address;
+  private final Thread joiner;
+
+  private StorageServer(Surroundings process, Network network) {
+    ServerSettings settings = process.settings();
+    Environment environment = process.environment();
+    incarnations = new Incarnations(process);
+    var routes = new Routes();
+    new DataService(this::desk, settings.requestBytes(), environment, process.counters())
+        .addTo(routes);
+    new HostingService(incarnations, process).addTo(routes);
+    listener = network.listen(settings.identity().listen(), routes);
+    address = settings.identity().advertisedWhenBoundTo(listener.address());
+    joiner = environment.startDedicated("incarnations", () -> incarnations.run(address));
+  }
+
+  /**
+   * Returns once the server listens; it joins when a coordinator answers. The network and the
+   * storage remain the caller's to close.
+   */
+  public static StorageServer start(
+      ServerSettings settings, Environment environment, Network network, SharedStorage storage) {
+    var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
+    return new StorageServer(
+        new Surroundings(settings, environment, storage, coordinator, new Counters()), network);
+  }
+
+  /** Where others reach this server. */
+  public Address address() {
+    return address;
+  }
+
+  /** Stops at once, without flushing. Its shards are recovered as they are after a crash. */
+  @Override
+  public void close() {
+    incarnations.stop();
+    joiner.interrupt();
+    listener.close();
+  }
+
+  private DataService.@Nullable Desk desk() {
+    Incarnation incarnation = incarnations.current();
+    return incarnation == null ? null : incarnation.desk();
+  }
+}

@@ -1,0 +1,14 @@
+package io.refloat.server;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.server.life.Counters;
+import io.refloat.storage.SharedStorage;
+
+/** What a process gives to each of its incarnations. None of it holds the state of any shard. */
+record Surroundings(
+    ServerSettings settings,
+    Environment environment,
+    SharedStorage storage,
+    ActiveCoordinator coordinator,
+    Counters counters) {}

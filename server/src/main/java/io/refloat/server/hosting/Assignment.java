@@ -1,0 +1,20 @@
+package io.refloat.server.hosting;
+
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.LogPiece;
+import java.util.List;
+
+/**
+ * A shard as the coordinator gave it to this server.
+ *
+ * @param serveFromNanos until then, the last owner's read lease may still run
+ */
+record Assignment(
+    ShardId shard,
+    Epoch epoch,
+    KeyRange range,
+    List<FileRef> files,
+    List<LogPiece> pieces,
+    long serveFromNanos) {}

@@ -1,0 +1,174 @@
+package io.refloat.server.hosting;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.shard.model.Schema;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obeys the coordinator. Any command may come twice, late or out of order, so each only names the
+ * state that an epoch should reach, and an epoch that has been told to close never opens again.
+ */
+public final class Commands {
+  private final HostedShards shards;
+  private final Host host;
+  private final Opener opener;
+  private final Environment environment;
+  private final Schemas schemas = new Schemas();
+
+  // Guarded by this.
+  private final NavigableSet<Long> closedEpochs = new TreeSet<>();
+  private final NavigableSet<Long> discardedEpochs = new TreeSet<>();
+  private long opensSettledBelow;
+
+  public Commands(HostedShards shards, Host host, Opener opener) {
+    this.shards = shards;
+    this.host = host;
+    this.opener = opener;
+    this.environment = host.lifetime().environment();
+  }
+
+  /** Begins the commands, and waits for them at most {@code wait}. */
+  public CommandReply obey(CommandRequest request, Duration wait)
+      throws InterruptedException, ExecutionException {
+    request.getSchemasList().forEach(schemas::adopt);
+    List<CompletableFuture<Result>> results = begin(request);
+    try {
+      environment.await(
+          CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)), wait);
+    } catch (TimeoutException _) {
+      // Those that have not ended are reported as still working.
+    }
+    var reply = CommandReply.newBuilder();
+    for (int i = 0; i < results.size(); i++) {
+      CommandResult result = ControlWire.encode(results.get(i));
+      if (result.getState() == CommandResult.State.FAILED) {
+        forgetIfOpenFailed(request.getCommands(i));
+      }
+      reply.addResults(result);
+    }
+    return reply.build();
+  }
+
+  private synchronized List<CompletableFuture<Result>> begin(CommandRequest request) {
+    opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
+    var results = new ArrayList<CompletableFuture<Result>>();
+    for (ShardCommand command : request.getCommandsList()) {
+      results.add(
+          switch (command.getKindCase()) {
+            case OPEN -> open(command);
+            case FLUSH -> flush(command);
+            case CLOSE -> command.getClose().getDiscard() ? discard(command) : close(command);
+            case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
+          });
+    }
+    closedEpochs.headSet(opensSettledBelow).clear();
+    discardedEpochs.headSet(opensSettledBelow).clear();
+    return results;
+  }
+
+  private CompletableFuture<Result> open(ShardCommand command) {
+    long epoch = command.getEpoch();
+    HostedShard present = shards.find(new ShardId(command.getShardId()));
+    if (present != null && present.epoch().value() == epoch) {
+      return present.hasServed() && present.isLeaving()
+          ? failed("the epoch has been closed")
+          : present.opened();
+    }
+    if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
+      return failed("the epoch has been closed, or is no longer wanted");
+    }
+    Supplier<Schema> schema = schemas.follow(command.getOpen().getTableId());
+    if (schema == null) {
+      return failed("the schema of the table has not been sent");
+    }
+    Assignment assignment;
+    try {
+      assignment = ControlWire.decodeOpen(command, environment.nanos());
+    } catch (IllegalArgumentException e) {
+      return failed("the command is malformed: " + e.getMessage());
+    }
+    if (present != null && !makeWay(present, epoch)) {
+      return failed("epoch " + present.epoch().value() + " of the shard is open here");
+    }
+    var shard = new HostedShard(assignment, schema, host);
+    shards.add(shard);
+    opener.open(shard);
+    return shard.opened();
+  }
+
+  /** An epoch that has served may hold edits that a later one's files lack, so it must close. */
+  private boolean makeWay(HostedShard present, long laterEpoch) {
+    if (present.epoch().value() > laterEpoch
+        || !present.leaveIfNeverServed("a later epoch has replaced it")) {
+      return false;
+    }
+    closedEpochs.add(present.epoch().value());
+    return true;
+  }
+
+  private CompletableFuture<Result> flush(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    return shard == null
+        ? failed("the shard is not open")
+        : shard.requestFlush(command.getFlush().getRequest());
+  }
+
+  private CompletableFuture<Result> close(ShardCommand command) {
+    if (discardedEpochs.contains(command.getEpoch())) {
+      return failed("the shard has been discarded");
+    }
+    closedEpochs.add(command.getEpoch());
+    HostedShard shard = addressedBy(command);
+    if (shard == null) {
+      return completedFuture(Result.DONE); // never opened, or closed cleanly before
+    }
+    if (shard.leaveIfNeverServed("the epoch has been closed")) {
+      shards.remove(shard);
+      return completedFuture(Result.DONE);
+    }
+    return shard.close(() -> shards.remove(shard));
+  }
+
+  private CompletableFuture<Result> discard(ShardCommand command) {
+    closedEpochs.add(command.getEpoch());
+    HostedShard shard = addressedBy(command);
+    if (shard != null) {
+      discardedEpochs.add(command.getEpoch());
+      shard.abandon("the shard has been discarded");
+      shards.remove(shard);
+    }
+    return completedFuture(Result.DONE);
+  }
+
+  /** A failed open is kept until it has been reported. Sent again after that, it starts afresh. */
+  private synchronized void forgetIfOpenFailed(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    if (command.hasOpen() && shard != null && shard.isLeaving() && !shard.hasServed()) {
+      shards.remove(shard);
+    }
+  }
+
+  private @Nullable HostedShard addressedBy(ShardCommand command) {
+    HostedShard shard = shards.find(new ShardId(command.getShardId()));
+    return shard != null && shard.epoch().value() == command.getEpoch() ? shard : null;
+  }
+
+  private static CompletableFuture<Result> failed(String why) {
+    return completedFuture(new Result.Failed(why));
+  }
+}

@@ -1,0 +1,100 @@
+package io.refloat.server.hosting;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.LogPieceOrBuilder;
+import io.refloat.protocol.control.Open;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.SortedFile;
+import io.refloat.protocol.table.FamilySchema;
+import io.refloat.protocol.table.KeyRangeOrBuilder;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.shard.FileChange;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.Family;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.LogPiece;
+import io.refloat.shard.model.Schema;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Between the messages of {@code control.proto} and the server's own types. */
+public final class ControlWire {
+  private ControlWire() {}
+
+  public static KeyRange decode(KeyRangeOrBuilder range) {
+    return new KeyRange(range.getStart().toByteArray(), range.getEnd().toByteArray());
+  }
+
+  static Assignment decodeOpen(ShardCommand command, long arrivedNanos) {
+    Open open = command.getOpen();
+    KeyRange range = decode(open.getRange());
+    Duration wait = Duration.ofMillis(Integer.toUnsignedLong(open.getServeAfterMillis()));
+    return new Assignment(
+        new ShardId(command.getShardId()),
+        new Epoch(command.getEpoch()),
+        range,
+        open.getFilesList().stream().map(ControlWire::decodeFile).toList(),
+        open.getPiecesList().stream().map(piece -> decodePiece(piece, range)).toList(),
+        arrivedNanos + wait.toNanos());
+  }
+
+  static Schema decodeSchema(TableSchema table) {
+    return new Schema(table.getFamiliesList().stream().map(ControlWire::decodeFamily).toList());
+  }
+
+  static CommandResult encode(CompletableFuture<Result> result) {
+    var encoded = CommandResult.newBuilder();
+    switch (result.getNow(null)) {
+      case null -> encoded.setState(CommandResult.State.WORKING);
+      case Result.Done() -> encoded.setState(CommandResult.State.DONE);
+      case Result.Failed(String why) ->
+          encoded.setState(CommandResult.State.FAILED).setMessage(why);
+    }
+    return encoded.build();
+  }
+
+  static io.refloat.protocol.control.FileChange encode(
+      ShardId shard, Epoch epoch, long number, FileChange change) {
+    return io.refloat.protocol.control.FileChange.newBuilder()
+        .setShardId(shard.value())
+        .setEpoch(epoch.value())
+        .setNumber(number)
+        .addAllAdded(change.added().stream().map(ControlWire::encodeFile).toList())
+        .addAllRemoved(change.removed().stream().map(ControlWire::encodeFile).toList())
+        .setFlushedThrough(change.flushedThrough())
+        .setPiecesFlushed(change.piecesFlushed())
+        .addAllAbandoned(change.abandoned().stream().map(StoragePath::name).toList())
+        .build();
+  }
+
+  private static SortedFile encodeFile(FileRef file) {
+    var encoded = SortedFile.newBuilder().setPath(file.path().name()).setBytes(file.bytes());
+    encoded
+        .getRangeBuilder()
+        .setStart(ByteString.copyFrom(file.range().start()))
+        .setEnd(ByteString.copyFrom(file.range().end()));
+    return encoded.build();
+  }
+
+  private static FileRef decodeFile(SortedFile file) {
+    return new FileRef(new StoragePath(file.getPath()), file.getBytes(), decode(file.getRange()));
+  }
+
+  private static LogPiece decodePiece(LogPieceOrBuilder piece, KeyRange shardRange) {
+    return new LogPiece(
+        new StoragePath(piece.getPath()),
+        piece.getOffset(),
+        piece.getBytes(),
+        piece.getEdits(),
+        new Epoch(piece.getEpoch()),
+        piece.hasRange() ? decode(piece.getRange()) : shardRange);
+  }
+
+  private static Family decodeFamily(FamilySchema family) {
+    return new Family(
+        family.getId(), family.getName(), family.getMaxVersions(), family.getMaxAgeMicros());
+  }
+}

@@ -1,0 +1,23 @@
+package io.refloat.server.hosting;
+
+import io.refloat.environment.Signal;
+import io.refloat.server.life.Lifetime;
+import io.refloat.server.log.WriteAheadLog;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What all the shards of one incarnation share.
+ *
+ * @param flushWanted raised when a command begins to wait for a flush
+ * @param filesBegun numbers the files, so that not even a second try at an open repeats a name
+ */
+public record Host(
+    Lifetime lifetime,
+    WriteAheadLog log,
+    FileReports reports,
+    Signal flushWanted,
+    AtomicLong filesBegun) {
+  public Host(Lifetime lifetime, WriteAheadLog log, FileReports reports) {
+    this(lifetime, log, reports, new Signal(lifetime.environment()), new AtomicLong());
+  }
+}

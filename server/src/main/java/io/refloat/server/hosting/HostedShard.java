@@ -1,0 +1,265 @@
+package io.refloat.server.hosting;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.shard.Edit;
+import io.refloat.shard.FileChange;
+import io.refloat.shard.Shard;
+import io.refloat.shard.ShardHost;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Schema;
+import io.refloat.storage.StoragePath;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch of one shard on this server. It only moves forward:
+ *
+ * <pre>
+ * OPENING ──► SERVING ──► CLOSING ──► GONE      (and from each straight to GONE)
+ * </pre>
+ *
+ * A closing shard still answers reads, since nobody else may open it until it is gone.
+ */
+public final class HostedShard {
+  private enum Phase {
+    OPENING,
+    SERVING,
+    CLOSING,
+    GONE
+  }
+
+  private final Assignment assignment;
+  private final Supplier<Schema> schema;
+  private final Host host;
+  private final Ledger ledger;
+  private final AtomicLong requests = new AtomicLong();
+  private final CompletableFuture<Result> opened = new CompletableFuture<>();
+  private final CompletableFuture<Result> closed = new CompletableFuture<>();
+  private volatile @Nullable String overload;
+
+  // Changed only while synchronized.
+  private volatile Phase phase = Phase.OPENING;
+  private volatile @Nullable Shard loaded;
+  private boolean hasServed;
+  private @Nullable RequestedFlush lastFlush;
+
+  HostedShard(Assignment assignment, Supplier<Schema> schema, Host host) {
+    this.assignment = assignment;
+    this.schema = schema;
+    this.host = host;
+    this.ledger = new Ledger(assignment.pieces(), host.lifetime().environment());
+  }
+
+  public ShardId id() {
+    return assignment.shard();
+  }
+
+  public Epoch epoch() {
+    return assignment.epoch();
+  }
+
+  public KeyRange range() {
+    return assignment.range();
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  /** The shard, if requests may be given to it. */
+  public @Nullable Shard serving() {
+    Phase now = phase;
+    return now == Phase.SERVING || now == Phase.CLOSING ? loaded : null;
+  }
+
+  /** The shard, if it is in memory, whether it serves yet or not. */
+  public @Nullable Shard loaded() {
+    return loaded;
+  }
+
+  public boolean isOpening() {
+    return phase == Phase.OPENING;
+  }
+
+  /** Whether work on this shard that nobody waits for has become pointless. */
+  public boolean isLeaving() {
+    Phase now = phase;
+    return now == Phase.CLOSING || now == Phase.GONE;
+  }
+
+  /** Why this shard must take no writes for now, or null if it may. */
+  public @Nullable String overload() {
+    return overload;
+  }
+
+  public void setOverload(@Nullable String why) {
+    overload = why;
+  }
+
+  public void countRequest() {
+    requests.incrementAndGet();
+  }
+
+  /** The requests since the last call. */
+  public long takeRequestCount() {
+    return requests.getAndSet(0);
+  }
+
+  /** Writes what {@code shard}, which is this one's, has in memory. Blocks. */
+  public void flush(Shard shard) throws InterruptedException {
+    ledger.flushing();
+    shard.flush();
+  }
+
+  Assignment assignment() {
+    return assignment;
+  }
+
+  CompletableFuture<Result> opened() {
+    return opened;
+  }
+
+  synchronized boolean hasServed() {
+    return hasServed;
+  }
+
+  ShardHost newShardHost() {
+    return new Link();
+  }
+
+  synchronized void load(Shard shard) {
+    if (phase == Phase.OPENING) {
+      loaded = shard;
+    }
+  }
+
+  void serve() {
+    synchronized (this) {
+      if (phase != Phase.OPENING || host.lifetime().isOver()) {
+        return;
+      }
+      phase = Phase.SERVING;
+      hasServed = true;
+    }
+    opened.complete(Result.DONE);
+  }
+
+  synchronized CompletableFuture<Result> requestFlush(long request) {
+    if (serving() == null) {
+      return CompletableFuture.completedFuture(new Result.Failed("the shard is not open"));
+    }
+    if (lastFlush == null || lastFlush.request() != request) {
+      CompletableFuture<Result> done = ledger.whenRecorded(true).thenApply(_ -> Result.DONE);
+      lastFlush = new RequestedFlush(request, done);
+      host.flushWanted().raise();
+    }
+    return lastFlush.result();
+  }
+
+  /** Drops a shard that has taken no write and now never will; false if it is too late for that. */
+  boolean leaveIfNeverServed(String why) {
+    synchronized (this) {
+      if (hasServed) {
+        return false;
+      }
+      phase = Phase.GONE;
+    }
+    abandon(why);
+    return true;
+  }
+
+  /**
+   * Closes a shard that has served. That is done, just after {@code whenClean} has run, only if
+   * every edit of the epoch is in a recorded file.
+   */
+  synchronized CompletableFuture<Result> close(Runnable whenClean) {
+    Shard shard = loaded;
+    if (phase == Phase.SERVING && shard != null) {
+      phase = Phase.CLOSING;
+      host.lifetime().start("close-shard", () -> drain(shard, whenClean));
+    }
+    return closed;
+  }
+
+  private void drain(Shard shard, Runnable whenClean) {
+    shard.stopWrites();
+    ledger
+        .whenRecorded(false)
+        .thenRun(
+            () -> {
+              stopServing("the epoch has been closed");
+              whenClean.run();
+              closed.complete(Result.DONE);
+            });
+    host.flushWanted().raise();
+  }
+
+  /** Drops the shard at once, with whatever it has not flushed. Never blocks. */
+  void abandon(String why) {
+    stopServing(why);
+    closed.complete(new Result.Failed(why));
+  }
+
+  private void stopServing(String why) {
+    Shard shard;
+    RequestedFlush flush;
+    synchronized (this) {
+      phase = Phase.GONE;
+      shard = loaded;
+      loaded = null;
+      flush = lastFlush;
+    }
+    if (shard != null) {
+      shard.abandon();
+    }
+    if (flush != null) {
+      flush.result().complete(new Result.Failed(why));
+    }
+    opened.complete(new Result.Failed(why));
+  }
+
+  private record RequestedFlush(long request, CompletableFuture<Result> result) {}
+
+  /** Ties the shard to the server's log and to the coordinator's record. */
+  private final class Link implements ShardHost {
+    private final AtomicLong changes = new AtomicLong();
+
+    @Override
+    public Schema schema() {
+      return schema.get();
+    }
+
+    @Override
+    public StoragePath newFilePath() {
+      return new StoragePath(
+          StorageLayout.sortedFile(epoch().value(), host.filesBegun().incrementAndGet()));
+    }
+
+    @Override
+    public void log(Edit edit) {
+      // In this order, so that whoever finds the edit in the log also finds it in the ledger.
+      ledger.logging(edit, host.log().end());
+      host.log().add(edit);
+    }
+
+    @Override
+    public void filesChanged(FileChange change) {
+      ledger.written(change);
+      host.reports()
+          .report(
+              ControlWire.encode(id(), epoch(), changes.incrementAndGet(), change),
+              isRecorded -> answered(change, isRecorded));
+    }
+
+    private void answered(FileChange change, boolean isRecorded) {
+      if (isRecorded) {
+        ledger.recorded(change);
+      } else if (phase != Phase.GONE) {
+        host.lifetime().end("the coordinator has ended " + epoch() + ", which it still served");
+      }
+    }
+  }
+}

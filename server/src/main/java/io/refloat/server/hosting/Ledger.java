@@ -1,0 +1,133 @@
+package io.refloat.server.hosting;
+
+import io.refloat.environment.Environment;
+import io.refloat.server.log.LogPosition;
+import io.refloat.shard.Edit;
+import io.refloat.shard.FileChange;
+import io.refloat.shard.model.LogPiece;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one shard's edits have come. An edit is first only in the log; then <em>written</em> to a
+ * file, which frees its memory; and then <em>recorded</em>, when the coordinator knows of that
+ * file. Only then may the log lose it, or a flush or close be called done.
+ */
+public final class Ledger {
+  private final Backlog backlog;
+  private final long openedNanos;
+  private final long pieceBytes;
+  private final long pieceEdits;
+  private final List<Wait> waits = new ArrayList<>();
+  private Watermark written;
+  private Watermark recorded;
+
+  Ledger(List<LogPiece> pieces, Environment environment) {
+    backlog = new Backlog(environment);
+    openedNanos = environment.nanos();
+    pieceBytes = pieces.stream().mapToLong(LogPiece::bytes).sum();
+    pieceEdits = pieces.stream().mapToLong(LogPiece::edits).sum();
+    written = new Watermark(0, pieces.isEmpty());
+    recorded = written;
+  }
+
+  /** This epoch's edits that are in no file, if any. */
+  public synchronized Backlog.@Nullable Tail unwritten() {
+    return backlog.after(written.counter());
+  }
+
+  /** This epoch's edits that are in no recorded file, if any. */
+  public synchronized Backlog.@Nullable Tail unrecorded() {
+    return backlog.after(recorded.counter());
+  }
+
+  /** The size in the log of what a flush would write, replayed edits included. */
+  public synchronized long unwrittenBytes() {
+    return bytesAfter(written);
+  }
+
+  /** The size in the log of what the next owner would have to replay. */
+  public synchronized long unrecordedBytes() {
+    return bytesAfter(recorded);
+  }
+
+  public synchronized long unrecordedEdits() {
+    return backlog.lastCounter() - recorded.counter() + (recorded.pieces() ? 0 : pieceEdits);
+  }
+
+  /** Whether anything that a flush would write has been here since before {@code nanos}. */
+  public synchronized boolean hasUnwrittenFromBefore(long nanos) {
+    if (!written.pieces()) {
+      return openedNanos - nanos < 0;
+    }
+    Backlog.Tail tail = unwritten();
+    return tail != null && tail.sinceNanos() - nanos < 0;
+  }
+
+  /** Whether a command is waiting for a flush that has not been made. */
+  public synchronized boolean isFlushAwaited() {
+    return waits.stream().anyMatch(wait -> !written.covers(wait.goal()));
+  }
+
+  long pieceBytes() {
+    return pieceBytes;
+  }
+
+  long pieceEdits() {
+    return pieceEdits;
+  }
+
+  /** Must be called before the edit is added to the log, whose end was then {@code logEnd}. */
+  void logging(Edit edit, LogPosition logEnd) {
+    backlog.add(edit.counter(), edit.bytes().length, logEnd);
+  }
+
+  void flushing() {
+    backlog.endRun();
+  }
+
+  synchronized void written(FileChange change) {
+    written = written.raisedTo(watermarkOf(change));
+  }
+
+  void recorded(FileChange change) {
+    synchronized (this) {
+      recorded = recorded.raisedTo(watermarkOf(change));
+      backlog.forgetThrough(recorded.counter());
+    }
+    releaseWaits();
+  }
+
+  /** Completes once every edit so far is recorded, and with them the pieces if those are wanted. */
+  CompletableFuture<Void> whenRecorded(boolean withPieces) {
+    var wait =
+        new Wait(new Watermark(backlog.lastCounter(), withPieces), new CompletableFuture<>());
+    synchronized (this) {
+      waits.add(wait);
+    }
+    releaseWaits();
+    return wait.reached();
+  }
+
+  private void releaseWaits() {
+    List<Wait> over;
+    synchronized (this) {
+      over = waits.stream().filter(wait -> recorded.covers(wait.goal())).toList();
+      waits.removeAll(over);
+    }
+    over.forEach(wait -> wait.reached().complete(null));
+  }
+
+  private long bytesAfter(Watermark mark) {
+    Backlog.Tail tail = backlog.after(mark.counter());
+    return (tail == null ? 0 : tail.bytes()) + (mark.pieces() ? 0 : pieceBytes);
+  }
+
+  private static Watermark watermarkOf(FileChange change) {
+    return new Watermark(change.flushedThrough(), change.piecesFlushed());
+  }
+
+  private record Wait(Watermark goal, CompletableFuture<Void> reached) {}
+}

@@ -1,0 +1,75 @@
+package io.refloat.server.hosting;
+
+import io.refloat.server.log.WriteAheadLog;
+import io.refloat.shard.Shard;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that memory tables take, or have been promised for a replay. Adding up hundreds of
+ * shards is too slow for each write, so between two measurements it goes by the growth of the log.
+ */
+public final class MemoryGauge {
+  /** Errs on the high side for small edits, which is where the ratio is worst. */
+  private static final int HEAP_PER_LOG_BYTE = 2;
+
+  private static final int HEAP_PER_REPLAY = 256 << 10;
+
+  private final HostedShards shards;
+  private final WriteAheadLog log;
+  private final long limit;
+  private final AtomicLong promised = new AtomicLong();
+  private volatile Measurement last = new Measurement(0, 0);
+
+  public MemoryGauge(HostedShards shards, WriteAheadLog log, long limitBytes) {
+    this.shards = shards;
+    this.log = log;
+    this.limit = limitBytes;
+  }
+
+  /** Adds up the memory tables, and returns their size. */
+  public synchronized long measure() {
+    long logOffset = log.end().offset();
+    long bytes = 0;
+    for (HostedShard hosted : shards.all()) {
+      Shard shard = hosted.loaded();
+      bytes += shard == null ? 0 : shard.usage().memoryTableBytes();
+    }
+    last = new Measurement(bytes, logOffset);
+    return bytes;
+  }
+
+  /** An estimate, which takes no lock. */
+  public long bytes() {
+    Measurement measured = last;
+    long logged = log.end().offset() - measured.logOffset();
+    return measured.bytes() + logged * HEAP_PER_LOG_BYTE + promised.get();
+  }
+
+  public boolean isFull() {
+    return bytes() >= limit;
+  }
+
+  /**
+   * Promises memory for replaying this much log, or returns 0 if there is none. A replay gets at
+   * most half of what is free, so that the shards which are serving can go on; it spills the rest.
+   */
+  synchronized long promiseForReplay(long logBytes) {
+    long free = limit - bytes();
+    if (free <= 0) {
+      return 0;
+    }
+    long least = Math.max(limit / 32, 1);
+    long wanted = logBytes * HEAP_PER_LOG_BYTE + HEAP_PER_REPLAY;
+    long promise = Math.min(wanted, Math.max(free / 2, least));
+    promised.addAndGet(promise);
+    return promise;
+  }
+
+  /** The replay is over, and what it kept is now in a loaded shard. */
+  void settle(long promise) {
+    measure();
+    promised.addAndGet(-promise);
+  }
+
+  private record Measurement(long bytes, long logOffset) {}
+}

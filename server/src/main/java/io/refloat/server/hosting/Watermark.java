@@ -1,0 +1,17 @@
+package io.refloat.server.hosting;
+
+/**
+ * How much of a shard's history is in files.
+ *
+ * @param counter every edit of this epoch up to this one
+ * @param pieces every log piece with which the shard was opened
+ */
+record Watermark(long counter, boolean pieces) {
+  boolean covers(Watermark other) {
+    return counter >= other.counter && (pieces || !other.pieces);
+  }
+
+  Watermark raisedTo(Watermark other) {
+    return new Watermark(Math.max(counter, other.counter), pieces || other.pieces);
+  }
+}

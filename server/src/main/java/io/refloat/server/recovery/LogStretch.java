@@ -1,0 +1,69 @@
+package io.refloat.server.recovery;
+
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads exactly the entries of a task, or fails. Trouble is never taken for the end of the log. */
+final class LogStretch {
+  private static final int TRIES = 4;
+  private static final Backoff BETWEEN_TRIES =
+      new Backoff(Duration.ofMillis(20), Duration.ofMillis(200));
+  private static final Duration READ_WAIT = Duration.ofSeconds(1);
+
+  private final SplitTask task;
+  private final SharedStorage storage;
+  private final Environment environment;
+  private long next;
+
+  LogStretch(SplitTask task, SharedStorage storage, Environment environment) {
+    this.task = task;
+    this.storage = storage;
+    this.environment = environment;
+    this.next = task.firstEntry();
+  }
+
+  /** Gives each entry to {@code consumer} once, in order. */
+  void forEach(Consumer<byte[]> consumer) throws InterruptedException {
+    if (next == task.endEntry()) {
+      return;
+    }
+    try (LogReader reader = storage.readLog(task.log(), next)) {
+      while (next < task.endEntry()) {
+        List<byte[]> entries = nextEntries(reader);
+        int wanted = (int) Math.min(entries.size(), task.endEntry() - next);
+        entries.subList(0, wanted).forEach(consumer);
+        next += wanted;
+      }
+    }
+  }
+
+  private List<byte[]> nextEntries(LogReader reader) throws InterruptedException {
+    for (int failures = 1; ; failures++) {
+      try {
+        return switch (reader.next(READ_WAIT)) {
+          case LogReader.Entries(long first, List<byte[]> entries) when first == next -> entries;
+          case LogReader.Entries _ -> throw failure(Reason.CORRUPT, "skips or repeats");
+          case LogReader.End _ -> throw failure(Reason.CORRUPT, "ends");
+          case LogReader.Idle _ -> throw failure(Reason.UNAVAILABLE, "gives nothing");
+        };
+      } catch (StorageException e) {
+        if (e.reason() != Reason.UNAVAILABLE || failures == TRIES) {
+          throw e;
+        }
+        environment.sleep(BETWEEN_TRIES.after(failures, environment.random()));
+      }
+    }
+  }
+
+  private StorageException failure(Reason reason, String how) {
+    return new StorageException(
+        reason, "%s %s at entry %d, before %d".formatted(task.log(), how, next, task.endEntry()));
+  }
+}

@@ -1,0 +1,66 @@
+package io.refloat.server.serving;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.Row;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.shard.model.Cell;
+import io.refloat.shard.model.Outcome.Applied;
+import io.refloat.shard.model.Outcome.ConditionNotMet;
+import io.refloat.shard.model.Outcome.Forgotten;
+import io.refloat.shard.model.Outcome.Invalid;
+import io.refloat.shard.model.Outcome.NotACounter;
+import io.refloat.shard.model.Outcome.NotServing;
+import io.refloat.shard.model.Outcome.Uncertain;
+import io.refloat.shard.model.Page;
+import java.util.List;
+
+/** Turns a shard's answers into replies. Their arrays never change, so they are not copied. */
+final class ReplyWire {
+  private ReplyWire() {}
+
+  static Outcome outcome(io.refloat.shard.model.Outcome outcome) {
+    return switch (outcome) {
+      case Applied(List<Long> counters) ->
+          counters.isEmpty()
+              ? Outcome.getDefaultInstance()
+              : Outcome.newBuilder().addAllCounters(counters).build();
+      case ConditionNotMet() -> Outcome.newBuilder().setConditionNotMet(true).build();
+      case NotACounter() ->
+          refused(Refusals.invalid("the cell to increment does not hold a counter of 8 bytes"));
+      case Invalid(String message) -> refused(Refusals.invalid(message));
+      case Forgotten(long horizon) -> refused(Refusals.forgotten(horizon));
+      case NotServing() -> refused(Refusals.NOT_HERE);
+      case Uncertain() -> refused(Refusals.UNCERTAIN);
+    };
+  }
+
+  static Outcome refused(Refusal refusal) {
+    return Outcome.newBuilder().setRefusal(refusal).build();
+  }
+
+  static Row row(io.refloat.shard.model.Row row) {
+    var encoded = Row.newBuilder().setKey(unsafeWrap(row.key())).setMore(row.more());
+    for (Cell cell : row.cells()) {
+      encoded.addCells(
+          io.refloat.protocol.data.Cell.newBuilder()
+              .setFamily(cell.column().family())
+              .setQualifier(unsafeWrap(cell.column().qualifier()))
+              .setTimestampMicros(cell.timestampMicros())
+              .setValue(unsafeWrap(cell.value())));
+    }
+    return encoded.build();
+  }
+
+  static ScanReply page(Page page) {
+    var reply = ScanReply.newBuilder();
+    page.rows().forEach(row -> reply.addRows(row(row)));
+    byte[] resumeAt = page.resumeAt();
+    if (resumeAt != null) {
+      reply.setResumeAt(unsafeWrap(resumeAt));
+    }
+    return reply.build();
+  }
+}

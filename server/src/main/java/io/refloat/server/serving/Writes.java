@@ -1,0 +1,76 @@
+package io.refloat.server.serving;
+
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.data.WriteRequest;
+import io.refloat.server.hosting.Host;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.upkeep.Upkeep;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.shard.model.Outcome;
+import io.refloat.storage.StorageException;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The write path. A request's thread gives each change to its shard, which queues an edit for the
+ * log; commits them together; and waits until the log has made each durable and applied it.
+ */
+public final class Writes {
+  private final HostedShards shards;
+  private final Host host;
+  private final Upkeep upkeep;
+
+  public Writes(HostedShards shards, Host host, Upkeep upkeep) {
+    this.shards = shards;
+    this.host = host;
+    this.upkeep = upkeep;
+  }
+
+  WriteReply write(WriteRequest request) {
+    var attempts = new ArrayList<Attempt>(request.getChangesCount());
+    for (int i = 0; i < request.getChangesCount(); i++) {
+      attempts.add(host.lifetime().isOver() ? new Refused(Refusals.NOT_HERE) : begin(request, i));
+    }
+    host.log().commit();
+    var reply = WriteReply.newBuilder();
+    for (Attempt attempt : attempts) {
+      reply.addOutcomes(
+          switch (attempt) {
+            case Begun(CompletableFuture<Outcome> outcome) -> ReplyWire.outcome(outcome.join());
+            case Refused(Refusal refusal) -> ReplyWire.refused(refusal);
+          });
+    }
+    return reply.build();
+  }
+
+  private Attempt begin(WriteRequest request, int index) {
+    try {
+      Change change = RequestWire.change(request, index);
+      return switch (Route.find(shards, request.getChanges(index).getShardId(), change.row())) {
+        case Route.Elsewhere(Refusal refusal) -> new Refused(refusal);
+        case Route.Here here -> {
+          String overload = upkeep.overload(here.hosted());
+          yield overload == null
+              ? new Begun(here.shard().write(change))
+              : new Refused(Refusals.overloaded(overload));
+        }
+      };
+    } catch (InvalidRequestException e) {
+      return new Refused(Refusals.invalid(String.valueOf(e.getMessage())));
+    } catch (StorageException | CorruptDataException e) {
+      return new Refused(Refusals.failed(String.valueOf(e.getMessage())));
+    } catch (RuntimeException | Error e) {
+      host.lifetime().endByBug(e); // the change may be half made
+      return new Refused(Refusals.UNCERTAIN);
+    }
+  }
+
+  private sealed interface Attempt {}
+
+  private record Begun(CompletableFuture<Outcome> outcome) implements Attempt {}
+
+  private record Refused(Refusal refusal) implements Attempt {}
+}

@@ -1,0 +1,185 @@
+package io.refloat.server.upkeep;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
+import io.refloat.environment.Backoff;
+import io.refloat.server.hosting.Backlog;
+import io.refloat.server.hosting.Host;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.MemoryGauge;
+import io.refloat.server.life.Counters;
+import io.refloat.server.life.Lifetime;
+import io.refloat.shard.Shard;
+import io.refloat.shard.ShardUsage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Looks over the shards several times a second, and starts the flushes and compactions due. */
+public final class Upkeep {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final int FLUSHES = 4;
+
+  /** More than {@link #FLUSHES}, so that a move never waits for routine flushes to end. */
+  private static final int FLUSHES_WITH_AWAITED = 8;
+
+  private static final int COMPACTIONS = 2;
+  private static final int MAX_FILES_PER_SHARD = 64;
+  private static final Backoff AFTER_FAILED_FLUSH =
+      new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
+  private static final Backoff AFTER_FAILED_COMPACTION =
+      new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+
+  private final FlushThresholds thresholds;
+  private final HostedShards shards;
+  private final Host host;
+  private final MemoryGauge memory;
+  private final Chores flushes;
+  private final Chores compactions;
+  private volatile long neededLogOffset;
+
+  public Upkeep(
+      FlushThresholds thresholds,
+      HostedShards shards,
+      Host host,
+      MemoryGauge memory,
+      Counters counters) {
+    this.thresholds = thresholds;
+    this.shards = shards;
+    this.host = host;
+    this.memory = memory;
+    Lifetime lifetime = host.lifetime();
+    flushes =
+        new Chores("flush", AFTER_FAILED_FLUSH, lifetime, host.flushWanted(), counters.flushes());
+    compactions =
+        new Chores(
+            "compaction",
+            AFTER_FAILED_COMPACTION,
+            lifetime,
+            host.flushWanted(),
+            counters.compactions());
+    lifetime.startDedicated("upkeep", this::lookUntilOver);
+    lifetime.start("log-trimmer", new LogTrimmer(shards, host)::trimUntilOver);
+  }
+
+  /** Why {@code shard} must take no writes for now, or null if it may. Takes no lock. */
+  public @Nullable String overload(HostedShard shard) {
+    if (memory.isFull()) {
+      host.flushWanted().raise();
+      return "the server's memory is full until it has flushed";
+    }
+    if (host.log().end().offset() - neededLogOffset >= thresholds.logLimit()) {
+      return "the server's log is too long until its flushes are recorded";
+    }
+    return shard.overload();
+  }
+
+  public int flushesRunning() {
+    return flushes.running();
+  }
+
+  private void lookUntilOver() throws InterruptedException {
+    while (!host.lifetime().isOver()) {
+      memory.measure();
+      neededLogOffset = shards.oldestNeededIn(host.log()).offset();
+      List<Sight> sights = look();
+      flushAwaited(sights);
+      flushLargest(sights);
+      flushOverdue(sights);
+      compact(sights);
+      sights.forEach(sight -> sight.hosted().setOverload(overloadOf(sight)));
+      host.flushWanted().await(LOOK_EVERY);
+    }
+  }
+
+  private List<Sight> look() {
+    var sights = new ArrayList<Sight>();
+    for (HostedShard hosted : shards.all()) {
+      Shard shard = hosted.serving();
+      if (shard != null) {
+        Backlog.Tail unwritten = hosted.ledger().unwritten();
+        long pins = unwritten == null ? Long.MAX_VALUE : unwritten.from().offset();
+        sights.add(new Sight(hosted, shard, shard.usage(), pins));
+      }
+    }
+    return sights;
+  }
+
+  private void flushAwaited(List<Sight> sights) {
+    sights.stream()
+        .filter(sight -> sight.hosted().ledger().isFlushAwaited())
+        .forEach(sight -> flush(sight, FLUSHES_WITH_AWAITED));
+  }
+
+  /** Frees the most memory with the fewest files. */
+  private void flushLargest(List<Sight> sights) {
+    long excess = memory.bytes() - thresholds.memoryBytes();
+    if (excess <= 0) {
+      return;
+    }
+    sights.sort(comparingLong(Sight::memoryBytes).reversed());
+    for (Sight sight : sights) {
+      if (excess > 0
+          && sight.hosted().ledger().unwrittenBytes() > 0
+          && (flushes.isRunning(sight.hosted()) || flush(sight, FLUSHES))) {
+        excess -= sight.memoryBytes();
+      }
+    }
+  }
+
+  /** Those with too much to replay, and those that hold on to old log, be it with one edit. */
+  private void flushOverdue(List<Sight> sights) {
+    long oldOffset = host.log().end().offset() - thresholds.logBytes();
+    long oldNanos = host.lifetime().environment().nanos() - thresholds.age().toNanos();
+    sights.stream()
+        .filter(
+            sight ->
+                sight.pinsLogOffset() < oldOffset
+                    || sight.hosted().ledger().unwrittenBytes() >= thresholds.shardBytes()
+                    || sight.hosted().ledger().hasUnwrittenFromBefore(oldNanos))
+        .sorted(comparingLong(Sight::pinsLogOffset))
+        .forEach(sight -> flush(sight, FLUSHES));
+  }
+
+  private boolean flush(Sight sight, int most) {
+    return flushes.tryStart(sight.hosted(), most, () -> sight.hosted().flush(sight.shard()));
+  }
+
+  private void compact(List<Sight> sights) {
+    sights.stream()
+        .filter(sight -> !sight.hosted().isLeaving() && sight.shard().needsCompaction())
+        .sorted(comparingInt(Sight::files).reversed())
+        .forEach(
+            sight ->
+                compactions.tryStart(
+                    sight.hosted(),
+                    COMPACTIONS,
+                    () -> sight.shard().compact(sight.hosted()::isLeaving)));
+  }
+
+  /** Replayed edits do not count, or a shard would come back from a recovery refusing writes. */
+  private @Nullable String overloadOf(Sight sight) {
+    Backlog.Tail unrecorded = sight.hosted().ledger().unrecorded();
+    if (unrecorded != null && unrecorded.bytes() >= thresholds.shardLimit()) {
+      return "the shard has too many unflushed edits";
+    }
+    if (sight.files() >= MAX_FILES_PER_SHARD && sight.shard().needsCompaction()) {
+      return "the shard has too many files until it is compacted";
+    }
+    return null;
+  }
+
+  /** A shard as one look found it. */
+  private record Sight(HostedShard hosted, Shard shard, ShardUsage usage, long pinsLogOffset) {
+    long memoryBytes() {
+      return usage.memoryTableBytes();
+    }
+
+    int files() {
+      return usage.files();
+    }
+  }
+}

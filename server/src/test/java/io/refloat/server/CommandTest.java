@@ -1,0 +1,314 @@
+package io.refloat.server;
+
+import static io.refloat.protocol.control.CommandResult.State.DONE;
+import static io.refloat.protocol.control.CommandResult.State.FAILED;
+import static io.refloat.protocol.control.CommandResult.State.WORKING;
+import static io.refloat.protocol.data.Refusal.Reason.INVALID;
+import static io.refloat.protocol.data.Refusal.Reason.NOT_SERVING;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.LogPiece;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.server.Testbed.Gate;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Opens, flushes and closes that come twice, late, or at a bad moment. */
+class CommandTest {
+  /** Hazard 20: an open or close that is sent again long after it was done changes nothing. */
+  @Test
+  void oldCommandsDoNotDisturbALaterEpoch() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          ShardCommand oldOpen = shard.open();
+          ShardCommand oldClose = shard.close();
+          server.put(shard, "r", "1");
+          server.obey(oldOpen);
+          assertThat(server.valueOf(shard, "r")).isEqualTo("1");
+          server.obey(oldClose);
+          assertThat(server.command(oldOpen)).isEqualTo(FAILED);
+          assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
+          server.obey(bed.assign(shard, server).open());
+          server.put(shard, "r", "2");
+
+          assertThat(server.command(oldClose)).isEqualTo(DONE);
+          assertThat(server.command(oldOpen)).isEqualTo(FAILED);
+
+          assertThat(server.valueOf(shard, "r")).isEqualTo("2");
+        });
+  }
+
+  @Test
+  void anOpenThatItsCloseOvertookIsRefusedForGood() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.assign(bed.newShard(), server);
+          server.obey(shard.close());
+
+          assertThat(server.command(shard.open())).isEqualTo(FAILED);
+          server.command(server.request().setOpensSettledBelow(shard.epoch + 1));
+          assertThat(server.command(shard.open())).isEqualTo(FAILED);
+          assertThat(server.command(shard.close())).isEqualTo(DONE);
+          assertThat(server.inspect().getOpenShards()).isZero();
+        });
+  }
+
+  /** Hazard 13: a shard takes no request until it has all of its history. */
+  @Test
+  void aCloseDuringAnOpenEndsItAndLeavesThePiecesToTheNextOwner() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "v");
+          server.node().kill();
+          bed.fenceAndSplit(server.incarnation(), heir);
+
+          var pieces = new Gate(Call.READ_FILE, StorageLayout.SPLIT_OUTPUTS);
+          heir.storage().inject(pieces);
+          ShardCommand open = bed.assign(shard, heir).open();
+          assertThat(heir.command(open)).isEqualTo(WORKING);
+          assertThat(heir.write(bed.changes.put(shard, "r", "w")).getRefusal().getReason())
+              .isEqualTo(NOT_SERVING);
+          assertThat(heir.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
+
+          heir.obey(shard.close());
+          pieces.open();
+          bed.sleep(ofSeconds(1));
+
+          assertThat(heir.command(open)).isEqualTo(FAILED);
+          assertThat(heir.inspect().getOpenShards()).isZero();
+          heir.obey(bed.assign(shard, heir).open());
+          assertThat(heir.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+
+  @Test
+  void aFailedOpenIsReportedAndMayBeSentAgain() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "v");
+          server.node().kill();
+          bed.fenceAndSplit(server.incarnation(), heir);
+
+          heir.storage().inject(Faults.on(Call.READ_FILE, "", new Fate.Refuse()));
+          ShardCommand open = bed.assign(shard, heir).open();
+          bed.await("the failure is reported", () -> heir.begin(open) == FAILED);
+
+          heir.storage().inject(Faults.NONE);
+
+          heir.obey(open);
+          assertThat(heir.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+
+  @Test
+  void aLaterEpochReplacesOneThatIsOpeningButNotOneThatHasServed() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.assign(bed.newShard(), server);
+          ShardCommand first = shard.open(ofSeconds(3));
+          server.begin(first);
+
+          server.obey(bed.assign(shard, server).open());
+          server.put(shard, "r", "v");
+          bed.sleep(ofSeconds(4));
+
+          assertThat(server.command(first)).isEqualTo(FAILED);
+          assertThat(server.command(shard.open().toBuilder().setEpoch(99).build()))
+              .isEqualTo(FAILED);
+          assertThat(server.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+
+  @Test
+  void aCloseIsDoneOnlyOnceItsFlushIsRecordedAndReadsGoOnUntilThen() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.put(shard, "r", "v");
+          bed.coordinator.recordsFiles = false;
+
+          assertThat(server.command(shard.close())).isEqualTo(WORKING);
+
+          assertThat(server.write(bed.changes.put(shard, "r", "w")).getRefusal().getReason())
+              .isEqualTo(NOT_SERVING);
+          assertThat(server.valueOf(shard, "r")).isEqualTo("v");
+          bed.coordinator.recordsFiles = true;
+          server.obey(shard.close());
+          assertThat(shard.flushedThrough).isEqualTo(1);
+          assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
+        });
+  }
+
+  @Test
+  void aCloseWaitsForEditsThatMayYetReachTheLog() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+          TestServer heir = bed.server("heir");
+
+          var log = new Gate(Call.APPEND, "");
+          server.storage().inject(log);
+          CompletableFuture<Outcome> write = server.writeLater(bed.changes.put(shard, "r", "v"));
+          bed.sleep(ofMillis(10));
+
+          assertThat(server.command(shard.close())).isEqualTo(WORKING);
+
+          log.open();
+          bed.move(shard, server, heir);
+          assertThat(write.join().hasRefusal()).isFalse();
+          assertThat(heir.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+
+  /** Hazard 6: a server that gives up while closing never calls the close done. */
+  @Test
+  void aCloseThatTheLossOfTheLogInterruptsIsNeverDone() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.put(shard, "r", "v");
+          server.storage().inject(Faults.on(Call.COMMIT_FILE, "", new Fate.Refuse()));
+          long first = server.incarnation();
+          var close = server.request(shard.close()).build();
+          bed.simulation.driver().after(ofMillis(100), () -> bed.fence(first));
+
+          assertThat(server.statusOf(HostingGrpc.getCommandMethod(), close))
+              .isEqualTo(Status.Code.FAILED_PRECONDITION);
+
+          bed.await("it has joined again", () -> server.incarnation() > first);
+          assertThat(server.statusOf(HostingGrpc.getCommandMethod(), close))
+              .isEqualTo(Status.Code.FAILED_PRECONDITION);
+        });
+  }
+
+  @Test
+  void aDiscardEndsACloseThatCannotFlushWithoutCallingItClean() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.put(shard, "r", "v");
+          server.storage().inject(Faults.on(Call.COMMIT_FILE, "", new Fate.Refuse()));
+          server.begin(shard.close());
+
+          server.obey(shard.discard());
+
+          assertThat(server.command(shard.close())).isEqualTo(FAILED);
+          assertThat(server.inspect().getMemoryTableBytes()).isZero();
+          assertThat(bed.stored(StorageLayout.SORTED_FILES)).isEmpty();
+        });
+  }
+
+  @Test
+  void theSameFlushSentAgainIsNotAnotherFlush() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.put(shard, "r", "1");
+          server.obey(shard.flush(1));
+          server.put(shard, "r", "2");
+
+          server.obey(shard.flush(1));
+          assertThat(shard.flushedThrough).isEqualTo(1);
+          server.obey(shard.flush(2));
+          assertThat(shard.flushedThrough).isEqualTo(2);
+          server.obey(shard.flush(3));
+          assertThat(shard.files).hasSize(2);
+        });
+  }
+
+  @Test
+  void aDeposedCoordinatorIsTurnedAway() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.command(server.request().setTo(server.addressee().toBuilder().setGeneration(2)));
+
+          assertThat(
+                  server.statusOf(
+                      HostingGrpc.getCommandMethod(), server.request(shard.close()).build()))
+              .isEqualTo(Status.Code.FAILED_PRECONDITION);
+          server.put(shard, "r", "v");
+        });
+  }
+
+  @Test
+  void aNewerSchemaTakesEffectAtOnceAndAnOlderOneNever() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          TableSchema.Builder altered = Testbed.TABLE.toBuilder().setVersion(2);
+          altered.addFamiliesBuilder().setId(3).setName("h").setMaxVersions(1);
+          assertThat(server.write(bed.changes.put(shard, "r", "h", "v")).getRefusal().getReason())
+              .isEqualTo(INVALID);
+
+          server.command(server.request().clearSchemas().addSchemas(altered));
+          server.command(server.request());
+
+          assertThat(server.write(bed.changes.put(shard, "r", "h", "v")).hasRefusal()).isFalse();
+          ShardRecord ofUnknownTable = bed.assign(bed.newShard(2, shard.range), server);
+          assertThat(server.command(ofUnknownTable.open())).isEqualTo(FAILED);
+        });
+  }
+
+  @Test
+  void aQuietShardOpensWhileLongReplaysTakeEveryTurnOfTheirs() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+          TestServer heir = bed.server("heir");
+
+          heir.storage().inject(new Gate(Call.OPEN_FILE, "split/0/"));
+          for (int i = 0; i < 30; i++) {
+            ShardRecord busy = bed.assign(bed.newShard(), heir);
+            busy.pieces.add(
+                LogPiece.newBuilder()
+                    .setPath("split/0/" + i)
+                    .setBytes(20 << 20)
+                    .setEdits(1)
+                    .build());
+            heir.begin(busy.open());
+          }
+          server.put(shard, "r", "v");
+          server.node().kill();
+          bed.recover(server.incarnation(), heir);
+          assertThat(heir.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+}

@@ -1,0 +1,165 @@
+package io.refloat.server;
+
+import static io.refloat.protocol.data.Refusal.Reason.NOT_SERVING;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.protocol.control.AttendReply;
+import io.refloat.protocol.control.AttendRequest;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.server.Testbed.Gate;
+import io.refloat.storage.memory.Faults.Call;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Joining, heartbeats, and giving up. */
+class LifeCycleTest {
+  @Test
+  void aFencedIdleServerFindsOutAndJoinsAgainWithNoShards() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          long first = server.incarnation();
+          CompletableFuture<AttendReply> held = attend(server, first);
+
+          bed.fence(first);
+
+          assertThat(held.join().getResigned()).isTrue();
+          bed.await("it has joined again", () -> server.incarnation() > first);
+          assertThat(bed.coordinator.joins.getLast().getAfterIncarnation()).isEqualTo(first);
+          assertThat(attend(server, first).join().getResigned()).isTrue();
+          assertThat(attend(server, server.incarnation()).join().getResigned()).isFalse();
+          assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
+          assertThat(server.inspect().getOpenShards()).isZero();
+        });
+  }
+
+  @Test
+  void aDismissedServerDropsItsMemoryAndLeavesItsLogForTheRecovery() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.put(shard, "r", "v");
+          long first = server.incarnation();
+
+          bed.coordinator.dismissed.add(first);
+
+          bed.await("it has joined again", () -> server.incarnation() > first);
+          assertThat(server.inspect().getMemoryTableBytes()).isZero();
+          bed.recover(first, server);
+          assertThat(server.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+
+  @Test
+  void aServerThatIsFencedBeforeItHasALogJoinsAgain() {
+    Testbed.run(
+        bed -> {
+          bed.fence(1);
+          assertThat(bed.server("a").incarnation()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aServerKeepsTryingToJoinUntilACoordinatorAnswers() {
+    Testbed.run(
+        bed -> {
+          bed.simulation.links().isolate("coordinator");
+          bed.simulation.driver().after(ofSeconds(20), () -> bed.simulation.links().heal());
+          assertThat(bed.server("a").incarnation()).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void servingNeedsNoCoordinator() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          bed.simulation.links().isolate("coordinator");
+          bed.sleep(ofSeconds(60));
+          server.put(shard, "r", "v");
+          assertThat(server.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+
+  /** Hazard 34: a server that cannot write its log says so in its heartbeats, even if idle. */
+  @Test
+  void heartbeatsGoOnAndTellOfAStalledLog() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          server.storage().inject(new Gate(Call.APPEND, ""));
+          bed.coordinator.heartbeats.clear();
+
+          bed.sleep(ofSeconds(5));
+
+          assertThat(bed.coordinator.heartbeats).hasSizeBetween(19, 21);
+          assertThat(bed.coordinator.heartbeats.getLast().getLogStalledMillis())
+              .isGreaterThan(3_500);
+        });
+  }
+
+  @Test
+  void someHeartbeatsCarryTheLoadOfEachShard() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.put(shard, "r", "v");
+          bed.sleep(ofSeconds(6));
+          assertThat(
+                  bed.coordinator.heartbeats.stream().flatMap(beat -> beat.getLoadsList().stream()))
+              .singleElement()
+              .matches(
+                  load ->
+                      load.getShardId() == shard.id
+                          && load.getRequestsPerSecond() == 1
+                          && load.getUnflushedBytes() > 0);
+        });
+  }
+
+  @Test
+  void aServerWhoseFilesAreNoLongerWantedGivesUp() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+
+          server.put(shard, "r", "v");
+          long first = server.incarnation();
+          shard.owner = 0;
+
+          server.begin(shard.flush(1));
+
+          bed.await("it has joined again", () -> server.incarnation() > first);
+        });
+  }
+
+  @Test
+  void aServerThatWasStoppedStaysAway() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          server.server().close();
+          bed.sleep(ofSeconds(1));
+          bed.coordinator.heartbeats.clear();
+          bed.sleep(ofSeconds(20));
+          assertThat(bed.coordinator.heartbeats).isEmpty();
+          assertThat(bed.coordinator.joins).hasSize(1);
+        });
+  }
+
+  private static CompletableFuture<AttendReply> attend(TestServer server, long incarnation) {
+    var to = server.addressee().toBuilder().setIncarnation(incarnation);
+    return server.send(
+        HostingGrpc.getAttendMethod(),
+        AttendRequest.newBuilder().setTo(to).setWaitMillis(3_000).build());
+  }
+}

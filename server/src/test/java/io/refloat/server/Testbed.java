@@ -1,0 +1,212 @@
+package io.refloat.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.protocol.Address;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.LogPiece;
+import io.refloat.protocol.control.SplitLogRequest;
+import io.refloat.protocol.table.FamilySchema;
+import io.refloat.protocol.table.KeyRange;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.server.upkeep.FlushThresholds;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+
+/** Real servers over storage in memory, in virtual time, with the test as their coordinator. */
+final class Testbed {
+  static final TableSchema TABLE =
+      TableSchema.newBuilder()
+          .setId(1)
+          .setName("t")
+          .setVersion(1)
+          .addFamilies(FamilySchema.newBuilder().setId(1).setName("f").setMaxVersions(1))
+          .addFamilies(FamilySchema.newBuilder().setId(2).setName("g").setMaxVersions(1))
+          .build();
+  static final long PLENTY = 64 << 20;
+  static final Duration NEVER = Duration.ofDays(1);
+
+  private static final int SEEDS = 10;
+
+  final Simulation simulation;
+  final MemoryStorage storage;
+  final ScriptedCoordinator coordinator;
+  final Changes changes = new Changes();
+  private long lastEpoch;
+  private long lastOutput;
+
+  private Testbed(Simulation simulation) {
+    this.simulation = simulation;
+    storage = new MemoryStorage(simulation.driver());
+    coordinator = new ScriptedCoordinator(simulation.node(ScriptedCoordinator.ADDRESS.host()));
+  }
+
+  /** Runs {@code script} under several schedules. */
+  static void run(Script script) {
+    run(SEEDS, script);
+  }
+
+  static void run(int seeds, Script script) {
+    for (int seed = 1; seed <= seeds; seed++) {
+      Simulation.run(seed, simulation -> script.run(new Testbed(simulation)));
+    }
+  }
+
+  static UnaryOperator<ServerSettings> flushingAt(long memory, long log, long shard, Duration age) {
+    return settings -> settings.withFlush(new FlushThresholds(memory, log, shard, age));
+  }
+
+  TestServer server(String name) throws Exception {
+    return server(name, UnaryOperator.identity());
+  }
+
+  /** Starts a server and waits until it has joined. */
+  TestServer server(String name, UnaryOperator<ServerSettings> tuning) throws Exception {
+    long before = coordinator.incarnationOf(name);
+    SimulatedNode node = simulation.node(name);
+    MemoryStorage client = storage.connect(node);
+    client.inject(Faults.random(node, Duration.ofMillis(1), 0));
+    var identity = new Identity(name, "rack", new Address(name, 1));
+    ServerSettings settings =
+        tuning.apply(
+            ServerSettings.of(identity, List.of(ScriptedCoordinator.ADDRESS)).withHeap(1 << 30));
+    StorageServer server =
+        node.call(() -> StorageServer.start(settings, node, node.network(), client));
+    await(name + " has joined", () -> coordinator.incarnationOf(name) > before);
+    return new TestServer(this, node, client, server);
+  }
+
+  /** A new, empty shard that is open nowhere. */
+  ShardRecord newShard(long tableId, KeyRange range) {
+    var shard = new ShardRecord(coordinator.shards.size() + 1, tableId, range);
+    coordinator.shards.put(shard.id, shard);
+    return shard;
+  }
+
+  ShardRecord newShard() {
+    return newShard(TABLE.getId(), KeyRange.getDefaultInstance());
+  }
+
+  ShardRecord newShardOn(TestServer server) {
+    ShardRecord shard = assign(newShard(), server);
+    server.obey(shard.open());
+    return shard;
+  }
+
+  /** Gives the shard a new epoch, but tells the server nothing. */
+  ShardRecord assign(ShardRecord shard, TestServer server) {
+    shard.begin(++lastEpoch, server.incarnation());
+    return shard;
+  }
+
+  void move(ShardRecord shard, TestServer from, TestServer to) {
+    from.obey(shard.close());
+    to.obey(assign(shard, to).open());
+  }
+
+  /** Fences an incarnation, splits its log and reopens its shards, all on {@code heir}. */
+  void recover(long dead, TestServer heir) {
+    for (ShardRecord shard : fenceAndSplit(dead, heir)) {
+      heir.obey(assign(shard, heir).open(ServerSettings.DEFAULT_LEASE));
+    }
+  }
+
+  /** Returns the orphans, whose records then name their pieces. */
+  List<ShardRecord> fenceAndSplit(long dead, TestServer splitter) {
+    Map<Long, ShardRecord> byEpoch = new TreeMap<>();
+    for (ShardRecord shard : coordinator.shards.values()) {
+      if (shard.owner == dead) {
+        shard.owner = 0;
+        byEpoch.put(shard.epoch, shard);
+      }
+    }
+    List<ShardRecord> orphans = List.copyOf(byEpoch.values());
+    for (FencedLog.Span span : fence(dead).spans()) {
+      SplitLogRequest task = splitTask(dead, span.first(), span.end(), orphans, splitter);
+      for (LogPiece piece :
+          splitter.send(HostingGrpc.getSplitLogMethod(), task).join().getPiecesList()) {
+        requireNonNull(byEpoch.get(piece.getEpoch()))
+            .pieces
+            .add(piece.toBuilder().setPath(task.getOutput()).build());
+      }
+    }
+    return orphans;
+  }
+
+  FencedLog fence(long incarnation) {
+    return storage.fenceLog(new StoragePath(StorageLayout.serverLog(incarnation)));
+  }
+
+  SplitLogRequest splitTask(
+      long dead, long first, long end, List<ShardRecord> shards, TestServer splitter) {
+    var task =
+        SplitLogRequest.newBuilder()
+            .setTo(splitter.addressee())
+            .setLog(StorageLayout.serverLog(dead))
+            .setFirstEntry(first)
+            .setEndEntry(end)
+            .setOutput(StorageLayout.splitOutput(dead, "" + ++lastOutput));
+    shards.forEach(
+        shard ->
+            task.addEpochsBuilder().setEpoch(shard.epoch).setFlushedThrough(shard.flushedThrough));
+    return task.build();
+  }
+
+  List<StoragePath> stored(String prefix) {
+    return storage.list(prefix, "", 100_000);
+  }
+
+  void sleep(Duration time) throws InterruptedException {
+    simulation.driver().sleep(time);
+  }
+
+  void await(String what, BooleanSupplier condition) throws InterruptedException {
+    simulation.await(what, Duration.ofSeconds(30), condition);
+  }
+
+  /** Holds up every call of one kind, on names that begin with a prefix, until it is opened. */
+  static final class Gate implements Faults {
+    private final Call kind;
+    private final String prefix;
+    private final CountDownLatch opened = new CountDownLatch(1);
+    private int held;
+
+    Gate(Call kind, String prefix) {
+      this.kind = kind;
+      this.prefix = prefix;
+    }
+
+    @Override
+    public Fate fateOf(Call call, String name) throws InterruptedException {
+      if (call == kind && name.startsWith(prefix)) {
+        held++;
+        opened.await();
+      }
+      return Fate.PROMPT;
+    }
+
+    boolean isHolding() {
+      return held > 0;
+    }
+
+    void open() {
+      opened.countDown();
+    }
+  }
+
+  interface Script {
+    void run(Testbed bed) throws Exception;
+  }
+}
