@@ -26,6 +26,7 @@ import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Reads, and what keeps a replaced server from answering them. */
@@ -80,16 +81,27 @@ class ReadLeaseTest {
           TestServer heir = bed.server("heir");
 
           server.put(shard, "r", "old");
+          // One append is answered late, and none after it tells the server of the fence.
+          var appends = new AtomicInteger();
+          var later = new Gate(Call.APPEND, "");
           server
               .storage()
-              .inject(Faults.on(Call.APPEND, "", new Fate.Succeed(Duration.ZERO, ofSeconds(5))));
+              .inject(
+                  (call, name) ->
+                      call == Call.APPEND && appends.incrementAndGet() == 1
+                          ? new Fate.Succeed(Duration.ZERO, ofSeconds(5))
+                          : later.fateOf(call, name));
           CompletableFuture<Outcome> slow = server.writeLater(bed.changes.put(shard, "other", "v"));
           bed.sleep(ofMillis(10));
           bed.recover(server.incarnation(), heir);
           heir.put(shard, "r", "new");
 
           assertThat(slow.join().hasRefusal()).as("it was in the log before the fence").isFalse();
-          assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
+          CompletableFuture<Got> read = server.readLater(shard, "r");
+          bed.sleep(ofSeconds(1));
+          assertThat(read).isNotDone();
+          later.open();
+          assertThat(read.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);
         });
   }
 

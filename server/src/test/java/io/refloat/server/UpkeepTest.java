@@ -224,7 +224,14 @@ class UpkeepTest {
           TestServer server = bed.server("a", flushingAt(PLENTY, PLENTY, 20_000, NEVER));
           ShardRecord shard = bed.newShardOn(server);
 
-          server.storage().inject(Faults.on(Call.READ_FILE, "", new Fate.Refuse()));
+          // A flush reads back the file that it wrote, so only the recorded ones are unreadable.
+          server
+              .storage()
+              .inject(
+                  (_, name) ->
+                      shard.files.stream().anyMatch(file -> file.getPath().equals(name))
+                          ? new Fate.Refuse()
+                          : Fate.PROMPT);
 
           assertThat(writeUntilRefused(bed, server, shard)).contains("files");
 
