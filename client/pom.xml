@@ -13,12 +13,18 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.refloat</groupId>
       <artifactId>refloat-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-simulation</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

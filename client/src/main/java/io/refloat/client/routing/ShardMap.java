@@ -45,7 +45,7 @@ final class ShardMap {
 
   /** Takes in news, and returns the requests that must be routed again, oldest first per shard. */
   List<Request> update(WatchMapReply news) {
-    var displaced = news.getWhole() ? forget() : new ArrayList<Request>();
+    var displaced = news.getWhole() || byStart.isEmpty() ? forget() : new ArrayList<Request>();
     tableId = news.getSchema().getId();
     version = news.getVersion();
     var servers = new HashMap<Long, Address>();

@@ -1,0 +1,122 @@
+package io.refloat.client;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ScannerTest {
+  /** Row "c" has five columns and the others one. A reply holds one row, and two of its columns. */
+  private static final List<String> CELLS =
+      List.of("a1", "b1", "c1", "c2", "c3", "c4", "c5", "d1", "e1");
+
+  @Test
+  void aScanGoesOnWhereItWasWhenItsServerIsLost() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server owner = serverOfCells(cluster);
+          var seen = new ArrayList<String>();
+          for (Row row : cluster.table().scan(Scan.all().inPieces())) {
+            seen.addAll(namesOf(row));
+            owner.node.pause();
+            owner = serverOfCells(cluster);
+          }
+          assertThat(seen).isEqualTo(CELLS);
+        });
+  }
+
+  @Test
+  void aRowInPiecesCountsOnceTowardsTheLimit() {
+    withTable(table -> assertThat(read(table, Scan.all().limit(4))).isEqualTo(CELLS.subList(0, 8)));
+  }
+
+  @Test
+  void aLimitOnColumnsSpansThePieces() {
+    Scan scan = Scan.range(copyFromUtf8("c"), copyFromUtf8("e"));
+    withTable(
+        table -> {
+          assertThat(read(table, scan.select(Cells.NEWEST.firstColumns(3))))
+              .containsExactly("c1", "c2", "c3", "d1");
+          assertThat(read(table, scan.select(Cells.NEWEST.firstColumns(2))))
+              .containsExactly("c1", "c2", "d1");
+        });
+  }
+
+  @Test
+  void aRowThatCannotBeReadAtOneInstantIsAnErrorUnlessPiecesWereAskedFor() {
+    withTable(
+        table ->
+            assertThatThrownBy(() -> table.scan(Scan.all()).stream().toList())
+                .hasMessageContaining("row 'c' is too large"));
+  }
+
+  @Test
+  void aPrefixEndsAtTheFirstKeyThatDoesNotBeginWithIt() {
+    assertThat(Scan.prefix("ab").end()).isEqualTo(copyFromUtf8("ac"));
+    assertThat(Scan.prefix(ByteString.fromHex("61ff")).end()).isEqualTo(copyFromUtf8("b"));
+    assertThat(Scan.prefix(ByteString.fromHex("ffff")).end()).isEmpty();
+  }
+
+  private static void withTable(Consumer<Table> check) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          serverOfCells(cluster);
+          check.accept(cluster.table());
+        });
+  }
+
+  private static List<String> read(Table table, Scan scan) {
+    return table.scan(scan.inPieces()).stream().flatMap(row -> namesOf(row).stream()).toList();
+  }
+
+  private static List<String> namesOf(Row row) {
+    return row.cells().stream().map(it -> row.key().concat(it.qualifier()).toStringUtf8()).toList();
+  }
+
+  private static Server serverOfCells(ScriptedCluster cluster) {
+    Server server = cluster.addServer();
+    server.onScan = ScannerTest::page;
+    cluster.assign(1, "", "", server);
+    return server;
+  }
+
+  private static ScanReply page(ScanRequest request) {
+    String start = request.getRange().getStart().toStringUtf8();
+    String end = request.getRange().getEnd().toStringUtf8();
+    String after = start + request.getAfterColumn().getQualifier().toStringUtf8();
+    List<String> left =
+        CELLS.stream()
+            .filter(cell -> cell.substring(0, 1).compareTo(start) >= 0 && cell.compareTo(after) > 0)
+            .filter(cell -> end.isEmpty() || cell.substring(0, 1).compareTo(end) < 0)
+            .toList();
+    var reply = ScanReply.newBuilder();
+    if (left.isEmpty()) {
+      return reply.build();
+    }
+    String key = left.getFirst().substring(0, 1);
+    int maxColumns = request.getSelection().getMaxColumns();
+    List<String> wanted =
+        left.stream()
+            .filter(it -> it.startsWith(key))
+            .limit(maxColumns > 0 ? maxColumns : 9)
+            .toList();
+    var row = reply.addRowsBuilder().setKey(copyFromUtf8(key)).setMore(wanted.size() > 2);
+    for (String cell : wanted.subList(0, Math.min(2, wanted.size()))) {
+      row.addCellsBuilder().setFamily("f").setQualifier(copyFromUtf8(cell.substring(1)));
+    }
+    return reply.setResumeAt(copyFromUtf8(row.getMore() ? key : key + "\0")).build();
+  }
+}

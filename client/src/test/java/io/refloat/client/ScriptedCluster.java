@@ -1,0 +1,120 @@
+package io.refloat.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.data.WriteRequest;
+import io.refloat.protocol.table.KeyRange;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A coordinator that knows one table, "t", and servers that answer as a test tells them to. */
+final class ScriptedCluster {
+  private static final Address COORDINATOR = new Address("coordinator", 1);
+
+  final SimulatedNode coordinator;
+  private final Simulation simulation;
+  private final WatchMapReply.Builder news =
+      WatchMapReply.newBuilder().setSchema(TableSchema.newBuilder().setId(1).setName("t"));
+  private CompletableFuture<WatchMapReply> nextNews = new CompletableFuture<>();
+
+  ScriptedCluster(Simulation simulation) {
+    this.simulation = simulation;
+    coordinator = simulation.node(COORDINATOR.host());
+    var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
+    Routes routes =
+        new Routes()
+            .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
+            .add(AdminGrpc.getWatchMapMethod(), this::watch);
+    coordinator.network().listen(COORDINATOR, routes);
+  }
+
+  RefloatClient connect(ClientOptions options) {
+    SimulatedNode node = simulation.node("client");
+    return RefloatClient.connect(List.of(COORDINATOR), options, node.network(), node);
+  }
+
+  Table table() {
+    return connect(ClientOptions.DEFAULT).table("t");
+  }
+
+  Server addServer() {
+    return new Server(news.getServersCount() + 1);
+  }
+
+  /** Publishes one shard, which replaces whatever it overlaps. */
+  void assign(long shard, String start, String end, Server owner) {
+    news.setVersion(news.getVersion() + 1);
+    news.addShards(
+        ShardLocation.newBuilder()
+            .setShardId(shard)
+            .setRange(
+                KeyRange.newBuilder()
+                    .setStart(ByteString.copyFromUtf8(start))
+                    .setEnd(ByteString.copyFromUtf8(end)))
+            .setState(ShardLocation.State.OPEN)
+            .setEpoch(news.getVersion())
+            .setIncarnation(owner.incarnation));
+    nextNews.complete(news.build());
+    nextNews = new CompletableFuture<>();
+  }
+
+  private CompletableFuture<WatchMapReply> watch(WatchMapRequest request) {
+    if (!request.getTable().equals("t")) {
+      throw Status.NOT_FOUND.asRuntimeException();
+    }
+    return request.getKnownVersion() < news.getVersion() ? completedFuture(news.build()) : nextNews;
+  }
+
+  final class Server {
+    final long incarnation;
+    final SimulatedNode node;
+    final List<WriteRequest> requests = new ArrayList<>();
+    Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
+    Function<ScanRequest, ScanReply> onScan = _ -> ScanReply.getDefaultInstance();
+
+    private Server(long incarnation) {
+      this.incarnation = incarnation;
+      var address = new Address("server-" + incarnation, 1);
+      node = simulation.node(address.host());
+      Routes routes =
+          new Routes()
+              .add(DataGrpc.getWriteMethod(), request -> completedFuture(write(request)))
+              .add(DataGrpc.getScanMethod(), request -> completedFuture(onScan.apply(request)));
+      node.network().listen(address, routes);
+      news.addServers(
+          ServerLocation.newBuilder().setIncarnation(incarnation).setAddress(address.toString()));
+    }
+
+    List<Change> changes() {
+      return requests.stream().flatMap(request -> request.getChangesList().stream()).toList();
+    }
+
+    private WriteReply write(WriteRequest request) {
+      requests.add(request);
+      return WriteReply.newBuilder()
+          .addAllOutcomes(request.getChangesList().stream().map(onChange).toList())
+          .build();
+    }
+  }
+}
