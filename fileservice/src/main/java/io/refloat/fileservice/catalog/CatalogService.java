@@ -1,0 +1,173 @@
+package io.refloat.fileservice.catalog;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.group.Member;
+import io.refloat.fileservice.catalog.group.Member.Duties;
+import io.refloat.fileservice.catalog.state.CatalogState;
+import io.refloat.fileservice.catalog.state.NodeTable;
+import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.files.AdvanceGenerationReply;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.GenerationReply;
+import io.refloat.protocol.files.GenerationRequest;
+import io.refloat.protocol.files.ListReply;
+import io.refloat.protocol.files.ListRequest;
+import io.refloat.protocol.files.LocateReply;
+import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.NodesReply;
+import io.refloat.protocol.files.NodesRequest;
+import io.refloat.protocol.files.OutcomeReply;
+import io.refloat.protocol.files.group.Command;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the catalog's clients while this member leads, and turns them away otherwise. */
+final class CatalogService {
+  private static final int MAX_LISTED = 10_000;
+
+  private final Member member;
+  private final Environment environment;
+  private volatile @Nullable Leader current;
+
+  CatalogService(Member member, Environment environment) {
+    this.member = member;
+    this.environment = environment;
+  }
+
+  /** Serves through {@code leader} until the result is closed. */
+  Duties serve(Leader leader) {
+    current = leader;
+    return () -> {
+      current = null;
+      leader.close();
+    };
+  }
+
+  void addTo(Routes routes) {
+    routes.add(
+        CatalogAdminGrpc.getLocateMethod(), _ -> CompletableFuture.completedFuture(locate()));
+    add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
+    add(routes, CatalogAdminGrpc.getReplaceMethod(), Leader::replace);
+    add(routes, CatalogGrpc.getHeartbeatMethod(), Leader::heartbeat);
+
+    read(routes, CatalogGrpc.getNodesMethod(), CatalogService::nodes);
+    read(routes, CatalogGrpc.getLookupMethod(), CatalogService::lookup);
+    read(routes, CatalogGrpc.getListMethod(), CatalogService::list);
+    read(routes, CatalogGrpc.getGenerationMethod(), CatalogService::generation);
+
+    write(
+        routes,
+        CatalogGrpc.getCommitFileMethod(),
+        Command.Builder::setCommitFile,
+        OutcomeReply.class);
+    write(
+        routes,
+        CatalogGrpc.getCreateLogMethod(),
+        Command.Builder::setCreateLog,
+        OutcomeReply.class);
+    write(
+        routes,
+        CatalogGrpc.getAddSegmentsMethod(),
+        Command.Builder::setAddSegments,
+        OutcomeReply.class);
+    write(routes, CatalogGrpc.getFenceMethod(), Command.Builder::setFence, EntryReply.class);
+    write(routes, CatalogGrpc.getSealMethod(), Command.Builder::setSeal, EntryReply.class);
+    write(routes, CatalogGrpc.getTrimMethod(), Command.Builder::setTrim, OutcomeReply.class);
+    write(routes, CatalogGrpc.getDeleteMethod(), Command.Builder::setDelete, OutcomeReply.class);
+    write(
+        routes,
+        CatalogGrpc.getAdvanceGenerationMethod(),
+        Command.Builder::setAdvanceGeneration,
+        AdvanceGenerationReply.class);
+  }
+
+  private <Q, R> void write(
+      Routes routes,
+      MethodDescriptor<Q, R> method,
+      BiFunction<Command.Builder, Q, Command.Builder> asCommand,
+      Class<R> replyType) {
+    add(
+        routes,
+        method,
+        (leader, request) ->
+            replyType.cast(leader.write(asCommand.apply(Command.newBuilder(), request))));
+  }
+
+  private <Q, R> void read(
+      Routes routes, MethodDescriptor<Q, R> method, BiFunction<CatalogState, Q, R> query) {
+    add(routes, method, (leader, request) -> query.apply(leader.confirmedState(), request));
+  }
+
+  private <Q, R> void add(Routes routes, MethodDescriptor<Q, R> method, Handler<Q, R> handler) {
+    routes.addBlocking(
+        method,
+        environment,
+        request -> {
+          Leader leader = ready();
+          if (leader == null) {
+            throw Status.UNAVAILABLE.withDescription("not the leader").asRuntimeException();
+          }
+          try {
+            return handler.handle(leader, request);
+          } catch (TimeoutException e) {
+            throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+          }
+        });
+  }
+
+  private @Nullable Leader ready() {
+    Leader leader = current;
+    return leader != null && leader.isReady() ? leader : null;
+  }
+
+  private LocateReply locate() {
+    return LocateReply.newBuilder()
+        .setTerm(member.term())
+        .setLeading(ready() != null)
+        .addAllMembers(member.roster().everyone().stream().map(Address::toString).toList())
+        .build();
+  }
+
+  private static NodesReply nodes(CatalogState state, NodesRequest request) {
+    NodeTable nodes = state.nodes();
+    var reply = NodesReply.newBuilder().setEra(state.namespace().era()).setVersion(nodes.version());
+    if (nodes.version() != request.getKnownVersion()) {
+      nodes.all().forEach(node -> reply.addNodes(Wire.of(node)));
+    }
+    return reply.build();
+  }
+
+  private static EntryReply lookup(CatalogState state, LookupRequest request) {
+    return Wire.replyWith(state.namespace().lookup(Wire.path(request.getPath())));
+  }
+
+  private static ListReply list(CatalogState state, ListRequest request) {
+    if (request.getLimit() < 0 || request.getLimit() > MAX_LISTED) {
+      throw new IllegalArgumentException("at most " + MAX_LISTED + " names are listed at a time");
+    }
+    var reply = ListReply.newBuilder();
+    state
+        .namespace()
+        .list(request.getPrefix(), request.getAfter(), request.getLimit())
+        .forEach(entry -> reply.addPaths(entry.getKey()));
+    return reply.build();
+  }
+
+  private static GenerationReply generation(CatalogState state, GenerationRequest request) {
+    return GenerationReply.newBuilder().setValue(state.generation(request.getCounter())).build();
+  }
+
+  private interface Handler<Q, R> {
+    R handle(Leader leader, Q request)
+        throws InterruptedException, ExecutionException, TimeoutException;
+  }
+}

@@ -1,0 +1,133 @@
+package io.refloat.fileservice.catalog;
+
+import com.google.protobuf.MessageLite;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.group.Leadership;
+import io.refloat.fileservice.catalog.state.CatalogState;
+import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.NodeHeartbeat;
+import io.refloat.protocol.files.NodeHeartbeatReply;
+import io.refloat.protocol.files.ReplaceMemberReply;
+import io.refloat.protocol.files.ReplaceMemberRequest;
+import io.refloat.protocol.files.group.BeginEra;
+import io.refloat.protocol.files.group.Command;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * What the leader does for one term, beside keeping the log: liveness, eras, members and repair.
+ */
+final class Leader implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration ERA = Duration.ofMinutes(5);
+
+  /** A new catalog's era is drawn from below this, which leaves ten thousand years above. */
+  private static final int FIRST_ERAS = 1 << 30;
+
+  private final Leadership leadership;
+  private final Address self;
+  private final Environment environment;
+  private final Liveness liveness;
+  private volatile boolean closed;
+
+  Leader(
+      Leadership leadership, CatalogSettings settings, Network network, Environment environment) {
+    this.leadership = leadership;
+    this.self = settings.address();
+    this.environment = environment;
+    this.liveness = new Liveness(leadership);
+    environment.start("catalog-leader", this::tickUntilClosed);
+  }
+
+  boolean isReady() {
+    return leadership.holds() && leadership.state().namespace().era() > 0;
+  }
+
+  MessageLite write(Command.Builder command)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return environment.await(leadership.submit(command), PATIENCE);
+  }
+
+  CatalogState confirmedState() throws InterruptedException, ExecutionException, TimeoutException {
+    environment.await(leadership.confirm(), PATIENCE);
+    return leadership.state();
+  }
+
+  NodeHeartbeatReply heartbeat(NodeHeartbeat heartbeat)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    NodeRecord node = Wire.from(heartbeat.getNode());
+    environment.await(liveness.heard(node), PATIENCE);
+    return NodeHeartbeatReply.getDefaultInstance();
+  }
+
+  CatalogStatus status() throws InterruptedException, ExecutionException, TimeoutException {
+    var answers = new LinkedHashMap<Address, CompletableFuture<Boolean>>();
+    leadership.roster().everyone().forEach(member -> answers.put(member, hasJoined(member)));
+    var status = CatalogStatus.newBuilder();
+    for (var answer : answers.entrySet()) {
+      status
+          .addMembersBuilder()
+          .setAddress(answer.getKey().toString())
+          .setLeader(answer.getKey().equals(self))
+          .setAlive(environment.await(answer.getValue(), PATIENCE));
+    }
+    CatalogState state = confirmedState();
+    state.nodes().all().forEach(node -> status.addFileNodes(Wire.of(node)));
+    return status.setNames(state.namespace().size()).build();
+  }
+
+  ReplaceMemberReply replace(ReplaceMemberRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    Address leaving = Address.parse(request.getOldMember());
+    Address joining = Address.parse(request.getNewMember());
+    List<Address> before = leadership.roster().members();
+    List<Address> after = before.stream().map(m -> m.equals(leaving) ? joining : m).toList();
+    if (before.size() == 1) {
+      throw new IllegalArgumentException("the only member of a catalog cannot be replaced");
+    }
+    if (before.contains(leaving) == before.contains(joining)) {
+      throw new IllegalArgumentException(
+          "the old member must be one of %s, and the new one must not".formatted(before));
+    }
+    if (before.contains(leaving) && !environment.await(hasJoined(joining), PATIENCE)) {
+      throw new TimeoutException("no catalog member is running at " + joining);
+    }
+    // A repeated request changes nothing here, but still waits for the first to be committed.
+    environment.await(leadership.changeMembers(before, after), PATIENCE);
+    return ReplaceMemberReply.getDefaultInstance();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private CompletableFuture<Boolean> hasJoined(Address member) {
+    return leadership.termOf(member).handle((term, failure) -> failure == null);
+  }
+
+  private void tickUntilClosed() {
+    try {
+      for (long ticks = 1; !closed; ticks++) {
+        int era = leadership.state().namespace().era();
+        if (era == 0 || ticks % ERA.dividedBy(Liveness.TICK) == 0) {
+          int next = era == 0 ? environment.random().nextInt(1, FIRST_ERAS) : era + 1;
+          var begin = BeginEra.newBuilder().setExpected(era).setEra(next);
+          leadership.submit(Command.newBuilder().setBeginEra(begin));
+        }
+        environment.sleep(Liveness.TICK);
+        liveness.tick();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

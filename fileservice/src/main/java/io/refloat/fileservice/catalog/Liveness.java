@@ -1,0 +1,56 @@
+package io.refloat.fileservice.catalog;
+
+import io.refloat.fileservice.catalog.group.Leadership;
+import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.protocol.files.group.Command;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which file nodes are alive. Heartbeats stay with the leader, and only a change of mind is logged,
+ * so a new leader starts from what the last one believed.
+ *
+ * <p>Silence is counted in the leader's own ticks rather than in time, so that a leader that is
+ * new, or has itself been paused, gives every node its full allowance.
+ */
+final class Liveness {
+  static final Duration TICK = Duration.ofMillis(250);
+
+  private static final Logger log = LoggerFactory.getLogger(Liveness.class);
+  private static final int SILENT_TICKS_UNTIL_DEAD = 8;
+
+  private final Leadership leadership;
+  private final Map<String, Integer> silentTicks = new ConcurrentHashMap<>();
+
+  Liveness(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  /** The future completes once the catalog has the node as it describes itself. */
+  CompletableFuture<?> heard(NodeRecord node) {
+    silentTicks.remove(node.name());
+    NodeRecord alive = node.withAlive(true);
+    return alive.equals(leadership.state().nodes().named(node.name()))
+        ? CompletableFuture.completedFuture(null)
+        : record(alive);
+  }
+
+  void tick() {
+    for (NodeRecord node : leadership.state().nodes().all()) {
+      if (node.alive()
+          && silentTicks.merge(node.name(), 1, Integer::sum) % SILENT_TICKS_UNTIL_DEAD == 0) {
+        log.warn("File node {} at {} has gone silent", node.name(), node.address());
+        record(node.withAlive(false));
+      }
+    }
+  }
+
+  private CompletableFuture<?> record(NodeRecord node) {
+    return leadership.submit(Command.newBuilder().setRecordNode(Wire.of(node)));
+  }
+}

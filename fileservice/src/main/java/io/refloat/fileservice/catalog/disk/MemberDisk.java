@@ -1,0 +1,165 @@
+package io.refloat.fileservice.catalog.disk;
+
+import io.refloat.fileservice.catalog.disk.RaftFolder.Contents;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.files.group.Description.Disk;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member's data directory. It holds numbered {@link RaftFolder}s, of which the highest counts, so
+ * that one rename puts another member's files in the place of ours. While Ratis runs, only {@link
+ * #folder} may be used.
+ */
+public final class MemberDisk implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(MemberDisk.class);
+  private static final Pattern FOLDER = Pattern.compile("raft-(\\d{1,18})");
+
+  private final Path directory;
+  private final Roster seeds;
+  private final FileChannel lock;
+  private volatile long number;
+  private Disk condition = Disk.DAMAGED;
+  private String damage = "";
+  private Contents contents = Contents.NOTHING;
+  private long term;
+
+  /** Locks the directory. {@code seeds} are the members until the log names some. */
+  public MemberDisk(Path directory, List<Address> seeds) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.seeds = Roster.of(seeds);
+    this.lock = lock(directory);
+  }
+
+  /** Finds out what the disk holds. Damage, or a failure to read, is a finding like any other. */
+  public synchronized void inspect() {
+    contents = Contents.NOTHING;
+    term = 0;
+    try {
+      number = numbers().stream().mapToLong(Long::longValue).max().orElse(0);
+      if (number > 0) {
+        Contents found = folder().recover(seeds.members().size() == 1);
+        term = Math.max(folder().readTerm(), found.last().term());
+        contents = found;
+      }
+      condition = number > 0 ? Disk.USED : Disk.EMPTY;
+    } catch (IOException e) {
+      condition = Disk.DAMAGED;
+      damage = e instanceof NoSuchFileException ? e.getMessage() + " is missing" : e.toString();
+      log.warn("The catalog's files in {} cannot be used: {}", directory, damage);
+    }
+  }
+
+  public synchronized Standing standing() {
+    return new Standing(
+        condition, term, contents.last(), Objects.requireNonNullElse(contents.roster(), seeds));
+  }
+
+  /** What is wrong, if the disk is damaged. */
+  public synchronized Optional<String> damage() {
+    return condition == Disk.DAMAGED ? Optional.of(damage) : Optional.empty();
+  }
+
+  public synchronized @Nullable SnapshotFile snapshot() {
+    return contents.snapshot();
+  }
+
+  public RaftFolder folder() {
+    return folder(number);
+  }
+
+  /**
+   * Promises to follow no leader of a lower term. A disk that remembers nothing promises nothing.
+   */
+  public synchronized void raiseTerm(long atLeast) throws IOException {
+    if (condition == Disk.USED) {
+      long raised = Math.max(term, atLeast);
+      folder().writeTerm(raised);
+      term = raised;
+    }
+  }
+
+  /** An empty folder to copy into, in the place of the last one. */
+  public RaftFolder newDraft() throws IOException {
+    var draft = new RaftFolder(directory.resolve("draft"));
+    FileUtils.deleteFully(draft.root());
+    Files.createDirectories(draft.files());
+    return draft;
+  }
+
+  /** Makes a draft, in which {@link RaftFolder#recover} has found {@code found}, our files. */
+  public synchronized void adopt(RaftFolder draft, Contents found, long atLeastTerm)
+      throws IOException {
+    long newTerm = Math.max(Math.max(term, atLeastTerm), found.last().term());
+    draft.writeTerm(newTerm);
+    Durably.sync(draft.files().resolve(".."));
+    Durably.sync(draft.root());
+    Durably.rename(draft.root(), folder(number + 1).root());
+    number++;
+    SnapshotFile snapshot = found.snapshot();
+    if (snapshot != null) {
+      snapshot = SnapshotFile.in(folder().files(), snapshot.last(), snapshot.configuration());
+    }
+    contents = new Contents(snapshot, found.last(), found.roster());
+    term = newTerm;
+    condition = Disk.USED;
+    for (long other : numbers()) {
+      if (other != number) {
+        FileUtils.deleteFully(folder(other).root());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      log.warn("Cannot unlock {}", directory, e);
+    }
+  }
+
+  private RaftFolder folder(long numbered) {
+    return new RaftFolder(directory.resolve("raft-" + numbered));
+  }
+
+  private List<Long> numbers() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> FOLDER.matcher(String.valueOf(path.getFileName())))
+          .filter(Matcher::matches)
+          .map(name -> Long.valueOf(name.group(1)))
+          .toList();
+    }
+  }
+
+  private static FileChannel lock(Path directory) throws IOException {
+    var file =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (file.tryLock() != null) {
+        return file;
+      }
+    } catch (OverlappingFileLockException e) {
+      log.debug("This very process holds {}", directory, e);
+    }
+    file.close();
+    throw new IOException(directory + " is in use by another catalog member");
+  }
+}

@@ -1,0 +1,172 @@
+package io.refloat.fileservice.catalog.group;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.disk.MemberDisk;
+import io.refloat.fileservice.catalog.disk.Position;
+import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.fileservice.catalog.disk.SnapshotFile;
+import io.refloat.fileservice.catalog.state.CatalogState;
+import io.refloat.fileservice.catalog.state.Change;
+import io.refloat.fileservice.catalog.state.FrozenState;
+import io.refloat.protocol.files.group.Command;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies Ratis's log to the catalog, and every so often writes a snapshot on a thread of its own,
+ * while the log goes on being applied.
+ */
+final class CatalogMachine extends BaseStateMachine {
+  private static final Logger log = LoggerFactory.getLogger(CatalogMachine.class);
+
+  private final CatalogState state;
+  private final RaftFolder folder;
+  private final int snapshotEvery;
+  private final Environment environment;
+  private final Runnable onLeadershipChange;
+  private LogEntryProto configuration;
+  private long nextSnapshotIndex;
+  private volatile @Nullable SnapshotFile snapshot;
+  private volatile @Nullable Thread writer;
+  private volatile boolean closed;
+
+  /** Loads the disk's snapshot, which takes seconds if it is large. */
+  CatalogMachine(
+      MemberDisk disk, int snapshotEvery, Environment environment, Runnable onLeadershipChange)
+      throws IOException {
+    SnapshotFile found = disk.snapshot();
+    Position applied = found == null ? Position.NONE : found.last();
+    this.state = found == null ? new CatalogState() : found.load();
+    this.folder = disk.folder();
+    this.snapshotEvery = snapshotEvery;
+    this.environment = environment;
+    this.onLeadershipChange = onLeadershipChange;
+    this.configuration = found == null ? LogEntryProto.getDefaultInstance() : found.configuration();
+    this.nextSnapshotIndex = applied.index() + snapshotEvery;
+    this.snapshot = found;
+    setLastAppliedTermIndex(TermIndex.valueOf(applied.term(), applied.index()));
+  }
+
+  /** A reply that stays in this process, and so is never encoded. */
+  record Applied(MessageLite reply) implements Message {
+    @Override
+    public org.apache.ratis.thirdparty.com.google.protobuf.ByteString getContent() {
+      return Message.EMPTY.getContent();
+    }
+  }
+
+  CatalogState state() {
+    return state;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    Command command = commandOf(entry);
+    Message reply =
+        command.getTerm() == entry.getTerm()
+            ? new Applied(Change.of(command).applyTo(state))
+            : Message.EMPTY;
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    Thread last = writer;
+    if (entry.getIndex() >= nextSnapshotIndex && (last == null || !last.isAlive())) {
+      beginSnapshot(new Position(entry.getTerm(), entry.getIndex()));
+    }
+    return CompletableFuture.completedFuture(reply);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+    configuration =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(members)
+            .build();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    onLeadershipChange.run();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    onLeadershipChange.run();
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    SnapshotFile latest = snapshot;
+    return latest == null
+        ? null
+        : new SingleFileSnapshotInfo(
+            new FileInfo(latest.path(), null), latest.last().term(), latest.last().index());
+  }
+
+  /** Returns once no snapshot is being written. */
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    Thread last = writer;
+    try {
+      if (last != null) {
+        last.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while a snapshot was being written");
+    }
+  }
+
+  private void beginSnapshot(Position last) {
+    nextSnapshotIndex = last.index() + snapshotEvery;
+    SnapshotFile file = SnapshotFile.in(folder.files(), last, configuration);
+    var frozen = new FrozenState(state);
+    writer = environment.startDedicated("catalog-snapshot", () -> write(file, frozen));
+  }
+
+  private void write(SnapshotFile file, FrozenState frozen) {
+    try (frozen) {
+      file.write(frozen, () -> closed);
+      SnapshotFile older = snapshot;
+      snapshot = file;
+      if (older != null) {
+        Files.deleteIfExists(older.path());
+      }
+      // Some log stays, so that a follower that is only a little behind need not copy everything.
+      RaftLog raftLog = getServer().join().getDivision(RaftNames.GROUP).getRaftLog();
+      raftLog.purge(file.last().index() - snapshotEvery);
+    } catch (IOException | RuntimeException e) {
+      if (!closed) {
+        log.error("Cannot write {}; the log is kept instead", file.path(), e);
+      }
+    }
+  }
+
+  private static Command commandOf(LogEntryProto entry) {
+    try {
+      return Command.parseFrom(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("log entry " + entry.getIndex() + " is not a command", e);
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.refloat.fileservice.catalog.group;
+
+import io.grpc.Status;
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.catalog.disk.MemberDisk;
+import io.refloat.fileservice.catalog.disk.Position;
+import io.refloat.fileservice.catalog.disk.Roster;
+import io.refloat.fileservice.catalog.disk.Standing;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.files.group.FallenBehindRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one member in the group for as long as its process lives: it rejoins, runs Ratis, and
+ * begins again whenever Ratis stops, the disk fails, or the leader's log has left it behind.
+ */
+public final class Member implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Member.class);
+  private static final Backoff RETRIES = new Backoff(Duration.ofMillis(25), Duration.ofMillis(400));
+  private static final Duration CHECK_EVERY = Duration.ofMillis(100);
+  private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
+
+  private final MemberDisk disk;
+  private final int snapshotEvery;
+  private final Environment environment;
+  private final Peers peers;
+  private final Rejoin rejoin;
+  private final Signal news;
+
+  /** Held while the files pass between us and Ratis, so that a promise goes to whoever has them. */
+  private final ReentrantLock handover = new ReentrantLock();
+
+  private volatile @Nullable Replica replica;
+  private volatile Roster rosterOnDisk;
+  private volatile @Nullable FallenBehindRequest fallenBehind;
+  private volatile boolean closed;
+  private @Nullable Thread thread;
+
+  /** The work of a leader, which lasts until it is closed. */
+  public interface Duties extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Takes over a disk that has been inspected. */
+  public Member(
+      Address self,
+      List<Address> seeds,
+      MemberDisk disk,
+      int snapshotEvery,
+      Network network,
+      Environment environment) {
+    this.disk = disk;
+    this.snapshotEvery = snapshotEvery;
+    this.environment = environment;
+    this.rosterOnDisk = disk.standing().roster();
+    this.peers = new Peers(self, seeds, this::roster, network, environment);
+    this.rejoin = new Rejoin(disk, peers, () -> closed);
+    this.news = new Signal(environment);
+  }
+
+  /** Adds the handlers that the other members call. */
+  public void addRoutesTo(Routes routes) {
+    new PeerService(this, peers, disk).addTo(routes);
+  }
+
+  /** Begins to join. {@code lead} is called each time that this member becomes the leader. */
+  public void start(Function<Leadership, Duties> lead) {
+    thread = environment.startDedicated("catalog-member", () -> run(lead));
+  }
+
+  /** Fails with {@code UNAVAILABLE} until the member has joined. */
+  public long term() {
+    return joined().term();
+  }
+
+  public Roster roster() {
+    Replica running = replica;
+    return running == null ? rosterOnDisk : running.roster();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    news.raise();
+    try {
+      if (thread != null) {
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  Replica joined() {
+    Replica running = replica;
+    if (running == null) {
+      throw Status.UNAVAILABLE.withDescription(peers.self() + " is starting").asRuntimeException();
+    }
+    return running;
+  }
+
+  Standing standingAfterRaisingTo(long term) throws IOException {
+    handover.lock();
+    try {
+      Replica running = replica;
+      if (running != null) {
+        return running.standingAfterRaisingTo(term);
+      }
+      if (term > 0) {
+        disk.raiseTerm(term);
+      }
+      return disk.standing();
+    } finally {
+      handover.unlock();
+    }
+  }
+
+  void fallenBehind(FallenBehindRequest request) {
+    if (joined().last().isBehind(Position.from(request.getNeeded()))) {
+      fallenBehind = request;
+      news.raise();
+    }
+  }
+
+  private void run(Function<Leadership, Duties> lead) {
+    long complainedNanos = environment.nanos();
+    for (int failures = 1; !closed; failures++) {
+      try {
+        try {
+          rejoin.attempt();
+          while (!closed) {
+            runRatis(lead);
+            failures = 1;
+          }
+        } catch (IOException | RuntimeException e) {
+          if (!closed && environment.since(complainedNanos).compareTo(COMPLAIN_EVERY) > 0) {
+            complainedNanos = environment.nanos();
+            log.warn("Catalog member {} cannot join: {}", peers.self(), e.getMessage());
+          }
+          log.debug("Catalog member {} will try again", peers.self(), e);
+          news.await(RETRIES.after(failures, environment.random()));
+        }
+      } catch (InterruptedException e) {
+        return;
+      }
+    }
+  }
+
+  /** Returns if the disk is still known to be good, and fails if it must rejoin. */
+  private void runRatis(Function<Leadership, Duties> lead)
+      throws IOException, InterruptedException {
+    Position last;
+    try {
+      last = serve(startRatis(), lead);
+    } catch (IOException | RuntimeException e) {
+      log.error("Catalog member {} has failed, and will rejoin", peers.self(), e);
+      throw e;
+    } finally {
+      stopRatis();
+    }
+    FallenBehindRequest behind = fallenBehind;
+    if (closed || behind == null) {
+      return;
+    }
+    if (!disk.standing().remembers() || disk.standing().last().isBehind(last)) {
+      throw new IOException("the disk has lost entries");
+    }
+    // This process has watched its disk all along, so it needs no census, and no majority.
+    try {
+      Position needed = Collections.max(List.of(last, Position.from(behind.getNeeded())));
+      rejoin.copyFromAny(List.of(Address.parse(behind.getLeader())), needed, 0);
+    } catch (IOException e) {
+      log.warn("Catalog member {} is behind, and {}", peers.self(), e.getMessage());
+    }
+  }
+
+  private Replica startRatis() throws IOException {
+    rosterOnDisk = disk.standing().roster();
+    var machine = new CatalogMachine(disk, snapshotEvery, environment, news::raise);
+    handover.lock();
+    try {
+      fallenBehind = null;
+      var started = new Replica(peers, disk, machine, snapshotEvery);
+      replica = started;
+      if (!started.roster().everyone().contains(peers.self())) {
+        log.info("{} waits to be made a member of the catalog at {}", peers.self(), peers.others());
+      }
+      return started;
+    } finally {
+      handover.unlock();
+    }
+  }
+
+  /** Returns where the log ended, once the member is closed or has fallen behind. */
+  private Position serve(Replica running, Function<Leadership, Duties> lead)
+      throws IOException, InterruptedException {
+    while (!closed && fallenBehind == null) {
+      running.requireSound();
+      Leadership leadership = running.leadership();
+      if (leadership == null) {
+        news.await(CHECK_EVERY);
+        continue;
+      }
+      log.info("{} leads the catalog in term {}", peers.self(), running.term());
+      try (Duties _ = lead.apply(leadership)) {
+        while (!closed && leadership.holds()) {
+          running.requireSound();
+          news.await(CHECK_EVERY);
+        }
+      }
+    }
+    return running.retire();
+  }
+
+  private void stopRatis() throws IOException {
+    handover.lock();
+    try (Replica _ = replica) {
+      rosterOnDisk = roster();
+      replica = null;
+    } finally {
+      if (!closed) {
+        disk.inspect();
+      }
+      handover.unlock();
+    }
+  }
+}

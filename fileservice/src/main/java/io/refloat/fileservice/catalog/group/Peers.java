@@ -1,0 +1,159 @@
+package io.refloat.fileservice.catalog.group;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.disk.Position;
+import io.refloat.fileservice.catalog.disk.Roster;
+import io.refloat.fileservice.catalog.disk.Standing;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.group.CatalogPeerGrpc;
+import io.refloat.protocol.files.group.DescribeRequest;
+import io.refloat.protocol.files.group.FallenBehindRequest;
+import io.refloat.protocol.files.group.ListFilesRequest;
+import io.refloat.protocol.files.group.RaftMessage;
+import io.refloat.protocol.files.group.ReadFileReply;
+import io.refloat.protocol.files.group.ReadFileRequest;
+import io.refloat.protocol.files.group.TermReply;
+import io.refloat.protocol.files.group.TermRequest;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+
+/** One member's calls to the others. */
+final class Peers {
+  private static final Duration QUICK = Duration.ofSeconds(1);
+  private static final Duration AFTER_A_SYNC = Duration.ofSeconds(5);
+  private static final Duration DESCRIBE = Duration.ofSeconds(2);
+
+  private final Address self;
+  private final List<Address> seeds;
+  private final Supplier<Roster> roster;
+  private final Network network;
+  private final Environment environment;
+
+  Peers(
+      Address self,
+      List<Address> seeds,
+      Supplier<Roster> roster,
+      Network network,
+      Environment environment) {
+    this.self = self;
+    this.seeds = seeds;
+    this.roster = roster;
+    this.network = network;
+    this.environment = environment;
+  }
+
+  Address self() {
+    return self;
+  }
+
+  Environment environment() {
+    return environment;
+  }
+
+  /** Every member that we have heard of, but ourselves. */
+  List<Address> others() {
+    return Stream.concat(seeds.stream(), roster.get().everyone().stream())
+        .filter(member -> !member.equals(self))
+        .distinct()
+        .toList();
+  }
+
+  /** Refuses a member of another catalog, one of whose members once had our address. */
+  void requireSameGroup(List<String> sendersGroup) {
+    if (others().stream().noneMatch(member -> sendersGroup.contains(member.toString()))) {
+      throw Status.PERMISSION_DENIED
+          .withDescription(self + " is a member of another catalog")
+          .asRuntimeException();
+    }
+  }
+
+  CompletableFuture<RaftMessage> requestVote(Address to, RequestVoteRequestProto request) {
+    return network.call(
+        to, CatalogPeerGrpc.getRequestVoteMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
+  }
+
+  CompletableFuture<RaftMessage> appendEntries(Address to, AppendEntriesRequestProto request) {
+    return network.call(
+        to, CatalogPeerGrpc.getAppendEntriesMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
+  }
+
+  CompletableFuture<Long> term(Address of) {
+    return network
+        .call(of, CatalogPeerGrpc.getTermMethod(), TermRequest.getDefaultInstance(), QUICK)
+        .thenApply(TermReply::getTerm);
+  }
+
+  void tellFallenBehind(Address member, Position needed) {
+    var request =
+        FallenBehindRequest.newBuilder()
+            .setLeader(self.toString())
+            .setNeeded(needed.toMessage())
+            .addAllGroup(group());
+    network.call(member, CatalogPeerGrpc.getFallenBehindMethod(), request.build(), QUICK);
+  }
+
+  /** The standings of those who answer in time, each after taking a term of {@code raiseTermTo}. */
+  Map<Address, Standing> describe(Collection<Address> members, long raiseTermTo)
+      throws InterruptedException {
+    var request = DescribeRequest.newBuilder().addAllGroup(group()).setRaiseTermTo(raiseTermTo);
+    var standings = new ConcurrentHashMap<Address, Standing>();
+    var pending = new CountDownLatch(members.size());
+    for (Address member : members) {
+      network
+          .call(member, CatalogPeerGrpc.getDescribeMethod(), request.build(), DESCRIBE)
+          .thenAccept(reply -> standings.put(member, Standing.from(reply)))
+          .whenComplete((ignored, failure) -> pending.countDown());
+    }
+    pending.await();
+    return standings;
+  }
+
+  List<String> listFiles(Address of) throws IOException {
+    var request = ListFilesRequest.getDefaultInstance();
+    return await(network.call(of, CatalogPeerGrpc.getListFilesMethod(), request, AFTER_A_SYNC))
+        .getNamesList();
+  }
+
+  ReadFileReply readFile(Address of, String name, long offset) throws IOException {
+    var request = ReadFileRequest.newBuilder().setName(name).setOffset(offset).build();
+    return await(network.call(of, CatalogPeerGrpc.getReadFileMethod(), request, AFTER_A_SYNC));
+  }
+
+  /** Waits for a call, which has a deadline of its own. */
+  static <R> R await(CompletableFuture<R> reply) throws IOException {
+    try {
+      return reply.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while calling a catalog member");
+    }
+  }
+
+  private RaftMessage wrap(byte[] content) {
+    return RaftMessage.newBuilder()
+        .setContent(UnsafeByteOperations.unsafeWrap(content))
+        .addAllGroup(group())
+        .build();
+  }
+
+  private List<String> group() {
+    return Stream.concat(Stream.of(self), others().stream()).map(Address::toString).toList();
+  }
+}

@@ -1,0 +1,117 @@
+package io.refloat.fileservice.catalog.group;
+
+import io.refloat.fileservice.catalog.disk.MemberDisk;
+import io.refloat.fileservice.catalog.disk.Position;
+import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.fileservice.catalog.disk.RaftFolder.Contents;
+import io.refloat.fileservice.catalog.disk.Standing;
+import io.refloat.fileservice.catalog.group.Census.Verdict;
+import io.refloat.protocol.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a disk fit for Raft, which assumes that a member never forgets a vote or an entry. No
+ * member can tell an old disk from its own, so this comes before every start of Ratis.
+ */
+final class Rejoin {
+  private static final Logger log = LoggerFactory.getLogger(Rejoin.class);
+
+  /** Clears the terms that a silent member has reached in elections that nobody else heard of. */
+  private static final long TERM_MARGIN = 1000;
+
+  private final MemberDisk disk;
+  private final Peers peers;
+  private final BooleanSupplier cancelled;
+
+  Rejoin(MemberDisk disk, Peers peers, BooleanSupplier cancelled) {
+    this.disk = disk;
+    this.peers = peers;
+    this.cancelled = cancelled;
+  }
+
+  /** One attempt. Its failure says what the member is waiting for. */
+  void attempt() throws IOException, InterruptedException {
+    Census census = takeCensus(0);
+    if (census.verdict() == Verdict.OVERLAPS_EVERY_MAJORITY) {
+      // Those heard move to a new term, and only then say where their logs end. After that the
+      // silent member can no longer complete a majority with anything that we have forgotten.
+      census = takeCensus(census.highestTerm() + TERM_MARGIN);
+    }
+    requireEnough(census);
+    Standing own = disk.standing();
+    if (own.last().isBehind(census.furthest())) {
+      copyFromAny(sourcesBestFirst(census), census.furthest(), census.highestTerm());
+    } else if (own.remembers()) {
+      disk.raiseTerm(census.highestTerm());
+    } else {
+      RaftFolder empty = disk.newDraft();
+      disk.adopt(empty, empty.recover(false), census.highestTerm());
+    }
+  }
+
+  /** Replaces our files by those of the first source whose log reaches {@code needed}. */
+  void copyFromAny(List<Address> sources, Position needed, long term) throws IOException {
+    var failures = new ArrayList<String>();
+    for (Address source : sources) {
+      try {
+        RaftFolder draft = disk.newDraft();
+        new FolderCopy(peers, source, draft, cancelled).run();
+        Contents copied = draft.recover(false);
+        if (!copied.last().isBehind(needed)) {
+          disk.adopt(draft, copied, term);
+          log.info("{} has copied the catalog from {}", peers.self(), source);
+          return;
+        }
+        failures.add(source + " is behind");
+      } catch (IOException e) {
+        failures.add(source + ": " + e.getMessage());
+      }
+    }
+    throw new IOException("cannot copy the catalog: " + String.join("; ", failures));
+  }
+
+  /** Asks everyone that we know of, and everyone whom their answers name. */
+  private Census takeCensus(long raiseTermTo) throws InterruptedException {
+    var asked = new HashSet<Address>();
+    var heard = new HashMap<Address, Standing>();
+    var census = new Census(peers.self(), disk.standing(), heard);
+    for (List<Address> next = peers.others(); !next.isEmpty(); ) {
+      asked.addAll(next);
+      heard.putAll(peers.describe(next, raiseTermTo));
+      next = census.silent().stream().filter(member -> !asked.contains(member)).toList();
+    }
+    return census;
+  }
+
+  private static void requireEnough(Census census) throws IOException {
+    switch (census.verdict()) {
+      case COMPLETE, OVERLAPS_EVERY_MAJORITY -> {}
+      case TOO_FEW_ANSWERS ->
+          throw new IOException(
+              "waiting for more of %s to answer; if one is gone for good, start it with an empty disk"
+                  .formatted(census.silent()));
+      case DIFFERENT_MEMBERS ->
+          throw new IOException("the members of a new catalog were started with different lists");
+      case TOO_MANY_DISKS_LOST ->
+          throw new IOException(
+              "most members have an empty or damaged disk, so changes may be lost; restore one");
+    }
+  }
+
+  private static List<Address> sourcesBestFirst(Census census) {
+    return census.others().entrySet().stream()
+        .filter(member -> member.getValue().remembers())
+        .sorted(Map.Entry.comparingByValue(Comparator.comparing(Standing::last).reversed()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

@@ -1,0 +1,197 @@
+package io.refloat.fileservice.catalog.group;
+
+import io.refloat.fileservice.catalog.disk.MemberDisk;
+import io.refloat.fileservice.catalog.disk.Position;
+import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.fileservice.catalog.disk.Roster;
+import io.refloat.fileservice.catalog.disk.Standing;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.files.group.Description.Disk;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of Ratis, on files that {@link Rejoin} has vouched for. */
+final class Replica implements AutoCloseable {
+  private static final Duration LONGEST_WAIT_FOR_A_TURN = Duration.ofSeconds(5);
+
+  private final Peers peers;
+  private final RaftFolder folder;
+  private final CatalogMachine machine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+
+  /**
+   * Ratis checks a leader's term and appends its entries in two steps. Taking turns keeps a vote
+   * from coming between them, where it would be cast on a log that is about to grow.
+   */
+  private final ReentrantLock turn = new ReentrantLock(true);
+
+  Replica(Peers peers, MemberDisk disk, CatalogMachine machine, int snapshotEvery)
+      throws IOException {
+    List<Address> members = disk.standing().roster().members();
+    // Ratis goes by the log, and by this list only while that is empty. An outsider must give none.
+    List<Address> firstMembers = members.contains(peers.self()) ? members : List.of();
+    this.peers = peers;
+    this.folder = disk.folder();
+    this.machine = machine;
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(RaftNames.idOf(peers.self()))
+            .setGroup(RaftGroup.valueOf(RaftNames.GROUP, RaftNames.peersOf(firstMembers)))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(machine)
+            .setProperties(RaftTuning.of(folder, members.size(), snapshotEvery))
+            .setParameters(new Transport(peers, failure::set).asParameters())
+            .build();
+    try {
+      server.start();
+      this.division = server.getDivision(RaftNames.GROUP);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /** The last entry that a follower holds once it has accepted {@code request}. */
+  static long lastIndexOf(AppendEntriesRequestProto request) {
+    long previous =
+        request.hasPreviousLog() ? request.getPreviousLog().getIndex() : RaftLog.INVALID_LOG_INDEX;
+    return previous + request.getEntriesCount();
+  }
+
+  /** Fails once Ratis has stopped, or its log can no longer be trusted. */
+  void requireSound() throws IOException {
+    Exception cause = failure.get();
+    if (cause != null) {
+      throw new IOException("the log has failed: " + cause, cause);
+    }
+    if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
+      throw new IOException("Ratis has stopped");
+    }
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  Roster roster() {
+    return RaftNames.rosterOf(division.getRaftConf());
+  }
+
+  Position last() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    if (last == null && snapshot != null) {
+      last = snapshot.getTermIndex();
+    }
+    return last == null ? Position.NONE : RaftNames.positionOf(last);
+  }
+
+  /** The present term's leadership, if it is ours and all earlier terms have been applied. */
+  @Nullable Leadership leadership() {
+    long term = term();
+    var leadership = new Leadership(division, term, machine.state(), peers);
+    return leadership.holds() ? leadership : null;
+  }
+
+  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return inTurn(() -> server.requestVote(request));
+  }
+
+  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    return inTurn(
+        () -> {
+          AppendEntriesReplyProto reply = server.appendEntries(request);
+          // Ratis acknowledges at once what it has been sent before, even if writing that failed.
+          if (reply.getServerReply().getSuccess()
+              && division.getRaftLog().getFlushIndex() < lastIndexOf(request)) {
+            failure.set(new IOException("entries that were accepted are not on disk"));
+          }
+          requireSound();
+          return reply;
+        });
+  }
+
+  /** Takes a term of at least {@code term}, durably, and then says where the log ends. */
+  Standing standingAfterRaisingTo(long term) throws IOException {
+    if (term == 0) {
+      return new Standing(Disk.USED, term(), last(), roster());
+    }
+    return inTurn(
+        () -> {
+          if (term() < term) {
+            server.requestVote(hopelessCandidacy(term));
+          }
+          folder.syncTerm();
+          if (term() < term) {
+            throw new IOException(peers.self() + " is not a member yet");
+          }
+          return standingAfterRaisingTo(0);
+        });
+  }
+
+  /** Accepts no more entries, and says where the log ends. */
+  Position retire() throws IOException {
+    return inTurn(
+        () -> {
+          failure.set(new IOException("the member is stopping"));
+          return last();
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    machine.close();
+  }
+
+  /** Ratis has no call to raise its term, but takes that of a candidate whom it turns down. */
+  private RequestVoteRequestProto hopelessCandidacy(long term) {
+    var self = RaftNames.idOf(peers.self()).toByteString();
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(self)
+                .setReplyId(self)
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftNames.GROUP)))
+        .setCandidateTerm(term)
+        .build();
+  }
+
+  private <R> R inTurn(CheckedSupplier<R, IOException> call) throws IOException {
+    try {
+      if (!turn.tryLock(LONGEST_WAIT_FOR_A_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw new IOException("the disk of " + peers.self() + " is stuck");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the disk");
+    }
+    try {
+      requireSound();
+      return call.get();
+    } finally {
+      turn.unlock();
+    }
+  }
+}

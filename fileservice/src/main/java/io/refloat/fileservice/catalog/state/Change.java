@@ -1,0 +1,148 @@
+package io.refloat.fileservice.catalog.state;
+
+import com.google.protobuf.MessageLite;
+import io.refloat.fileservice.catalog.state.Entry.StoredFile;
+import io.refloat.fileservice.catalog.state.Entry.StoredLog;
+import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.protocol.files.AddSegmentsRequest;
+import io.refloat.protocol.files.AdvanceGenerationReply;
+import io.refloat.protocol.files.AdvanceGenerationRequest;
+import io.refloat.protocol.files.CommitFileRequest;
+import io.refloat.protocol.files.CreateLogRequest;
+import io.refloat.protocol.files.DeleteRequest;
+import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.FenceRequest;
+import io.refloat.protocol.files.Outcome;
+import io.refloat.protocol.files.OutcomeReply;
+import io.refloat.protocol.files.SealRequest;
+import io.refloat.protocol.files.TrimRequest;
+import io.refloat.protocol.files.group.BeginEra;
+import io.refloat.protocol.files.group.Command;
+import io.refloat.protocol.files.group.MoveCopies;
+import java.util.List;
+
+/**
+ * A command that has been checked. All that can be wrong with a command is found by {@link #of},
+ * before it is logged, so applying a change never fails.
+ */
+public interface Change {
+  int MAX_COMMAND_BYTES = 1 << 20;
+
+  /** Makes the change, and returns the reply of the call that asked for it. */
+  MessageLite applyTo(CatalogState state);
+
+  /** Fails with an {@link IllegalArgumentException} if the command is malformed. */
+  static Change of(Command command) {
+    Wire.require(command.getSerializedSize() <= MAX_COMMAND_BYTES, "the request is over 1 MiB");
+    return switch (command.getKindCase()) {
+      case COMMIT_FILE -> commitFile(command.getCommitFile());
+      case CREATE_LOG -> createLog(command.getCreateLog());
+      case ADD_SEGMENTS -> addSegments(command.getAddSegments());
+      case FENCE -> fence(command.getFence());
+      case SEAL -> seal(command.getSeal());
+      case TRIM -> trim(command.getTrim());
+      case DELETE -> delete(command.getDelete());
+      case ADVANCE_GENERATION -> advanceGeneration(command.getAdvanceGeneration());
+      case RECORD_NODE -> recordNode(Wire.from(command.getRecordNode()));
+      case BEGIN_ERA -> beginEra(command.getBeginEra());
+      case MOVE_COPIES -> moveCopies(command.getMoveCopies());
+      case KIND_NOT_SET -> throw new IllegalArgumentException("a command of an unknown kind");
+    };
+  }
+
+  private static Change commitFile(CommitFileRequest request) {
+    String path = Wire.path(request.getPath());
+    var file = new StoredFile(Wire.sealed(request.getFile()));
+    return state -> reply(state.namespace().create(path, file));
+  }
+
+  private static Change createLog(CreateLogRequest request) {
+    String path = Wire.path(request.getPath());
+    var log = new StoredLog(Wire.from(request.getLog()), false, 0, List.of());
+    return state -> reply(state.namespace().create(path, log));
+  }
+
+  private static Change addSegments(AddSegmentsRequest request) {
+    String path = Wire.path(request.getPath());
+    EntryId log = Wire.from(request.getLog());
+    List<Open> segments = request.getSegmentsList().stream().map(Wire::open).toList();
+    long distinct =
+        segments.stream().map(Open::id).filter(id -> !id.equals(log)).distinct().count();
+    Wire.require(distinct == segments.size(), "an id is used twice");
+    return state -> reply(state.namespace().addSegments(path, log, segments));
+  }
+
+  private static Change fence(FenceRequest request) {
+    String path = Wire.path(request.getPath());
+    EntryId idIfFree = Wire.from(request.getIdIfFree());
+    return state -> replyWithLog(state.namespace().fence(path, idIfFree), state, path);
+  }
+
+  private static Change seal(SealRequest request) {
+    String path = Wire.path(request.getPath());
+    EntryId log = Wire.from(request.getLog());
+    List<Sealed> seals = request.getSegmentsList().stream().map(Wire::sealed).toList();
+    return state -> {
+      Outcome outcome = state.namespace().seal(path, log, seals);
+      return request.getOmitLog() ? replyWithoutLog(outcome) : replyWithLog(outcome, state, path);
+    };
+  }
+
+  private static Change trim(TrimRequest request) {
+    String path = Wire.path(request.getPath());
+    EntryId log = Wire.from(request.getLog());
+    Wire.require(request.getBefore() >= 0, "the entry to trim to is out of range");
+    return state -> reply(state.namespace().trim(path, log, request.getBefore()));
+  }
+
+  private static Change delete(DeleteRequest request) {
+    String path = Wire.path(request.getPath());
+    return state -> reply(state.namespace().delete(path, Wire.from(request.getId())));
+  }
+
+  private static Change advanceGeneration(AdvanceGenerationRequest request) {
+    String counter = Wire.name("a counter", request.getCounter());
+    return state ->
+        AdvanceGenerationReply.newBuilder()
+            .setAdvanced(
+                state.advanceGeneration(counter, request.getExpected(), request.getCaller()))
+            .build();
+  }
+
+  private static Change recordNode(NodeRecord node) {
+    return state -> {
+      state.recordNode(node);
+      return reply(Outcome.OK);
+    };
+  }
+
+  private static Change beginEra(BeginEra request) {
+    return state -> {
+      state.namespace().beginEra(request.getExpected(), request.getEra());
+      return reply(Outcome.OK);
+    };
+  }
+
+  private static Change moveCopies(MoveCopies request) {
+    EntryId id = Wire.from(request.getSegment());
+    List<String> expected = Wire.nodes(request.getExpectedList());
+    List<String> nodes = Wire.nodes(request.getNodesList());
+    Wire.require(!nodes.isEmpty(), "a segment cannot be moved to no node");
+    return state -> reply(state.namespace().moveCopies(id, expected, nodes));
+  }
+
+  private static OutcomeReply reply(Outcome outcome) {
+    return OutcomeReply.newBuilder().setOutcome(outcome).build();
+  }
+
+  private static EntryReply replyWithLog(Outcome outcome, CatalogState state, String path) {
+    return outcome == Outcome.OK
+        ? Wire.replyWith(state.namespace().lookup(path))
+        : replyWithoutLog(outcome);
+  }
+
+  private static EntryReply replyWithoutLog(Outcome outcome) {
+    return EntryReply.newBuilder().setOutcome(outcome).build();
+  }
+}

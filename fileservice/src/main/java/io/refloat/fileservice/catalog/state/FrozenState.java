@@ -1,0 +1,134 @@
+package io.refloat.fileservice.catalog.state;
+
+import io.refloat.fileservice.catalog.state.CatalogState.Generation;
+import io.refloat.fileservice.catalog.state.Entry.StoredFile;
+import io.refloat.fileservice.catalog.state.Entry.StoredLog;
+import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.protocol.files.AdvanceGenerationRequest;
+import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.Segment;
+import io.refloat.protocol.files.group.SnapshotBlock;
+import io.refloat.protocol.files.group.SnapshotBlock.Name;
+import io.refloat.protocol.files.group.SnapshotBlock.Totals;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog as it was at one moment, read out as the blocks of a snapshot while the catalog goes
+ * on changing. A catalog has at most one at a time.
+ */
+public final class FrozenState implements AutoCloseable {
+  private static final int ENTRIES_PER_BLOCK = 1000;
+
+  private final Namespace namespace;
+  private @Nullable Totals totals;
+
+  /** Must be called between two changes. It takes no time that grows with the number of files. */
+  public FrozenState(CatalogState state) {
+    this.namespace = state.namespace();
+    this.totals = totalsOf(state);
+    namespace.freeze();
+  }
+
+  /** The next block, or null after the last. Any one thread may call this. */
+  public @Nullable SnapshotBlock nextBlock() {
+    var block = SnapshotBlock.newBuilder();
+    if (totals != null) {
+      block.setTotals(totals);
+      totals = null;
+    }
+    namespace.readFrozenEntries(ENTRIES_PER_BLOCK).forEach(entry -> block.addNames(nameOf(entry)));
+    namespace.readFrozenDropped(ENTRIES_PER_BLOCK).forEach(id -> block.addDropped(Wire.of(id)));
+    boolean empty = !block.hasTotals() && block.getNamesCount() + block.getDroppedCount() == 0;
+    return empty ? null : block.build();
+  }
+
+  @Override
+  public void close() {
+    namespace.thaw();
+  }
+
+  /** Builds the catalog again from the blocks, which must be in their order. */
+  public static CatalogState restore(Iterator<SnapshotBlock> blocks) {
+    SnapshotBlock first = blocks.next();
+    CatalogState state = stateOf(first.getTotals());
+    restore(first, state.namespace());
+    blocks.forEachRemaining(block -> restore(block, state.namespace()));
+    return state;
+  }
+
+  private static void restore(SnapshotBlock block, Namespace namespace) {
+    block.getNamesList().forEach(name -> namespace.restore(name.getPath(), entryOf(name)));
+    block.getDroppedList().forEach(id -> namespace.restoreDropped(Wire.from(id)));
+  }
+
+  private static Totals totalsOf(CatalogState state) {
+    var totals =
+        Totals.newBuilder()
+            .setFirstEra(state.namespace().firstEra())
+            .setEra(state.namespace().era())
+            .setNames(state.namespace().size())
+            .setNodesVersion(state.nodes().version());
+    state.nodes().all().forEach(node -> totals.addNodes(Wire.of(node)));
+    state
+        .generations()
+        .forEach(
+            (counter, generation) ->
+                totals
+                    .addGenerationsBuilder()
+                    .setCounter(counter)
+                    .setExpected(generation.value() - 1)
+                    .setCaller(generation.winner()));
+    return totals.build();
+  }
+
+  private static CatalogState stateOf(Totals totals) {
+    var nodes = new TreeMap<String, NodeRecord>();
+    totals.getNodesList().forEach(node -> nodes.put(node.getName(), Wire.from(node)));
+    var generations = new HashMap<String, Generation>();
+    for (AdvanceGenerationRequest last : totals.getGenerationsList()) {
+      generations.put(last.getCounter(), new Generation(last.getExpected() + 1, last.getCaller()));
+    }
+    return new CatalogState(
+        new IdRegister(totals.getFirstEra(), totals.getEra(), totals.getNames()),
+        new NodeTable(totals.getNodesVersion(), Collections.unmodifiableSortedMap(nodes)),
+        generations);
+  }
+
+  private static Name nameOf(Map.Entry<String, Entry> entry) {
+    var name = Name.newBuilder().setPath(entry.getKey());
+    switch (entry.getValue()) {
+      case StoredFile file -> name.setFile(Wire.of(file.content()));
+      case StoredLog log -> {
+        name.setLog(Wire.of(log));
+        log.openSegments().stream()
+            .filter(Open::abandoned)
+            .forEach(segment -> name.addAbandoned(Wire.of(segment.id())));
+      }
+    }
+    return name.build();
+  }
+
+  private static Entry entryOf(Name name) {
+    if (name.hasFile()) {
+      return new StoredFile(Wire.sealed(name.getFile()));
+    }
+    Log log = name.getLog();
+    List<StoredSegment> segments =
+        log.getSegmentsList().stream().map(segment -> segmentOf(segment, name)).toList();
+    return new StoredLog(Wire.from(log.getId()), log.getFenced(), log.getFirst(), segments);
+  }
+
+  private static StoredSegment segmentOf(Segment segment, Name name) {
+    if (segment.hasSealed()) {
+      return Wire.sealed(segment);
+    }
+    Open open = Wire.open(segment);
+    return name.getAbandonedList().contains(segment.getId()) ? open.abandon() : open;
+  }
+}

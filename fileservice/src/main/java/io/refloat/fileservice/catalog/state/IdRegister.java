@@ -1,0 +1,85 @@
+package io.refloat.fileservice.catalog.state;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees to it that an id is registered at most once, which is what makes it safe to delete a copy
+ * that the catalog does not list. The rule is at the top of {@code catalog.proto}. Not thread-safe.
+ */
+final class IdRegister {
+  static final int ERAS_UNTIL_EXPIRY = 12;
+
+  /** More than one, so that forgetting keeps up; few, so that no change takes long. */
+  private static final int FORGOTTEN_AT_A_TIME = 4;
+
+  private final Map<EntryId, String> paths;
+  private final FreezableMap<EntryId, Boolean> dropped = new FreezableMap<>();
+  private int firstEra;
+  private int era;
+
+  IdRegister(int firstEra, int era, int expectedIds) {
+    this.firstEra = firstEra;
+    this.era = era;
+    this.paths = HashMap.newHashMap(expectedIds);
+  }
+
+  int firstEra() {
+    return firstEra;
+  }
+
+  int era() {
+    return era;
+  }
+
+  FreezableMap<EntryId, Boolean> dropped() {
+    return dropped;
+  }
+
+  void beginEra(int expected, int next) {
+    if (era == expected && next > era) {
+      firstEra = era == 0 ? next : firstEra;
+      era = next;
+    }
+  }
+
+  @Nullable String pathOf(EntryId id) {
+    return paths.get(id);
+  }
+
+  boolean isUsable(EntryId id) {
+    return isOurs(id) && !hasExpired(id) && !paths.containsKey(id) && dropped.get(id) == null;
+  }
+
+  /** Whether the id is not registered, and never will be. */
+  boolean isGarbage(EntryId id) {
+    return isOurs(id) && !paths.containsKey(id) && (hasExpired(id) || dropped.get(id) != null);
+  }
+
+  /** A catalog begins at a random era, so that it never collects what another catalog stored. */
+  boolean isOurs(EntryId id) {
+    return era > 0 && id.era() >= firstEra && id.era() <= era;
+  }
+
+  void register(EntryId id, String path) {
+    paths.put(id, path);
+  }
+
+  void drop(EntryId id) {
+    paths.remove(id);
+    if (!hasExpired(id)) {
+      dropped.put(id, true);
+    }
+    for (int i = 0; i < FORGOTTEN_AT_A_TIME; i++) {
+      Map.Entry<EntryId, Boolean> oldest = dropped.view().firstEntry();
+      if (oldest != null && hasExpired(oldest.getKey())) {
+        dropped.remove(oldest.getKey());
+      }
+    }
+  }
+
+  private boolean hasExpired(EntryId id) {
+    return id.era() < era - ERAS_UNTIL_EXPIRY;
+  }
+}

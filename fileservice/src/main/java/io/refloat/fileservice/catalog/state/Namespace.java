@@ -1,0 +1,278 @@
+package io.refloat.fileservice.catalog.state;
+
+import io.refloat.fileservice.catalog.state.Entry.StoredFile;
+import io.refloat.fileservice.catalog.state.Entry.StoredLog;
+import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.protocol.files.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files and logs. The changes are those of {@code catalog.proto}, which has their contracts.
+ * Any thread may read; no method holds the lock for long.
+ */
+public final class Namespace {
+  private final FreezableMap<String, Entry> entries = new FreezableMap<>();
+  private final Set<String> logsWithOpenSegments = new TreeSet<>();
+  private final IdRegister ids;
+  private @Nullable Watcher watcher;
+
+  Namespace(IdRegister ids) {
+    this.ids = ids;
+  }
+
+  /** Hears of changes as they are applied, and must not block. */
+  public interface Watcher {
+    /** A segment has been sealed, or its copies have moved. */
+    void placed(Sealed segment);
+
+    /** A segment is gone for good. */
+    void dropped(StoredSegment segment);
+  }
+
+  public synchronized void watch(@Nullable Watcher newWatcher) {
+    watcher = newWatcher;
+  }
+
+  public synchronized int size() {
+    return entries.view().size();
+  }
+
+  /** The era for new ids, or 0 if the catalog is so new that it has none. */
+  public synchronized int era() {
+    return ids.era();
+  }
+
+  public synchronized @Nullable Entry lookup(String path) {
+    return entries.get(path);
+  }
+
+  /** In order of name, up to {@code limit} entries after {@code after} that have the prefix. */
+  public synchronized List<Map.Entry<String, Entry>> list(String prefix, String after, int limit) {
+    boolean fromPrefix = prefix.compareTo(after) > 0;
+    var page = new ArrayList<Map.Entry<String, Entry>>();
+    for (var entry : entries.view().tailMap(fromPrefix ? prefix : after, fromPrefix).entrySet()) {
+      if (page.size() == limit || !entry.getKey().startsWith(prefix)) {
+        break;
+      }
+      page.add(Map.entry(entry.getKey(), entry.getValue()));
+    }
+    return page;
+  }
+
+  public synchronized @Nullable StoredSegment segment(EntryId id) {
+    String path = ids.pathOf(id);
+    Entry entry = path == null ? null : entries.get(path);
+    return entry == null
+        ? null
+        : entry.segments().stream().filter(each -> each.id().equals(id)).findAny().orElse(null);
+  }
+
+  /** Whether no copy of this segment can ever be needed. */
+  public synchronized boolean isGarbage(EntryId id) {
+    return ids.isGarbage(id);
+  }
+
+  /** Whether the id was made for this catalog, rather than for an earlier or another one. */
+  public synchronized boolean isOurs(EntryId id) {
+    return ids.isOurs(id);
+  }
+
+  public synchronized List<String> logsWithOpenSegments() {
+    return List.copyOf(logsWithOpenSegments);
+  }
+
+  synchronized void beginEra(int expected, int next) {
+    ids.beginEra(expected, next);
+  }
+
+  /** Commits a file, or creates a log. */
+  synchronized Outcome create(String path, Entry entry) {
+    Entry existing = entries.get(path);
+    if (existing != null && existing.id().equals(entry.id())) {
+      return Outcome.OK;
+    }
+    if (existing != null) {
+      // The caller is about to give up, so a late twin of its request must not succeed.
+      entry.segments().forEach(this::refuse);
+      if (ids.isUsable(entry.id())) {
+        ids.drop(entry.id());
+      }
+      return Outcome.ALREADY_EXISTS;
+    }
+    if (!ids.isUsable(entry.id())) {
+      return Outcome.EXPIRED;
+    }
+    store(path, entry);
+    return Outcome.OK;
+  }
+
+  synchronized Outcome addSegments(String path, EntryId logId, List<Open> segments) {
+    StoredLog log = logOf(path, logId);
+    if (log == null || log.fenced()) {
+      segments.forEach(this::refuse);
+      return Outcome.FENCED;
+    }
+    List<Open> added = segments.stream().filter(s -> !path.equals(ids.pathOf(s.id()))).toList();
+    if (!added.stream().allMatch(segment -> ids.isUsable(segment.id()))) {
+      return Outcome.EXPIRED;
+    }
+    store(path, log.with(Stream.concat(log.segments().stream(), added.stream()).toList()));
+    return Outcome.OK;
+  }
+
+  synchronized Outcome fence(String path, EntryId idIfFree) {
+    return switch (entries.get(path)) {
+      case null -> create(path, new StoredLog(idIfFree, true, 0, List.of()));
+      case StoredFile _ -> Outcome.ALREADY_EXISTS;
+      case StoredLog log -> {
+        store(path, log.fence());
+        yield Outcome.OK;
+      }
+    };
+  }
+
+  synchronized Outcome seal(String path, EntryId logId, List<Sealed> seals) {
+    StoredLog log = logOf(path, logId);
+    if (log == null) {
+      return Outcome.NOT_FOUND;
+    }
+    var byId = new HashMap<EntryId, StoredSegment>();
+    seals.forEach(seal -> byId.put(seal.id(), seal));
+    store(path, log.changing(s -> s instanceof Open ? byId.getOrDefault(s.id(), s) : s).trim(0));
+    return Outcome.OK;
+  }
+
+  synchronized Outcome trim(String path, EntryId logId, long before) {
+    StoredLog log = logOf(path, logId);
+    if (log == null || log.fenced()) {
+      return Outcome.FENCED;
+    }
+    store(path, log.trim(before));
+    return Outcome.OK;
+  }
+
+  synchronized Outcome delete(String path, EntryId id) {
+    Entry entry = entries.get(path);
+    if (entry == null || !entry.id().equals(id)) {
+      return Outcome.OK;
+    }
+    if (entry instanceof StoredLog log && !(log.fenced() && log.openSegments().isEmpty())) {
+      return Outcome.NOT_SEALED;
+    }
+    entries.remove(path);
+    ids.drop(id);
+    entry.segments().forEach(this::drop);
+    return Outcome.OK;
+  }
+
+  /**
+   * Records where repair has put a sealed segment, unless it no longer lies on {@code expected}.
+   */
+  synchronized Outcome moveCopies(EntryId id, List<String> expected, List<String> nodes) {
+    String path = ids.pathOf(id);
+    if (path == null || !(segment(id) instanceof Sealed old) || !old.nodes().equals(expected)) {
+      return Outcome.NOT_FOUND;
+    }
+    Sealed moved = old.on(nodes);
+    store(
+        path,
+        entries.get(path) instanceof StoredLog log
+            ? log.changing(segment -> segment.id().equals(id) ? moved : segment)
+            : new StoredFile(moved));
+    return Outcome.OK;
+  }
+
+  /** Notes that a node has restarted, and so has forgotten the token of every open segment. */
+  synchronized void abandonOpenSegmentsOn(String node) {
+    for (String path : logsWithOpenSegments()) {
+      if (entries.get(path) instanceof StoredLog log) {
+        entries.put(
+            path,
+            log.changing(s -> s instanceof Open o && o.nodes().contains(node) ? o.abandon() : s));
+      }
+    }
+  }
+
+  /** Adds an entry from a snapshot. */
+  synchronized void restore(String path, Entry entry) {
+    entries.put(path, entry);
+    ids.register(entry.id(), path);
+    if (entry instanceof StoredLog log) {
+      log.segments().forEach(segment -> ids.register(segment.id(), path));
+      if (log.openSegments().isEmpty()) {
+        logsWithOpenSegments.remove(path);
+      } else {
+        logsWithOpenSegments.add(path);
+      }
+    }
+  }
+
+  synchronized void restoreDropped(EntryId id) {
+    ids.dropped().put(id, true);
+  }
+
+  synchronized int firstEra() {
+    return ids.firstEra();
+  }
+
+  synchronized void freeze() {
+    entries.freeze();
+    ids.dropped().freeze();
+  }
+
+  synchronized List<Map.Entry<String, Entry>> readFrozenEntries(int limit) {
+    return entries.readFrozen(limit);
+  }
+
+  synchronized List<EntryId> readFrozenDropped(int limit) {
+    return ids.dropped().readFrozen(limit).stream().map(Map.Entry::getKey).toList();
+  }
+
+  synchronized void thaw() {
+    entries.thaw();
+    ids.dropped().thaw();
+  }
+
+  private @Nullable StoredLog logOf(String path, EntryId id) {
+    return entries.get(path) instanceof StoredLog log && log.id().equals(id) ? log : null;
+  }
+
+  /** Replaces what a name stands for, and deals with the segments that differ. */
+  private void store(String path, Entry entry) {
+    var before = new LinkedHashMap<EntryId, StoredSegment>();
+    Entry old = entries.get(path);
+    if (old != null) {
+      old.segments().forEach(segment -> before.put(segment.id(), segment));
+    }
+    restore(path, entry);
+    for (StoredSegment segment : entry.segments()) {
+      boolean changed = !segment.equals(before.remove(segment.id()));
+      if (changed && watcher != null && segment instanceof Sealed sealed) {
+        watcher.placed(sealed);
+      }
+    }
+    before.values().forEach(this::drop);
+  }
+
+  private void refuse(StoredSegment segment) {
+    if (ids.isUsable(segment.id())) {
+      drop(segment);
+    }
+  }
+
+  private void drop(StoredSegment segment) {
+    ids.drop(segment.id());
+    if (watcher != null) {
+      watcher.dropped(segment);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.refloat.fileservice.catalog;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Real networks between which a test can cut the cable. A cut is silent, like a paused process. */
+public final class Cables {
+  private final List<Cut> cuts = new CopyOnWriteArrayList<>();
+
+  /** Says which calls are lost. */
+  public interface Cut {
+    boolean loses(Address from, Address to, MethodDescriptor<?, ?> method);
+  }
+
+  public void cut(Cut cut) {
+    cuts.add(cut);
+  }
+
+  public void isolate(Address node) {
+    cut((from, to, _) -> from.equals(node) || to.equals(node));
+  }
+
+  public void heal() {
+    cuts.clear();
+  }
+
+  /** A new network for the node at {@code from}. */
+  public Network networkOf(Address from) {
+    var real = new GrpcNetwork();
+    return new Network() {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        if (cuts.stream().noneMatch(cut -> cut.loses(from, to, method))) {
+          return real.call(to, method, request, timeout);
+        }
+        var lost = new CompletableFuture<R>();
+        Environment.system()
+            .after(
+                timeout,
+                () -> lost.completeExceptionally(Status.DEADLINE_EXCEEDED.asRuntimeException()));
+        return lost;
+      }
+
+      @Override
+      public Listener listen(Address address, Routes routes) {
+        return real.listen(address, routes);
+      }
+
+      @Override
+      public void close() {
+        real.close();
+      }
+    };
+  }
+}

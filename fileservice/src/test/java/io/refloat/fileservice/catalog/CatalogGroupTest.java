@@ -1,0 +1,143 @@
+package io.refloat.fileservice.catalog;
+
+import static io.refloat.fileservice.catalog.LocalCatalog.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.protocol.Address;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.LookupRequest;
+import io.refloat.storage.StorageException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatalogGroupTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void comesBackByItselfFromSnapshotsAndLogsAfterAllMembersStopped(int size) {
+    try (var catalog = new LocalCatalog(root, size, s -> s.withSnapshotEvery(20)).startAll()) {
+      List<String> names = createMany(catalog, "before", 70);
+
+      catalog.stopAll();
+      catalog.startAll();
+
+      assertThat(catalog.names()).isEqualTo(names);
+      catalog.create("after");
+    }
+  }
+
+  @Test
+  void aSilentLeaderIsReplacedAndNeverAnswersFromItsStaleState() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      catalog.create("old");
+      Address deposed = catalog.leader();
+
+      catalog.cables().cut((from, to, _) -> from.equals(deposed));
+      var lookup = LookupRequest.newBuilder().setPath("new").build();
+      var whileItBelievesItLeads = catalog.callAt(deposed, CatalogGrpc.getLookupMethod(), lookup);
+      catalog.cables().isolate(deposed);
+      catalog.create("new");
+
+      assertThat(whileItBelievesItLeads).failsWithin(PATIENCE);
+      assertThat(catalog.leader()).isNotEqualTo(deposed);
+      catalog.cables().heal();
+      assertThat(catalog.names()).containsExactly("new", "old");
+    }
+  }
+
+  @Test
+  void aMemberWhoseEntriesWerePurgedCopiesTheLeadersFilesEvenIfTheThirdIsDown() {
+    try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(20)).startAll()) {
+      Address behind = catalog.membersOtherThan(catalog.leader()).getFirst();
+      catalog.cables().isolate(behind);
+      List<String> names = createMany(catalog, "missed", 200);
+
+      catalog.stop(catalog.membersOtherThan(catalog.leader(), behind).getFirst());
+      catalog.cables().heal();
+
+      catalog.create("needs-a-majority");
+      assertThat(catalog.names()).containsAll(names);
+      assertThat(catalog.diskOf(behind).resolve("raft-1")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aCallWithoutAMajorityFailsWithinItsPatience() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      catalog.membersOtherThan(catalog.leader()).forEach(catalog::stop);
+
+      assertThatThrownBy(() -> catalog.client().status(Duration.ofMillis(300)))
+          .isInstanceOfSatisfying(
+              StorageException.class,
+              e -> assertThat(e.reason()).isEqualTo(StorageException.Reason.UNAVAILABLE));
+    }
+  }
+
+  @Test
+  void membersThatAreGoneAreReplacedAndAnOldClientStillFindsTheGroup() {
+    try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(20)).startAll()) {
+      List<String> names = createMany(catalog, "kept", 100);
+      var group = new ArrayList<>(catalog.members());
+
+      for (Address gone : catalog.members()) {
+        catalog.stop(gone);
+        Address added = LocalCatalog.freeAddress();
+        group.set(group.indexOf(gone), added);
+        catalog.start(added, group);
+        catalog.client().replaceMember(gone, added, PATIENCE);
+        catalog.client().replaceMember(gone, added, PATIENCE);
+      }
+      catalog.stopAll();
+      group.forEach(member -> catalog.start(member, group));
+
+      assertThat(catalog.names()).isEqualTo(names);
+      assertThat(catalog.client().status(PATIENCE).getMembersList())
+          .extracting(member -> Address.parse(member.getAddress()))
+          .containsExactlyInAnyOrderElementsOf(group);
+    }
+  }
+
+  @Test
+  void aReplacementThatMakesNoSenseIsRefusedAndChangesNothing() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      List<Address> members = catalog.members();
+      Address stranger = LocalCatalog.freeAddress();
+      CatalogClient client = catalog.client();
+
+      assertThatThrownBy(() -> client.replaceMember(members.get(0), members.get(1), PATIENCE))
+          .isInstanceOf(IllegalArgumentException.class);
+      assertThatThrownBy(
+              () -> client.replaceMember(members.get(0), stranger, Duration.ofSeconds(1)))
+          .isInstanceOf(StorageException.class);
+
+      assertThat(client.status(PATIENCE).getMembersCount()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void twoMembersCannotShareADirectory() {
+    try (var catalog = LocalCatalog.started(root, 1)) {
+      Address other = LocalCatalog.freeAddress();
+      Path taken = catalog.diskOf(catalog.members().getFirst());
+
+      assertThatThrownBy(() -> CatalogNode.start(new CatalogSettings(other, List.of(other), taken)))
+          .hasMessageContaining("is in use by another catalog member");
+    }
+  }
+
+  private static List<String> createMany(LocalCatalog catalog, String prefix, int count) {
+    List<String> names =
+        IntStream.range(0, count).mapToObj(i -> "%s/%04d".formatted(prefix, i)).toList();
+    names.forEach(catalog::create);
+    return names;
+  }
+}
