@@ -1,0 +1,120 @@
+package io.refloat.drill.storage.workload;
+
+import io.refloat.drill.Violations;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** What all the threads of a workload share. */
+final class Session implements AutoCloseable {
+  private static final int CLIENTS = 4;
+
+  private final Workload.Settings settings;
+  private final Supplier<SharedStorage> connector;
+  private final Stopwatch stopwatch;
+  private final Violations violations;
+  private final List<SharedStorage> clients;
+  private final Ledger ledger = new Ledger();
+  private final CountDownLatch stop = new CountDownLatch(1);
+  private volatile boolean closed;
+
+  /** Not from the seed, which may be used twice on one cluster. */
+  private final String name = "drill-" + UUID.randomUUID().toString().substring(0, 8);
+
+  Session(
+      Workload.Settings settings,
+      Supplier<SharedStorage> connector,
+      Stopwatch stopwatch,
+      Violations violations) {
+    this.settings = settings;
+    this.connector = connector;
+    this.stopwatch = stopwatch;
+    this.violations = violations;
+    this.clients = Stream.generate(connector).limit(CLIENTS).toList();
+  }
+
+  Workload.Settings settings() {
+    return settings;
+  }
+
+  Stopwatch stopwatch() {
+    return stopwatch;
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  Patience patience() {
+    return new Patience(settings.patience());
+  }
+
+  /** What every name in this session begins with. */
+  String name() {
+    return name;
+  }
+
+  StoragePath path(String rest) {
+    return new StoragePath(name + "/" + rest);
+  }
+
+  /** One of the long-lived clients, which share nothing but the storage. */
+  SharedStorage anyClient(RandomGenerator random) {
+    return clients.get(random.nextInt(clients.size()));
+  }
+
+  /** A client that has cached nothing, for the caller to close. */
+  SharedStorage newClient() {
+    return connector.get();
+  }
+
+  void stop() {
+    stop.countDown();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Waits for {@code time}, and says whether the workload is to go on. */
+  boolean goesOnAfter(Duration time) throws InterruptedException {
+    return !stop.await(time.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Does {@code work} on this thread. Whatever it throws is a violation about {@code subject}. */
+  void check(Object subject, Work work) {
+    try {
+      work.run();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (StorageException e) {
+      violations.add(subject + ": " + e.reason(), e);
+    } catch (RuntimeException e) {
+      violations.add(subject.toString(), e);
+    }
+  }
+
+  /** The same on a new thread. */
+  Thread start(Object subject, Work work) {
+    return Thread.ofVirtual().name(subject.toString()).start(() -> check(subject, work));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    stop();
+    clients.forEach(SharedStorage::close);
+  }
+
+  interface Work {
+    void run() throws InterruptedException;
+  }
+}

@@ -1,0 +1,87 @@
+package io.refloat.drill.storage.workload;
+
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/** A log that was created, and may be live, abandoned or fenced. */
+record WrittenLog(Session session, LogHistory history) implements Stored {
+  private static final Duration WAIT = Duration.ofMillis(500);
+
+  @Override
+  public StoragePath path() {
+    return history.path();
+  }
+
+  /** Fences it, perhaps not for the first time, and reads all of it and then its later part. */
+  @Override
+  public void verify(SharedStorage storage, RandomGenerator random) throws InterruptedException {
+    FencedLog fenced = fence(storage);
+    readToEnd(storage, fenced.first());
+    readToEnd(storage, random.nextLong(fenced.first(), fenced.end() + 1));
+  }
+
+  FencedLog fence(SharedStorage storage) throws InterruptedException {
+    boolean live = !history.isCutOff();
+    history.fencing();
+    long start = System.nanoTime();
+    FencedLog result = session.patience().insist(() -> storage.fenceLog(path()));
+    if (live) {
+      session.stopwatch().fence(start, System.nanoTime());
+    }
+    history.fenced(result);
+    return result;
+  }
+
+  /** Follows the log from entry {@code from} until it is fenced and all read. */
+  void readToEnd(SharedStorage storage, long from) throws InterruptedException {
+    Patience patience = session.patience();
+    try (LogReader reader = patience.insist(() -> storage.readLog(path(), from))) {
+      long next = from;
+      long lastMovedNanos = System.nanoTime();
+      while (true) {
+        switch (patience.insist(() -> reader.next(WAIT))) {
+          case LogReader.Entries entries -> {
+            next = verify(entries, next);
+            lastMovedNanos = System.nanoTime();
+          }
+          case LogReader.Idle() ->
+              BrokenPromise.unless(
+                  !patience.hasRunOutSince(lastMovedNanos), "a reader is stuck at entry %d", next);
+          case LogReader.End() -> {
+            history.readEnd(next);
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Whatever a new reader finds first. */
+  LogReader.Next peek(SharedStorage storage) {
+    try (LogReader reader = storage.readLog(path(), 0)) {
+      return reader.next(Duration.ZERO);
+    }
+  }
+
+  private long verify(LogReader.Entries found, long expected) {
+    BrokenPromise.unless(
+        found.first() == expected && !found.entries().isEmpty(),
+        "a reader at entry %d got %d entries from %d",
+        expected,
+        found.entries().size(),
+        found.first());
+    long number = expected;
+    for (byte[] entry : found.entries()) {
+      BrokenPromise.unless(
+          Arrays.equals(entry, Contents.entry(path(), number)), "entry %d has wrong bytes", number);
+      number++;
+    }
+    history.readUpTo(number);
+    return number;
+  }
+}
