@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.refloat</groupId>
-      <artifactId>refloat-protocol</artifactId>
+      <artifactId>refloat-fileservice</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

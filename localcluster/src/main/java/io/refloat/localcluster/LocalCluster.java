@@ -139,6 +139,7 @@ public final class LocalCluster {
       var launcher = new NodeLauncher(folder, layout, tuning);
       for (Node node : nodes) {
         if (process(node).isEmpty()) {
+          requireFreePort(node);
           processes.put(node.name(), launcher.launch(node));
         }
       }
@@ -163,9 +164,12 @@ public final class LocalCluster {
     ProcessTable.kill(processesOf(nodes));
   }
 
-  /** Freezes {@code nodes} at one instant. They go silent, and their connections stay open. */
-  public void pause(Collection<Node> nodes) {
-    processesOf(nodes).forEach(process -> process.signal(OsSignal.STOP));
+  /**
+   * Freezes {@code nodes} at one instant: they go silent, and their connections stay open. Returns
+   * when the system calls that they had begun are over, so that their disks stand still.
+   */
+  public void pause(Collection<Node> nodes) throws InterruptedException {
+    ProcessTable.pause(processesOf(nodes));
   }
 
   public void resume(Collection<Node> nodes) {
@@ -187,6 +191,14 @@ public final class LocalCluster {
       kill(layout.nodes());
     } finally {
       launching.unlock();
+    }
+  }
+
+  /** Otherwise a stranger on the port would pass for the node's having started. */
+  private static void requireFreePort(Node node) {
+    if (Ports.accepts(node.port())) {
+      throw new IllegalStateException(
+          "cannot start %s: another program has its port %d".formatted(node, node.port()));
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** One run of a node. What Java cannot tell comes from Linux's /proc, where there is one. */
 public final class OsProcess {
@@ -39,6 +40,15 @@ public final class OsProcess {
   boolean hasEnded() {
     return !handle.isAlive()
         || (isInState("Z") && field("status", "Threads").orElse("1").equals("1"));
+  }
+
+  /** Whether every thread has stopped or ended. One that is syncing a file takes a while to. */
+  boolean isStill() {
+    String[] threads = Path.of("/proc", Long.toString(pid()), "task").toFile().list();
+    return threads == null
+        || Stream.of(threads)
+            .flatMap(thread -> field("task/" + thread + "/status", "State").stream())
+            .allMatch(state -> state.startsWith("T") || state.startsWith("Z"));
   }
 
   void signal(OsSignal signal) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,7 +14,7 @@ import java.util.regex.Pattern;
  * whose starter was killed before it wrote the file.
  */
 final class ProcessTable {
-  private static final Duration LONGEST_DEATH = Duration.ofSeconds(60);
+  private static final Duration LONGEST_SYSTEM_CALL = Duration.ofSeconds(60);
   private static final Duration POLL = Duration.ofMillis(2);
 
   private ProcessTable() {}
@@ -39,7 +40,7 @@ final class ProcessTable {
   /** Kills all at one instant, and returns when they are gone. */
   static void kill(Collection<OsProcess> processes) throws InterruptedException {
     processes.forEach(process -> process.signal(OsSignal.KILL));
-    if (!awaitEnd(processes, LONGEST_DEATH)) {
+    if (!await(processes, OsProcess::hasEnded, LONGEST_SYSTEM_CALL)) {
       throw new IllegalStateException("a node was killed and has not ended; is its disk hung?");
     }
   }
@@ -48,15 +49,24 @@ final class ProcessTable {
   static void stop(Collection<OsProcess> processes, Duration grace) throws InterruptedException {
     processes.forEach(process -> process.signal(OsSignal.TERMINATE));
     processes.forEach(process -> process.signal(OsSignal.CONTINUE));
-    if (!awaitEnd(processes, grace)) {
+    if (!await(processes, OsProcess::hasEnded, grace)) {
       kill(processes);
     }
   }
 
-  private static boolean awaitEnd(Collection<OsProcess> processes, Duration limit)
+  /** Stops all at one instant, and returns when none of their threads is in a system call. */
+  static void pause(Collection<OsProcess> processes) throws InterruptedException {
+    processes.forEach(process -> process.signal(OsSignal.STOP));
+    if (!await(processes, OsProcess::isStill, LONGEST_SYSTEM_CALL)) {
+      throw new IllegalStateException("a node was paused and has not stopped; is its disk hung?");
+    }
+  }
+
+  private static boolean await(
+      Collection<OsProcess> processes, Predicate<OsProcess> done, Duration limit)
       throws InterruptedException {
     long start = System.nanoTime();
-    while (!processes.stream().allMatch(OsProcess::hasEnded)) {
+    while (!processes.stream().allMatch(done)) {
       if (System.nanoTime() - start > limit.toNanos()) {
         return false;
       }

@@ -1,0 +1,75 @@
+package io.refloat.localcluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LayoutTest {
+  @TempDir Path folder;
+
+  @Test
+  void eachRoleIsSpreadEvenlyOverTheRacks() {
+    Layout layout = plan(new ClusterShape(15, 30, 15, 2));
+
+    assertThat(layout.racks()).hasSize(15);
+    assertThat(layout.inRack("rack-15"))
+        .extracting(Node::name)
+        .containsExactly("file-node-15", "server-15", "server-30");
+    assertThat(layout.withRole(Role.COORDINATOR)).extracting(Node::rack).doesNotHaveDuplicates();
+    assertThat(layout.withRole(Role.CATALOG)).extracting(Node::rack).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theCatalogHasFiveMembersOnlyWhereThereAreFiveRacks() {
+    assertThat(plan(ClusterShape.storageOnly(4, 4)).catalog()).hasSize(3);
+    assertThat(plan(ClusterShape.storageOnly(5, 5)).catalog()).hasSize(5);
+  }
+
+  @Test
+  void aClusterKeepsItsFirstShapeAndPorts() throws Exception {
+    Layout first = LocalCluster.openOrCreate(folder, new ClusterShape(3, 3, 3, 1)).layout();
+
+    assertThat(LocalCluster.openOrCreate(folder, new ClusterShape(5, 9, 9, 2)).layout())
+        .isEqualTo(first);
+  }
+
+  @Test
+  void dataWhoseLayoutIsLostIsNotGivenANewOne() throws IOException {
+    Files.createDirectories(folder.resolve("nodes/catalog-1/data"));
+
+    assertThatThrownBy(() -> LocalCluster.openOrCreate(folder, ClusterShape.storageOnly(3, 3)))
+        .hasMessageContaining("use another folder");
+  }
+
+  @Test
+  void aDamagedLayoutIsAClearError() throws IOException {
+    Files.writeString(folder.resolve("cluster.json"), "{\"shape\": ");
+
+    assertThatThrownBy(() -> LocalCluster.open(folder)).hasMessageContaining("json is damaged");
+  }
+
+  @Test
+  void theHeapsOfASmallClusterLeaveALaptopRoomForOtherThings() {
+    var shape = new ClusterShape(4, 4, 4, 2);
+    var laptop = new Machine(8, 8 << 10);
+
+    long totalMib =
+        plan(shape).nodes().stream()
+            .flatMap(node -> laptop.jvmOptions(node.role(), shape).stream())
+            .filter(option -> option.startsWith("-Xmx"))
+            .mapToLong(option -> Long.parseLong(option.replaceAll("\\D", "")))
+            .sum();
+
+    assertThat(totalMib).isBetween(3L << 10, 5L << 10);
+  }
+
+  private static Layout plan(ClusterShape shape) {
+    return Layout.plan(shape, new AtomicInteger(10_000)::getAndIncrement);
+  }
+}
