@@ -1,0 +1,31 @@
+package io.refloat.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** For tests of how a process ends. */
+public final class ChildJvm {
+  private ChildJvm() {}
+
+  /** Runs {@code main} on the tests' own classes, with all that it prints going to {@code log}. */
+  public static Process start(Path log, Class<?> main, String... arguments) throws IOException {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx512m", "-cp", System.getProperty("java.class.path")));
+    command.add(main.getName());
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
+  }
+
+  /** Every process, of any kind, whose command line mentions {@code folder}. */
+  public static List<ProcessHandle> mentioning(Path folder) {
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(folder.toString()))
+        .toList();
+  }
+}
