@@ -8,6 +8,7 @@ import io.refloat.cli.data.ImportCommand;
 import io.refloat.cli.data.IncrementCommand;
 import io.refloat.cli.data.PutCommand;
 import io.refloat.cli.data.ScanCommand;
+import io.refloat.cli.drill.BenchCommand;
 import io.refloat.cli.drill.DrillCommand;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       ShardCommand.class,
       OpCommand.class,
       DrillCommand.class,
+      BenchCommand.class,
       RunCommand.class,
     })
 public final class Main {

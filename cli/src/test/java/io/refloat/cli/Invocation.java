@@ -15,11 +15,16 @@ import java.io.PrintStream;
 public record Invocation(int exitCode, String out, String err) {
   /** Runs the command in this JVM. The nodes that it starts are real processes all the same. */
   public static Invocation inProcess(String... arguments) {
+    return of(new Main(), arguments);
+  }
+
+  /** The same for a command that is no part of refloat. */
+  public static Invocation of(Object rootCommand, String... arguments) {
     var out = new ByteArrayOutputStream();
     var err = new ByteArrayOutputStream();
     var output =
         new Output(new PrintStream(out, true, UTF_8), new PrintStream(err, true, UTF_8), false);
-    int exitCode = new Commands(new Main(), output).execute(arguments);
+    int exitCode = new Commands(rootCommand, output).execute(arguments);
     return new Invocation(exitCode, out.toString(UTF_8), err.toString(UTF_8));
   }
 

@@ -10,6 +10,6 @@ import picocli.CommandLine.Command;
       "A drill makes a throwaway cluster, whatever $REFLOAT_CLUSTER says. Only --cluster lets it"
           + " loose on one of yours."
     },
-    footer = "refloat drill --help",
-    subcommands = {})
+    footer = "refloat drill storage",
+    subcommands = {StorageDrillCommand.class})
 public final class DrillCommand {}

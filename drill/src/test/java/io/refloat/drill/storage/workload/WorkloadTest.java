@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -64,15 +64,14 @@ class WorkloadTest {
 
   @Test
   void aWriterThatIsAcknowledgedAfterItsFenceIsCaught() {
-    var last = new ThreadLocal<AtomicLong>();
+    var sent = new ConcurrentHashMap<Thread, Long>();
     expectCaught(
         "append",
         truth -> {
-          last.set(last.get() == null ? new AtomicLong() : last.get());
-          long number = last.get().getAndIncrement();
+          long number = sent.merge(Thread.currentThread(), 1L, Long::sum) - 1;
           return ((CompletableFuture<?>) truth.call()).handle((n, _) -> n == null ? number : n);
         },
-        "acknowledged");
+        " acknowledged");
   }
 
   @Test

@@ -1,0 +1,11 @@
+package io.refloat.cli.drill;
+
+import picocli.CommandLine.Command;
+
+/** {@code refloat bench}. */
+@Command(
+    name = "bench",
+    description = "Measure one part of Refloat.",
+    footer = "refloat bench storage",
+    subcommands = {StorageBenchCommand.class})
+public final class BenchCommand {}

@@ -1,0 +1,24 @@
+package io.refloat.cli.drill;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.bench.StorageBench;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "storage",
+    description = "Measure the latency and throughput of appends, beside the bare disk's.",
+    footer = "refloat bench storage --scratch /mnt/ssd")
+final class StorageBenchCommand extends DrillSubcommand {
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "For each measurement, at most. Default: 3.")
+  private double seconds = 3;
+
+  @Override
+  protected Drill drill() {
+    return new StorageBench(Duration.ofMillis(Math.round(seconds * 1e3)));
+  }
+}
