@@ -1,0 +1,122 @@
+package io.refloat.procedure.core;
+
+import io.refloat.procedure.OverloadedException;
+import io.refloat.procedure.Procedure;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.Transaction;
+import io.refloat.procedure.ledger.Ledger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The application's hand in whichever record the core is writing. */
+final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
+  private static final int MAX_LIVE_PROCEDURES = 100_000;
+  private static final int MAX_TOKEN_LENGTH = 256;
+
+  private final Core<S, C, E> core;
+  private final Ledger<S, C, E> ledger;
+  private final Statuses statuses;
+
+  OpenTransaction(Core<S, C, E> core) {
+    this.core = core;
+    this.ledger = core.ledger;
+    this.statuses = new Statuses(ledger, core.scheduler);
+  }
+
+  @Override
+  public void change(C change) {
+    core.recorder.change(change);
+  }
+
+  @Override
+  public void send(E effect) {
+    core.recorder.send(effect);
+  }
+
+  @Override
+  public void wake(Object key) {
+    core.sleepers.wake(key);
+  }
+
+  @Override
+  public ProcedureId submit(Procedure<S, C, E> procedure) {
+    return core.lifecycle.submit(define(procedure), null, "", Ledger.NEVER);
+  }
+
+  @Override
+  public ProcedureId submit(Procedure<S, C, E> procedure, String token, Duration deadline) {
+    if (token.length() > MAX_TOKEN_LENGTH) {
+      throw new IllegalArgumentException("a token has at most " + MAX_TOKEN_LENGTH + " characters");
+    }
+    Optional<ProcedureId> earlier = ledger.submitted(token);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    if (ledger.live().size() >= MAX_LIVE_PROCEDURES) {
+      throw new OverloadedException(MAX_LIVE_PROCEDURES + " procedures are live already");
+    }
+    return core.lifecycle.submit(define(procedure), null, token, core.agenda.in(deadline));
+  }
+
+  @Override
+  public boolean cancel(ProcedureId id, String reason) {
+    Run<S, C, E> run = core.scheduler.find(id);
+    if (run == null) {
+      return procedure(id).filter(ended -> !ended.committed()).isPresent();
+    }
+    core.lifecycle.abort(run, reason);
+    return run.rollingBack();
+  }
+
+  @Override
+  public void after(Duration delay, Consumer<Transaction<S, C, E>> work) {
+    core.agenda.at(core.agenda.in(delay), () -> core.attempt(work));
+  }
+
+  @Override
+  public S state() {
+    return ledger.state();
+  }
+
+  @Override
+  public Duration clock() {
+    return Duration.ofNanos(ledger.clock());
+  }
+
+  @Override
+  public long wallMicros() {
+    return core.agenda.wallMicros();
+  }
+
+  @Override
+  public Optional<ProcedureStatus> procedure(ProcedureId id) {
+    return statuses.find(id);
+  }
+
+  @Override
+  public Optional<ProcedureId> submitted(String token) {
+    return ledger.submitted(token);
+  }
+
+  @Override
+  public List<ProcedureStatus> procedures(ProcedureId after, int limit, boolean onlyLive) {
+    return statuses.list(after, limit, onlyLive);
+  }
+
+  @Override
+  public int running() {
+    return ledger.started();
+  }
+
+  @Override
+  public int queued() {
+    return ledger.live().size() - ledger.started();
+  }
+
+  private Definition<S, C, E> define(Procedure<S, C, E> procedure) {
+    return Definition.of(procedure, ledger.domain().procedureCodec());
+  }
+}

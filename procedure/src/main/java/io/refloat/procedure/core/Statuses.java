@@ -1,0 +1,101 @@
+package io.refloat.procedure.core;
+
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.ProcedureStatus.State;
+import io.refloat.procedure.ledger.Ledger;
+import io.refloat.procedure.ledger.Outcome;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Describes procedures, live or ended, for operators. */
+final class Statuses {
+  private static final int BLOCKERS_SHOWN = 8;
+
+  private final Ledger<?, ?, ?> ledger;
+  private final Scheduler<?, ?, ?> scheduler;
+
+  Statuses(Ledger<?, ?, ?> ledger, Scheduler<?, ?, ?> scheduler) {
+    this.ledger = ledger;
+    this.scheduler = scheduler;
+  }
+
+  Optional<ProcedureStatus> find(ProcedureId id) {
+    Run<?, ?, ?> run = scheduler.find(id);
+    if (run != null) {
+      return Optional.of(ofLive(run));
+    }
+    return Optional.ofNullable(ledger.outcomes().get(id)).map(Statuses::ofEnded);
+  }
+
+  List<ProcedureStatus> list(ProcedureId after, int limit, boolean onlyLive) {
+    Stream<ProcedureStatus> live =
+        scheduler.all().stream()
+            .dropWhile(run -> run.id().compareTo(after) <= 0)
+            .limit(limit)
+            .map(Statuses::ofLive);
+    if (onlyLive) {
+      return live.toList();
+    }
+    Stream<ProcedureStatus> ended =
+        Stream.iterate(
+                ledger.outcomes().higherEntry(after),
+                Objects::nonNull,
+                entry -> ledger.outcomes().higherEntry(entry.getKey()))
+            .limit(limit)
+            .map(entry -> ofEnded(entry.getValue()));
+    return Stream.concat(live, ended)
+        .sorted(Comparator.comparing(ProcedureStatus::id))
+        .limit(limit)
+        .toList();
+  }
+
+  private static ProcedureStatus ofLive(Run<?, ?, ?> run) {
+    String abortReason = Objects.requireNonNullElse(run.progress.abortReason(), "");
+    return new ProcedureStatus(
+        run.id(),
+        Optional.ofNullable(run.progress.submitted().parent()),
+        run.definition.kind(),
+        run.definition.description(),
+        stateOf(run),
+        run.progress.locks() == null ? "" : run.stepName(),
+        run.committed(),
+        run.trouble.isEmpty() ? abortReason : run.trouble,
+        run.lockRequest == null
+            ? List.of()
+            : run.lockTable.blockers(run.lockRequest, BLOCKERS_SHOWN),
+        List.copyOf(run.progress.children()),
+        run.progress.submitted().wallMicros(),
+        0);
+  }
+
+  private static State stateOf(Run<?, ?, ?> run) {
+    if (run.stuck) {
+      return State.STUCK;
+    }
+    if (run.rollingBack()) {
+      return State.ROLLING_BACK;
+    }
+    return run.progress.locks() == null ? State.QUEUED : State.RUNNING;
+  }
+
+  private static ProcedureStatus ofEnded(Outcome outcome) {
+    boolean completed = outcome.abortReason() == null;
+    return new ProcedureStatus(
+        outcome.ended().id(),
+        Optional.ofNullable(outcome.parent()),
+        outcome.ended().kind(),
+        outcome.ended().description(),
+        completed ? State.COMPLETED : State.ROLLED_BACK,
+        "",
+        completed,
+        Objects.requireNonNullElse(outcome.abortReason(), ""),
+        List.of(),
+        List.of(),
+        outcome.submittedMicros(),
+        outcome.ended().wallMicros());
+  }
+}
