@@ -1,0 +1,106 @@
+package io.refloat.procedure.log;
+
+import io.refloat.procedure.Domain;
+import io.refloat.procedure.ledger.Ledger;
+import io.refloat.procedure.ledger.Retention;
+import io.refloat.procedure.ledger.SnapshotFormat;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One ledger's logs, snapshots and counter. Safe to use from any thread; calls block. */
+public record Archive<S, C, E>(
+    SharedStorage storage, Layout layout, Domain<S, C, E> domain, Retention retention) {
+  private static final Logger log = LoggerFactory.getLogger(Archive.class);
+  private static final int SNAPSHOT_VERSION = 1;
+
+  /** The highest generation that has been claimed. */
+  public long latestGeneration() {
+    return storage.generation(layout.counter());
+  }
+
+  /** Stores what a replica holds. It holds only acknowledged entries, so anyone may do this. */
+  public void writeSnapshot(Replica<S, C, E> replica) {
+    Position position = replica.position();
+    try (FileWriter file = storage.createFile(layout.snapshot(position.index()))) {
+      var blocks = new Blocks.Output(file);
+      var header = new DataOutputStream(blocks);
+      header.writeInt(SNAPSHOT_VERSION);
+      header.writeLong(position.generation());
+      header.writeLong(position.entry());
+      header.writeLong(position.index());
+      header.writeUTF(position.writer());
+      SnapshotFormat.write(replica.ledger(), blocks);
+      blocks.finish();
+      file.commit();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Drops the snapshots and entries before a snapshot. A deposed process that does this late does
+   * no harm: it drops only what its successors could have, and never the last log with an entry.
+   */
+  public void dropBefore(Position kept, long ownGeneration, LogWriter ownLog) {
+    if (kept.generation() == ownGeneration) {
+      ownLog.trim(kept.entry());
+    }
+    layout.snapshots(storage).stream()
+        .filter(index -> index < kept.index())
+        .forEach(index -> storage.delete(layout.snapshot(index)));
+    layout.logs(storage).stream()
+        .filter(generation -> generation < kept.generation())
+        .forEach(generation -> storage.delete(layout.log(generation)));
+  }
+
+  Snapshot<S, C, E> empty() {
+    return new Snapshot<>(Position.START, new Ledger<>(domain, retention));
+  }
+
+  /** The newest snapshot past {@code position} that is not damaged. */
+  Optional<Snapshot<S, C, E>> newestAfter(Position position) {
+    var indexes = new ArrayDeque<>(layout.snapshots(storage));
+    while (!indexes.isEmpty() && indexes.getLast() > position.index()) {
+      long index = indexes.removeLast();
+      try {
+        return Optional.of(readSnapshot(index));
+      } catch (IOException | RuntimeException e) {
+        if (e instanceof StorageException trouble && trouble.reason() == Reason.NOT_FOUND) {
+          // Dropped since we listed it, so there are newer ones.
+          indexes = new ArrayDeque<>(layout.snapshots(storage));
+        } else if (e instanceof StorageException trouble && trouble.reason() != Reason.CORRUPT) {
+          throw trouble;
+        } else {
+          log.warn("Passing over the damaged snapshot {}", layout.snapshot(index), e);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Snapshot<S, C, E> readSnapshot(long index) throws IOException {
+    var blocks = new Blocks.Input(storage.openFile(layout.snapshot(index)));
+    var header = new DataInputStream(blocks);
+    int version = header.readInt();
+    if (version != SNAPSHOT_VERSION) {
+      throw new IOException("it has version " + version + ", and we read only " + SNAPSHOT_VERSION);
+    }
+    var position =
+        new Position(header.readLong(), header.readLong(), header.readLong(), header.readUTF());
+    if (position.index() != index) {
+      throw new IOException("it is the snapshot of index " + position.index());
+    }
+    return new Snapshot<>(position, SnapshotFormat.read(domain, retention, blocks));
+  }
+}

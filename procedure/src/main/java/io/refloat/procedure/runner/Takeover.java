@@ -1,0 +1,93 @@
+package io.refloat.procedure.runner;
+
+import io.refloat.procedure.log.Archive;
+import io.refloat.procedure.log.Replica;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes over in three steps: create the next generation's log, raise the counter to it, and fence
+ * and read all earlier logs. The taker may die or pause anywhere. Its log exists before the counter
+ * names it, so whoever comes next fences that too, and the taker can then never append.
+ */
+final class Takeover<S, C, E> {
+  private static final Logger log = LoggerFactory.getLogger(Takeover.class);
+
+  private final Context<S, C, E> context;
+  private final Archive<S, C, E> archive;
+  private final Duration pause;
+
+  Takeover(Context<S, C, E> context) {
+    this.context = context;
+    this.archive = context.archive();
+    this.pause = context.settings().heartbeat();
+  }
+
+  /** Succeeds generation {@code latest}, unless another process does. */
+  Optional<Claim<S, C, E>> attempt(long latest, Replica<S, C, E> replica)
+      throws InterruptedException {
+    for (long generation = latest + 1; ; generation++) {
+      Optional<LogWriter> created = createLog(generation);
+      if (created.isPresent()) {
+        return claim(generation, created.get(), replica);
+      }
+      // A rival made that log. If it does not raise the counter soon, we step over its generation.
+      context.environment().sleep(pause);
+      if (!raiseCounterTo(generation)) {
+        return Optional.empty();
+      }
+    }
+  }
+
+  private Optional<Claim<S, C, E>> claim(
+      long generation, LogWriter writer, Replica<S, C, E> replica) throws InterruptedException {
+    boolean won = false;
+    try {
+      won = raiseCounterTo(generation) && finishEarlierLogs(generation, replica);
+    } finally {
+      if (!won) {
+        writer.close();
+      }
+    }
+    return won
+        ? Optional.of(new Claim<>(generation, writer, replica.ledger(), replica.position().index()))
+        : Optional.empty();
+  }
+
+  private boolean finishEarlierLogs(long generation, Replica<S, C, E> replica)
+      throws InterruptedException {
+    do {
+      try {
+        replica.finishBefore(generation);
+        return replica.position().generation() < generation;
+      } catch (StorageException e) {
+        log.warn(
+            "Generation {} cannot yet fence and read the logs before it: {}",
+            generation,
+            e.getMessage());
+        context.environment().sleep(pause);
+      }
+    } while (archive.latestGeneration() == generation);
+    return false;
+  }
+
+  private Optional<LogWriter> createLog(long generation) {
+    try {
+      return Optional.of(archive.storage().createLog(archive.layout().log(generation)));
+    } catch (StorageException e) {
+      if (e.reason() == Reason.ALREADY_EXISTS) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private boolean raiseCounterTo(long generation) {
+    return archive.storage().advanceGeneration(archive.layout().counter(), generation - 1);
+  }
+}
