@@ -20,7 +20,10 @@ public interface Scenario<S, C, E> {
   /** The procedure to try. */
   Procedure<S, C, E> procedure(S state);
 
-  /** The trouble that is tried after each record in turn: a cancel, unless overridden. */
+  /**
+   * The trouble that is tried after each record in turn: a cancel, unless overridden. It is called
+   * again if a crash loses its record.
+   */
   default void disturb(Transaction<S, C, E> transaction, ProcedureId id) {
     transaction.cancel(id, "cancelled by the crash harness");
   }
