@@ -16,21 +16,22 @@ public final class HistoryCheck {
   private static final Comparator<Call> BY_ROW = (a, b) -> Long.compareUnsigned(a.row(), b.row());
 
   private final History history;
-  private final Findings findings;
+  private final ViolationLog violations;
   private final List<Call> scans = new ArrayList<>();
 
-  private HistoryCheck(History history, Findings findings) {
+  private HistoryCheck(History history, ViolationLog violations) {
     this.history = history;
-    this.findings = findings;
+    this.violations = violations;
     history.forEachIn(History.SCANS, scans::add);
     scans.removeIf(scan -> scan.outcome() != Call.Outcome.OK);
     scans.sort(BY_ROW);
   }
 
   /** Each of the threads holds a 256th of the history in the heap at a time. */
-  public static void check(Environment environment, int threads, History history, Findings findings)
+  public static void check(
+      Environment environment, int threads, History history, ViolationLog violations)
       throws InterruptedException {
-    var check = new HistoryCheck(history, findings);
+    var check = new HistoryCheck(history, violations);
     Workers.run(environment, "history-check", threads, History.ROW_PARTITIONS, check::partition);
   }
 
@@ -53,7 +54,7 @@ public final class HistoryCheck {
           covering.add(scans.get(nextScan));
         }
       }
-      checkRow(calls.subList(from, to), covering).ifPresent(findings::add);
+      checkRow(calls.subList(from, to), covering).ifPresent(violations::add);
     }
   }
 

@@ -18,31 +18,31 @@ public final class OperationCheck {
   private OperationCheck() {}
 
   /** A table's first call is a look at it, before anything else was asked. */
-  public static void check(Collection<TableCall> calls, Findings findings) {
-    calls.forEach(call -> checkAlone(call, findings));
+  public static void check(Collection<TableCall> calls, ViolationLog violations) {
+    calls.forEach(call -> checkAlone(call, violations));
     calls.stream()
         .filter(call -> call.ending() != Ending.REFUSED)
         .collect(groupingBy(TableCall::table, TreeMap::new, toList()))
         .values()
-        .forEach(ofTable -> checkOrder(ofTable, findings));
+        .forEach(ofTable -> checkOrder(ofTable, violations));
   }
 
-  private static void checkOrder(List<TableCall> calls, Findings findings) {
+  private static void checkOrder(List<TableCall> calls, ViolationLog violations) {
     TableModel.Table initial =
         calls.getFirst().action() instanceof Look look
             ? TableModel.Table.seenIn(look)
             : TableModel.NONE;
     OrderSearch.check(Promise.WHOLE_OPERATIONS, new TableModel(), initial, calls)
-        .ifPresent(findings::add);
+        .ifPresent(violations::add);
   }
 
-  private static void checkAlone(TableCall call, Findings findings) {
+  private static void checkAlone(TableCall call, ViolationLog violations) {
     if (call.ending() == Ending.UNENDED) {
-      findings.add(broken("an accepted operation never ended", call));
+      violations.add(broken("an accepted operation never ended", call));
     } else if (call.ending() == Ending.COMPLETED_DESPITE_CANCEL) {
-      findings.add(broken("an operation completed after its cancel was accepted", call));
+      violations.add(broken("an operation completed after its cancel was accepted", call));
     } else if (call.action() instanceof Look look && !coversEveryKeyOnce(look.shards())) {
-      findings.add(broken("the shards have a gap or an overlap", call));
+      violations.add(broken("the shards have a gap or an overlap", call));
     }
   }
 

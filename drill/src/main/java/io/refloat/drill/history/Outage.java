@@ -38,10 +38,10 @@ public record Outage(RowRange rows, Window window) {
   }
 
   /** Reports this outage if it is longer than {@code limit}. */
-  public void check(Duration limit, Findings findings) {
+  public void check(Duration limit, ViolationLog violations) {
     if (window.length().compareTo(limit) > 0) {
       String summary = "rows went unanswered for " + window.length().toMillis() + " ms";
-      findings.add(Violation.of(Promise.BACK_IN_TIME, summary, List.of(window + " " + rows)));
+      violations.add(Violation.of(Promise.BACK_IN_TIME, summary, List.of(window + " " + rows)));
     }
   }
 

@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
  * right to acknowledge a write that was sent and answered between them. Safe from any thread.
  */
 public final class OwnerCheck {
-  private final Findings findings;
+  private final ViolationLog violations;
   private final List<Call> acknowledged = new ArrayList<>();
   private @Nullable Sighting firstElsewhere;
 
   /** What the map said of the row, at some time in {@code asked}. */
   public record Sighting(Window asked, long epoch, boolean openElsewhere) {}
 
-  public OwnerCheck(Findings findings) {
-    this.findings = findings;
+  public OwnerCheck(ViolationLog violations) {
+    this.violations = violations;
   }
 
   /** Notes a write that was sent straight to the server, whatever its outcome. */
@@ -39,7 +39,7 @@ public final class OwnerCheck {
     }
     for (Call write : acknowledged) {
       if (write.returned() < sighting.asked().from()) {
-        findings.add(
+        violations.add(
             Violation.of(
                 Promise.ONE_WRITER,
                 "a server acknowledged a write to a shard that was open on another",

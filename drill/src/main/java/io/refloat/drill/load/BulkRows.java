@@ -140,7 +140,7 @@ final class BulkRows {
       int number = fill < fills.size() ? fills.get(fill).fill.countThrough(row) - 1 : -1;
       if (number < 0
           || fills.get(fill).fill.row(number) != row
-          || fills.get(fill).format.read(row, cells, ledger.findings) != numberFor(row)) {
+          || fills.get(fill).format.read(row, cells, ledger.violations) != numberFor(row)) {
         report("a scan gave a bulk row that nobody wrote", row);
       } else if (fill < next.length && next[fill] != UNSETTLED) {
         if (fills.get(fill).refused.get(number)) {
@@ -171,7 +171,7 @@ final class BulkRows {
     private void report(String summary, long row) {
       List<String> evidence =
           List.of("at row " + RowKeys.text(row), "seen at " + ledger.now() / 1e9 + " s");
-      ledger.findings.add(new Violation(Promise.LATEST_WRITE, summary, evidence));
+      ledger.violations.add(new Violation(Promise.LATEST_WRITE, summary, evidence));
     }
   }
 }

@@ -79,7 +79,7 @@ public final class Canaries {
 
   private long returnOf(Call call) {
     if (!call.outcome().answered()) {
-      ledger.findings.add(
+      ledger.violations.add(
           Violation.of(Promise.BACK_IN_TIME, "a shard did not come back", List.of(call)));
     }
     return call.returned();

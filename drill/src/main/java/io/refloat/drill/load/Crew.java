@@ -77,6 +77,18 @@ final class Crew {
     return Optional.empty();
   }
 
+  /** The same for a call that is valid, so that any other failure is reported and tried again. */
+  <T> Optional<T> insist(Supplier<T> call) throws InterruptedException {
+    while (true) {
+      try {
+        return persist(call);
+      } catch (RefloatException e) {
+        ledger.reportIfInexcusable(e);
+        sleep(POLL);
+      }
+    }
+  }
+
   /** Tells the threads to stop, and says whether they and all their requests ended in time. */
   boolean stop() throws InterruptedException {
     stoppedNanos = environment.nanos();

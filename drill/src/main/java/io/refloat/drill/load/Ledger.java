@@ -3,10 +3,10 @@ package io.refloat.drill.load;
 import com.google.common.base.Throwables;
 import io.refloat.client.RefloatException;
 import io.refloat.drill.history.Call;
-import io.refloat.drill.history.Findings;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.Recorder;
 import io.refloat.drill.history.Violation;
+import io.refloat.drill.history.ViolationLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,11 +14,13 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What the workloads of one load share: its record, findings and totals. Safe from any thread. */
+/**
+ * What the workloads of one load share: its record, violations and totals. Safe from any thread.
+ */
 final class Ledger {
   final Recorder recorder;
   final RowFormat format;
-  final Findings findings = new Findings();
+  final ViolationLog violations = new ViolationLog();
   final LongAdder acknowledgedWrites = new LongAdder();
   final LongAdder acknowledgedBytes = new LongAdder();
 
@@ -76,10 +78,7 @@ final class Ledger {
     }
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof RefloatException told) {
-        if (!isPassing(told)) {
-          findings.add(
-              Violation.of(Promise.VALID_REQUEST, "it failed as " + told.code(), List.of(told)));
-        }
+        reportIfInexcusable(told);
         return told.effect() == RefloatException.Effect.NONE
             ? Call.Outcome.REFUSED
             : Call.Outcome.UNKNOWN;
@@ -87,6 +86,13 @@ final class Ledger {
     }
     noteBug(failure);
     return Call.Outcome.UNKNOWN;
+  }
+
+  void reportIfInexcusable(RefloatException failure) {
+    if (!isPassing(failure)) {
+      String summary = "a valid request failed at " + now() / 1e9 + " s as " + failure.code();
+      violations.add(Violation.of(Promise.VALID_REQUEST, summary, List.of(failure)));
+    }
   }
 
   /** Whether faults or load can explain the failure, so that trying again makes sense. */
@@ -100,6 +106,6 @@ final class Ledger {
   /** The record has a hole, so it must not pass. */
   void noteBug(Throwable failure) {
     List<String> trace = Throwables.getStackTraceAsString(failure).lines().limit(8).toList();
-    findings.add(new Violation(Promise.DECIDED, "a workload failed", trace));
+    violations.add(new Violation(Promise.DECIDED, "a workload failed", trace));
   }
 }

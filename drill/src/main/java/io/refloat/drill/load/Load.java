@@ -161,7 +161,7 @@ public final class Load implements AutoCloseable {
       if (owner != null && owner.getName().equals(server) && targets.size() < STRAIGHT_ROWS) {
         found = owner;
         long row = RowKind.OVERWRITTEN.rowAt(KeySpread.within(rowsOf(shard), random));
-        targets.add(new StraightTraffic.Target(shard.id(), row, new OwnerCheck(ledger.findings)));
+        targets.add(new StraightTraffic.Target(shard.id(), row, new OwnerCheck(ledger.violations)));
       }
     }
     if (found == null) {
@@ -186,7 +186,7 @@ public final class Load implements AutoCloseable {
   public void stop() throws InterruptedException {
     if (!crew.isStopping() && !crew.stop()) {
       String summary = "the load did not end; " + ledger.unanswered() + " requests are unanswered";
-      ledger.findings.add(new Violation(Promise.BACK_IN_TIME, summary, List.of()));
+      ledger.violations.add(new Violation(Promise.BACK_IN_TIME, summary, List.of()));
     }
   }
 
@@ -212,7 +212,7 @@ public final class Load implements AutoCloseable {
       Call scan = requests.wholeScan(range);
       if (scan.outcome() != Call.Outcome.OK) {
         failed.set(true);
-        ledger.findings.add(
+        ledger.violations.add(
             Violation.of(Promise.BACK_IN_TIME, "the table cannot be scanned", List.of(scan)));
       }
     }
@@ -223,12 +223,12 @@ public final class Load implements AutoCloseable {
     scanAll();
     List<TableCall> operations = checkOperations();
     History history = ledger.recorder.finish();
-    HistoryCheck.check(environment, CHECK_THREADS, history, ledger.findings);
+    HistoryCheck.check(environment, CHECK_THREADS, history, ledger.violations);
     List<Window> notCounted = Stream.concat(excused.stream(), fullScans.stream()).toList();
     Outage.longest(history, firstShards, notCounted)
-        .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.findings));
+        .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.violations));
     return new LoadReport(
-        ledger.findings.violations(),
+        ledger.violations.list(),
         acknowledgedWrites(),
         operations,
         history,
@@ -239,11 +239,11 @@ public final class Load implements AutoCloseable {
     try {
       watched.forEach(WatchedTable::lookOnce);
     } catch (RefloatException e) {
-      ledger.findings.add(
+      ledger.violations.add(
           Violation.of(Promise.BACK_IN_TIME, "cannot take a last look at a table", List.of(e)));
     }
     List<TableCall> calls = watched.stream().flatMap(table -> table.calls().stream()).toList();
-    OperationCheck.check(calls, ledger.findings);
+    OperationCheck.check(calls, ledger.violations);
     return calls.stream()
         .filter(
             it -> !(it.action() instanceof TableCall.Look || it.action() instanceof TableCall.Mark))

@@ -68,7 +68,7 @@ final class OperationStream {
       id = crew.persist(() -> submit(request, inDoubt));
     } catch (RefloatException e) {
       if (e.code() == RefloatException.Code.INTERNAL) {
-        ledger.outcomeOf(e);
+        ledger.reportIfInexcusable(e);
       }
     }
     if (id.isEmpty()) {
@@ -77,7 +77,7 @@ final class OperationStream {
     try {
       return follow(id.get(), random);
     } catch (RefloatException e) {
-      ledger.outcomeOf(e);
+      ledger.reportIfInexcusable(e);
       return Ending.UNENDED;
     }
   }

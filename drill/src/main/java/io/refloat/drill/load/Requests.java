@@ -77,7 +77,7 @@ final class Requests {
             .thenApply(it -> it.map(Row::cells).orElse(List.of())),
         (cells, failure) -> {
           long returned = ledger.now();
-          long value = cells == null ? Call.ABSENT : format.read(row, cells, ledger.findings);
+          long value = cells == null ? Call.ABSENT : format.read(row, cells, ledger.violations);
           return new Call(
               Kind.GET, row, value, 0, ledger.outcomeOf(failure), due, invoked, returned);
         });

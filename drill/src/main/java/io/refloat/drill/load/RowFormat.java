@@ -8,10 +8,10 @@ import io.refloat.client.Cells;
 import io.refloat.client.Family;
 import io.refloat.client.RowChange;
 import io.refloat.drill.history.Call;
-import io.refloat.drill.history.Findings;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.RowKeys;
 import io.refloat.drill.history.Violation;
+import io.refloat.drill.history.ViolationLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -122,15 +122,15 @@ final class RowFormat {
   }
 
   /** The number of the write that a row holds, or its count. Any flaw is reported. */
-  long read(long row, List<Cell> cells, Findings findings) {
+  long read(long row, List<Cell> cells, ViolationLog violations) {
     if (cells.isEmpty()) {
       return Call.ABSENT;
     }
     long number = MAIN.holds(cells.getFirst()) ? numberIn(cells.getFirst()) : GARBLED;
     if (!isWhole(row, number, cells)) {
-      findings.add(flaw(Promise.ATOMIC_ROW, "is not what any one write left", row, cells));
+      violations.add(flaw(Promise.ATOMIC_ROW, "is not what any one write left", row, cells));
     } else if (holdsAWriteTwice(cells)) {
-      findings.add(flaw(Promise.EXACTLY_ONCE, "holds one write as two versions", row, cells));
+      violations.add(flaw(Promise.EXACTLY_ONCE, "holds one write as two versions", row, cells));
     }
     return number;
   }

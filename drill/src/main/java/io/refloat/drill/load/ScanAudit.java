@@ -49,7 +49,7 @@ final class ScanAudit {
       } else {
         rowsAndValues
             .add(lastRow)
-            .add(ledger.format.read(lastRow, scanned.cells(), ledger.findings));
+            .add(ledger.format.read(lastRow, scanned.cells(), ledger.violations));
       }
     }
   }
@@ -77,6 +77,6 @@ final class ScanAudit {
             "scan of " + range,
             "row " + count + " was " + RowKeys.text(lastRow),
             "then came " + scanned.key().toStringUtf8());
-    ledger.findings.add(new Violation(Promise.COMPLETE_SCAN, "a scan gave " + what, evidence));
+    ledger.violations.add(new Violation(Promise.COMPLETE_SCAN, "a scan gave " + what, evidence));
   }
 }

@@ -102,7 +102,7 @@ public final class StraightTraffic {
         () -> {
           while (!stopped && !crew.isStopping()) {
             long asked = ledger.now();
-            crew.persist(map).ifPresent(shards -> look(shards, new Window(asked, ledger.now())));
+            crew.insist(map).ifPresent(shards -> look(shards, new Window(asked, ledger.now())));
             crew.sleep(LOOK_GAP);
           }
         });
@@ -177,7 +177,7 @@ public final class StraightTraffic {
         (reply, _) -> {
           Outcome outcome = count(reply != null && !reply.getResults(0).hasRefusal());
           List<Cell> cells = reply == null ? List.of() : cellsOf(reply.getResults(0));
-          long value = ledger.format.read(row, cells, ledger.findings);
+          long value = ledger.format.read(row, cells, ledger.violations);
           return new Call(Kind.GET, row, value, 0, outcome, invoked, invoked, ledger.now());
         });
   }

@@ -36,6 +36,7 @@ final class Traffic {
   private final KeySpread spread;
   private final int rowsOfEachKind;
   private final AtomicLongArray swappedValues;
+  private final AtomicLongArray replacedValues;
   private final AtomicLongArray mixedValues;
   private final AtomicIntegerArray mixedWrites;
   private volatile long latestFreshRow;
@@ -47,6 +48,7 @@ final class Traffic {
     this.spread = spread;
     rowsOfEachKind = Math.max(plan.writesPerSecond() / 4, 8);
     swappedValues = new AtomicLongArray(rowsOfEachKind);
+    replacedValues = new AtomicLongArray(rowsOfEachKind);
     mixedValues = new AtomicLongArray(rowsOfEachKind);
     mixedWrites = new AtomicIntegerArray(rowsOfEachKind);
   }
@@ -101,7 +103,7 @@ final class Traffic {
     } else if (percent < 86) {
       requests.increment(busyRow(RowKind.COUNTER, random), due);
     } else if (percent < 92) {
-      swap(KeySpread.rank(rowsOfEachKind, random), due);
+      swap(random, due);
     } else {
       writeMixed(random, due);
     }
@@ -117,14 +119,19 @@ final class Traffic {
         .thenAccept(call -> latestFreshRow = call.row());
   }
 
-  /** Expects only a value that an answer has already shown, which keeps the check exact. */
-  private void swap(int rank, long due) {
+  /**
+   * Expects only a value that an answer has already shown, which keeps the check exact. Some expect
+   * one that has been replaced, since races alone leave too few conditions unmet.
+   */
+  private void swap(RandomGenerator random, long due) {
+    int rank = KeySpread.rank(rowsOfEachKind, random);
     long row = spread.row(RowKind.SWAPPED, rank);
-    long known = swappedValues.get(rank);
+    long known = (random.nextInt(5) == 0 ? replacedValues : swappedValues).get(rank);
     (known == NOT_KNOWN ? requests.get(row, due) : requests.checkAndPut(row, known, due))
         .thenAccept(
             call -> {
               if (call.outcome() == Outcome.OK) {
+                replacedValues.set(rank, call.argument());
                 swappedValues.updateAndGet(
                     rank, now -> now == known || now == NOT_KNOWN ? call.value() : now);
               } else if (call.outcome() != Outcome.REFUSED) {
@@ -145,6 +152,7 @@ final class Traffic {
         switch (random.nextInt(8)) {
           case 0, 1, 2 -> requests.delete(row, due);
           case 3, 4 -> requests.put(row, Shape.ONE_CELL, due);
+          case 5 -> requests.checkAndPut(row, Call.ABSENT, due);
           default -> requests.checkAndPut(row, mixedValues.get(rank), due);
         };
     write.thenAccept(

@@ -59,9 +59,9 @@ final class WatchedTable {
 
   /** Looks until it succeeds or patience runs out, which is a violation. */
   Optional<Look> look() throws InterruptedException {
-    Optional<Look> look = crew.persist(this::lookOnce);
+    Optional<Look> look = crew.insist(this::lookOnce);
     if (look.isEmpty()) {
-      ledger.findings.add(
+      ledger.violations.add(
           new Violation(Promise.BACK_IN_TIME, "cannot look at table " + name, List.of()));
     }
     return look;

@@ -42,9 +42,9 @@ final class Calls {
   }
 
   static List<Violation> violations(History history) throws InterruptedException {
-    var findings = new Findings();
-    HistoryCheck.check(Environment.system(), 2, history, findings);
-    return findings.violations();
+    var violations = new ViolationLog();
+    HistoryCheck.check(Environment.system(), 2, history, violations);
+    return violations.list();
   }
 
   static List<Promise> broken(Call... calls) throws InterruptedException {

@@ -29,11 +29,11 @@ final class CheckSpeed {
       History history =
           new CheckSpeed(Recorder.onDisk(environment, file)).record(Integer.parseInt(arguments[0]));
       long start = environment.nanos();
-      var findings = new Findings();
-      HistoryCheck.check(environment, Integer.parseInt(arguments[1]), history, findings);
+      var violations = new ViolationLog();
+      HistoryCheck.check(environment, Integer.parseInt(arguments[1]), history, violations);
       System.out.printf(
           "%d MB checked in %s: %s%n",
-          Files.size(file) >> 20, environment.since(start), findings.violations());
+          Files.size(file) >> 20, environment.since(start), violations.list());
     } finally {
       Files.delete(file);
     }

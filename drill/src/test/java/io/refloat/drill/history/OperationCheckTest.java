@@ -103,9 +103,9 @@ class OperationCheckTest {
     var calls = new ArrayList<>(between);
     calls.addFirst(call(layout("5"), COMPLETED, 0, 0));
     calls.add(call(end, COMPLETED, 30_000, 30_000));
-    var findings = new Findings();
-    OperationCheck.check(calls, findings);
-    return findings.violations().isEmpty();
+    var violations = new ViolationLog();
+    OperationCheck.check(calls, violations);
+    return violations.list().isEmpty();
   }
 
   private static Look layout(String... splits) {

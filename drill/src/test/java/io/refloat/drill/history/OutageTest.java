@@ -54,9 +54,9 @@ class OutageTest {
   }
 
   private List<Violation> check(List<Window> excused) {
-    var findings = new Findings();
+    var violations = new ViolationLog();
     Outage.longest(history, List.of(RowRange.ALL), excused)
-        .forEach(outage -> outage.check(Duration.ofSeconds(60), findings));
-    return findings.violations();
+        .forEach(outage -> outage.check(Duration.ofSeconds(60), violations));
+    return violations.list();
   }
 }

@@ -23,11 +23,11 @@ class OwnerCheckTest {
   }
 
   private static List<Violation> check(Call write, long epochAfterwards) {
-    var findings = new Findings();
-    var check = new OwnerCheck(findings);
+    var violations = new ViolationLog();
+    var check = new OwnerCheck(violations);
     check.saw(new Sighting(new Window(10, 11), 5, true));
     check.sent(write);
     check.saw(new Sighting(new Window(30, 31), epochAfterwards, true));
-    return findings.violations();
+    return violations.list();
   }
 }

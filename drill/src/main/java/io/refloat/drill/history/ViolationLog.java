@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Keeps the first few violations of each promise and counts the rest. Safe from any thread. */
-public final class Findings {
+public final class ViolationLog {
   private static final int KEPT_PER_PROMISE = 10;
 
   private final List<Violation> kept = new ArrayList<>();
@@ -19,7 +19,7 @@ public final class Findings {
   }
 
   /** Empty if and only if nothing was added. */
-  public synchronized List<Violation> violations() {
+  public synchronized List<Violation> list() {
     var all = new ArrayList<>(kept);
     counts.forEach(
         (promise, count) -> {
