@@ -9,17 +9,14 @@ import java.util.stream.Stream;
 
 /** A time in which writes to some rows were waiting or failing and none was answered, or reads. */
 public record Outage(RowRange rows, Window window) {
-  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
-
   /**
-   * The longest outage of each of some disjoint ranges, in order of key and to within 10 ms. Time
-   * in {@code excused} ends an outage as an answer would.
+   * The longest outage of each of some disjoint ranges, in order of key and to within a {@code tick}, each of which costs four bits a range. Time in {@code excused} ends an outage as an answer would.
    */
   public static List<Outage> longest(
-      History history, Collection<RowRange> ranges, List<Window> excused) {
+      History history, Collection<RowRange> ranges, List<Window> excused, Duration tick) {
     var index = new RangeIndex(ranges);
-    List<Ticks> writes = Stream.generate(Ticks::new).limit(ranges.size()).toList();
-    List<Ticks> reads = Stream.generate(Ticks::new).limit(ranges.size()).toList();
+    List<Ticks> writes = Stream.generate(() -> new Ticks(tick)).limit(ranges.size()).toList();
+    List<Ticks> reads = Stream.generate(() -> new Ticks(tick)).limit(ranges.size()).toList();
     history.forEach(
         call -> {
           int range = call.kind() == Call.Kind.SCANNED ? -1 : index.indexOf(call.row());
@@ -45,13 +42,18 @@ public record Outage(RowRange rows, Window window) {
     }
   }
 
-  private static int tick(long nanos) {
-    return Math.toIntExact(Math.max(nanos, 0) / TICK_NANOS);
-  }
-
   private static final class Ticks {
     private final BitSet waiting = new BitSet(0);
     private final BitSet answered = new BitSet(0);
+    private final long tickNanos;
+
+    Ticks(Duration tick) {
+      tickNanos = tick.toNanos();
+    }
+
+    private int tick(long nanos) {
+      return Math.toIntExact(Math.max(nanos, 0) / tickNanos);
+    }
 
     void add(Call call) {
       waiting.set(tick(call.invoked()), tick(call.returned()) + 1);
@@ -73,7 +75,7 @@ public record Outage(RowRange rows, Window window) {
         }
         from = waiting.nextSetBit(to);
       }
-      return new Window(longestFrom * TICK_NANOS, longestTo * TICK_NANOS);
+      return new Window(longestFrom * tickNanos, longestTo * tickNanos);
     }
   }
 }

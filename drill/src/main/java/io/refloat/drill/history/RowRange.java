@@ -2,8 +2,10 @@ package io.refloat.drill.history;
 
 import com.google.common.base.Preconditions;
 import java.math.BigInteger;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rows from {@code first} to {@code last}, both included, as {@link RowKeys} numbers them. */
 public record RowRange(long first, long last) {
@@ -17,6 +19,18 @@ public record RowRange(long first, long last) {
   public static RowRange ofKeys(byte[] start, byte[] end) {
     long first = RowKeys.lastBefore(start).orElse(-1) + 1;
     return new RowRange(first, end.length == 0 ? -1 : RowKeys.lastBefore(end).orElseThrow());
+  }
+
+  /** All rows, cut just before each of {@code firstRows}. */
+  public static List<RowRange> cutAt(Collection<Long> firstRows) {
+    List<Long> edges =
+        Stream.concat(Stream.of(0L), firstRows.stream())
+            .distinct()
+            .sorted(Long::compareUnsigned)
+            .toList();
+    return IntStream.range(0, edges.size())
+        .mapToObj(at -> new RowRange(edges.get(at), edges.get((at + 1) % edges.size()) - 1))
+        .toList();
   }
 
   public boolean contains(long row) {

@@ -1,5 +1,7 @@
 package io.refloat.drill.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
@@ -13,6 +15,7 @@ import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.OwnerCheck;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.Recorder;
+import io.refloat.drill.history.RowKeys;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.Violation;
@@ -44,6 +47,7 @@ import java.util.stream.Stream;
  */
 public final class Load implements AutoCloseable {
   private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(60);
+  private static final Duration OUTAGE_TICK = Duration.ofMillis(200);
   private static final int SIDE_TABLES = 2;
   private static final int SIDE_TABLE_SHARDS = 4;
   private static final int STRAIGHT_ROWS = 4;
@@ -224,15 +228,26 @@ public final class Load implements AutoCloseable {
     List<TableCall> operations = checkOperations();
     History history = ledger.recorder.finish();
     HistoryCheck.check(environment, CHECK_THREADS, history, ledger.violations);
-    List<Window> notCounted = Stream.concat(excused.stream(), fullScans.stream()).toList();
-    Outage.longest(history, firstShards, notCounted)
-        .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.violations));
+    checkOutages(history, operations);
     return new LoadReport(
         ledger.violations.list(),
         acknowledgedWrites(),
         operations,
         history,
         List.copyOf(fullScans));
+  }
+
+  /** Looks at each stretch that no split ever cut, so that a live half cannot hide a dead one. */
+  private void checkOutages(History history, List<TableCall> operations) {
+    var edges = new ArrayList<>(firstShards.stream().map(RowRange::first).toList());
+    for (TableCall call : operations) {
+      if (call.table().equals(plan.table()) && call.action() instanceof TableCall.Split split) {
+        RowKeys.parse(split.key().getBytes(UTF_8)).ifPresent(edges::add);
+      }
+    }
+    List<Window> notCounted = Stream.concat(excused.stream(), fullScans.stream()).toList();
+    Outage.longest(history, RowRange.cutAt(edges), notCounted, OUTAGE_TICK)
+        .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.violations));
   }
 
   private List<TableCall> checkOperations() {

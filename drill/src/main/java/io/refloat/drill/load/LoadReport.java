@@ -9,6 +9,7 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -42,9 +43,9 @@ public record LoadReport(
     return latencies(call -> window.overlaps(call) && !index.touches(call));
   }
 
-  /** The longest outage of each of some disjoint ranges, in order of key. */
+  /** The longest outage of each of some disjoint ranges, in order of key, to within 10 ms. */
   public List<Outage> outages(Collection<RowRange> ranges) {
-    return Outage.longest(history, ranges, fullScans);
+    return Outage.longest(history, ranges, fullScans, Duration.ofMillis(10));
   }
 
   private boolean isOfAFullScan(Call call) {

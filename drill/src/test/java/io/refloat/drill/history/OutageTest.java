@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class OutageTest {
   private static final long SECOND = 1_000_000_000;
+  private static final Duration TICK = Duration.ofMillis(10);
 
   /** Writes wait from second 10 to second 80, while reads go on being answered. */
   private final History history =
@@ -25,7 +26,7 @@ class OutageTest {
 
   @Test
   void anOutageLastsWhileWritesWaitAndNoneIsAnswered() {
-    List<Outage> outages = Outage.longest(history, RowRange.ALL.cut(2), List.of());
+    List<Outage> outages = Outage.longest(history, RowRange.cutAt(List.of(Calls.ROW)), List.of(), TICK);
     assertThat(outages.getFirst().window().length()).isZero();
     assertThat(outages.getLast().window()).isEqualTo(new Window(10 * SECOND, 80 * SECOND));
   }
@@ -55,7 +56,7 @@ class OutageTest {
 
   private List<Violation> check(List<Window> excused) {
     var violations = new ViolationLog();
-    Outage.longest(history, List.of(RowRange.ALL), excused)
+    Outage.longest(history, List.of(RowRange.ALL), excused, TICK)
         .forEach(outage -> outage.check(Duration.ofSeconds(60), violations));
     return violations.list();
   }

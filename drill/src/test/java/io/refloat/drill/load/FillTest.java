@@ -1,0 +1,38 @@
+package io.refloat.drill.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.drill.history.RowRange;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FillTest {
+  private final List<RowRange> shards = RowRange.ALL.cut(10);
+  private final List<List<RowRange>> groups = List.of(shards.subList(0, 3), shards.subList(6, 10));
+  private final Fill fill = new Fill(7, groups, 5_000, new SplittableRandom(1));
+
+  @Test
+  void aRowAndItsNumberFollowFromEachOther() {
+    for (int number = 0; number < fill.size(); number++) {
+      long row = fill.row(number);
+      assertThat(Fill.fillOf(row)).isEqualTo(7);
+      assertThat(fill.countThrough(row - 1)).isEqualTo(number);
+      assertThat(fill.countThrough(row)).isEqualTo(number + 1);
+    }
+  }
+
+  @Test
+  void everyRowIsSentOnce() {
+    assertThat(IntStream.range(0, fill.size()).map(fill::numberAtTurn).distinct()).hasSize(10_000);
+  }
+
+  @Test
+  void eachGroupGetsItsRowsAndSharesThemUnevenly() {
+    assertThat(fill.countThrough(shards.get(2).last())).isEqualTo(5_000);
+    assertThat(fill.countThrough(shards.get(5).last())).isEqualTo(5_000);
+    assertThat(groups.getLast().stream().map(it -> fill.countThrough(it.last()) - fill.countThrough(it.first())))
+        .doesNotHaveDuplicates();
+  }
+}
