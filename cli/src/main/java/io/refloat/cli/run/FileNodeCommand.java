@@ -25,7 +25,7 @@ final class FileNodeCommand extends NodeCommand {
   private Path dataDir;
 
   @Override
-  void start(GrpcNetwork network, NodeProcess process) throws Exception {
+  void start(GrpcNetwork network, NodeProcess process) {
     process.own(FileNode.start(new FileNodeSettings(name, rack, listen, dataDir, catalog.members)));
   }
 }

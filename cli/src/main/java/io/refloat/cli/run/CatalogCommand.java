@@ -1,0 +1,36 @@
+package io.refloat.cli.run;
+
+import io.refloat.fileservice.catalog.CatalogNode;
+import io.refloat.fileservice.catalog.CatalogSettings;
+import io.refloat.protocol.GrpcNetwork;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "catalog",
+    description = {
+      "Run a member of the file service's catalog. Have five, in different racks, or else three.",
+      "A member is known by its address, which --catalog includes. The first start needs them all."
+    },
+    footer =
+        "refloat run catalog --name c1 --rack r1 --listen a:7100 --data-dir /data/catalog"
+            + " --catalog a:7100,b:7100,c:7100")
+final class CatalogCommand extends NodeCommand {
+  @Mixin private CatalogOption catalog;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where it keeps its log and snapshots.")
+  private Path dataDir;
+
+  @Override
+  void start(GrpcNetwork network, NodeProcess process) {
+    process.own(
+        CatalogNode.start(
+            new CatalogSettings(advertised(), catalog.members, dataDir).withListen(listen)));
+  }
+}

@@ -1,0 +1,117 @@
+package io.refloat.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.refloat.cli.ChildJvm;
+import io.refloat.cli.Invocation;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import io.refloat.storage.SharedStorage;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** With a real process for each node. */
+class LocalClusterTest {
+  private static final String SMALLEST = "--racks 3 --file-nodes 3 --servers 0 --coordinators 0";
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void stopWhateverIsLeft() throws InterruptedException {
+    LocalCluster.killStrays(folder);
+  }
+
+  @Test
+  void aClusterComesUpIsMendedAndGoesDownKeepingItsData() throws Exception {
+    succeed("cluster up " + SMALLEST);
+    Map<String, JsonNode> first = nodes();
+    assertThat(first.values()).allSatisfy(LocalClusterTest::assertLive);
+    LocalCluster cluster = LocalCluster.open(folder);
+    try (SharedStorage storage = FileService.connect(cluster.layout().catalog())) {
+      storage.advanceGeneration("kept", 0);
+    }
+
+    cluster.refresh();
+    cluster.kill(named(cluster, "file-node-1", "file-node-2"));
+    cluster.pause(named(cluster, "catalog-1"));
+    assertThat(stateOf("file-node-1")).isEqualTo("dead");
+    assertThat(stateOf("catalog-1")).isEqualTo("paused");
+
+    succeed("cluster start file-node-1");
+    assertThat(stateOf("file-node-2")).isEqualTo("dead");
+    succeed("cluster up");
+    assertThat(nodes().values()).allSatisfy(LocalClusterTest::assertLive);
+    assertThat(nodes()).as("left alone").containsEntry("file-node-3", first.get("file-node-3"));
+    assertThat(refloat("cluster up --racks 7").err()).hasLineCount(1).contains("has 3 racks");
+
+    cluster.pause(named(cluster, "catalog-2", "file-node-3"));
+    succeed("cluster down");
+    assertThat(ChildJvm.mentioning(folder)).isEmpty();
+    assertThat(nodes().values()).allMatch(node -> node.get("pid").isNull());
+
+    succeed("cluster up");
+    try (SharedStorage storage = FileService.connect(cluster.layout().catalog())) {
+      assertThat(storage.generation("kept")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aNodeThatCannotStartSaysWhy() throws Exception {
+    var shape = ClusterShape.storageOnly(3, 3);
+    Node node = LocalCluster.openOrCreate(folder, shape).layout().node("file-node-1");
+
+    try (var _ = new ServerSocket(node.port(), 1, InetAddress.getLoopbackAddress())) {
+      Invocation start = refloat("cluster start file-node-1");
+
+      assertThat(start.exitCode()).isEqualTo(1);
+      assertThat(start.err()).hasLineCount(1).contains("file-node-1", "port " + node.port());
+    }
+  }
+
+  private static void assertLive(JsonNode node) {
+    assertThat(node.fieldNames())
+        .toIterable()
+        .contains("name", "role", "rack", "state", "pid", "data_dir", "active");
+    assertThat(node.get("state").asText()).isEqualTo("live");
+    assertThat(ProcessHandle.of(node.get("pid").asLong())).isPresent();
+    assertThat(Path.of(node.get("data_dir").asText())).isDirectory();
+  }
+
+  private static List<Node> named(LocalCluster cluster, String... names) {
+    return List.of(names).stream().map(cluster.layout()::node).toList();
+  }
+
+  private String stateOf(String name) throws IOException {
+    return Objects.requireNonNull(nodes().get(name)).get("state").asText();
+  }
+
+  private Map<String, JsonNode> nodes() throws IOException {
+    return succeed("status --json")
+        .json()
+        .get("nodes")
+        .valueStream()
+        .collect(Collectors.toMap(node -> node.get("name").asText(), node -> node));
+  }
+
+  private Invocation succeed(String command) {
+    Invocation result = refloat(command);
+    assertThat(result.exitCode()).as(result.err()).isZero();
+    return result;
+  }
+
+  private Invocation refloat(String command) {
+    return Invocation.inProcess((command + " --cluster " + folder).split(" ", -1));
+  }
+}
