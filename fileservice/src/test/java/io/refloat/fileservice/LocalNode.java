@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,11 +86,7 @@ public final class LocalNode implements AutoCloseable {
 
   /** Changes the bytes of one copy behind the node's back. */
   public void alter(SegmentId segment, UnaryOperator<byte[]> change) throws IOException {
-    Path copy =
-        copies().stream()
-            .filter(path -> path.endsWith(segment.toString()))
-            .findFirst()
-            .orElseThrow();
+    Path copy = find(segment).orElseThrow();
     Files.write(copy, change.apply(Files.readAllBytes(copy)));
   }
 
@@ -100,6 +97,15 @@ public final class LocalNode implements AutoCloseable {
           bytes[offset] ^= 1;
           return bytes;
         });
+  }
+
+  /** 0 if there is no copy. */
+  public long sizeOf(SegmentId segment) throws IOException {
+    return find(segment).map(copy -> copy.toFile().length()).orElse(0L);
+  }
+
+  private Optional<Path> find(SegmentId segment) throws IOException {
+    return copies().stream().filter(path -> path.endsWith(segment.toString())).findFirst();
   }
 
   public List<Path> copies() throws IOException {

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
@@ -28,6 +29,10 @@ final class ChainReader implements LogReader {
   /** How long all may be quiet before the catalog is asked for news. */
   private static final Duration WATCH_ALL = Duration.ofMillis(100);
 
+  /** Short at first, so that a catalog without a leader does not hide a writer that is alive. */
+  private static final Backoff CATALOG_PATIENCE =
+      new Backoff(Duration.ofMillis(100), Duration.ofSeconds(3));
+
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Names names;
@@ -36,6 +41,7 @@ final class ChainReader implements LogReader {
   private SegmentChain chain;
   private @Nullable SegmentCursor cursor;
   private long position;
+  private int catalogFailures;
 
   ChainReader(NodeDirectory nodes, Names names, Retries retries, StoragePath path, long from) {
     this.environment = nodes.environment();
@@ -51,14 +57,7 @@ final class ChainReader implements LogReader {
   @Override
   public Next next(Duration wait) {
     long start = environment.nanos();
-    return retries.call(
-        () -> {
-          try {
-            return next(start, wait);
-          } catch (StorageException e) {
-            throw explain(e);
-          }
-        });
+    return retries.call(() -> next(start, wait));
   }
 
   @Override
@@ -69,8 +68,9 @@ final class ChainReader implements LogReader {
   private Next next(long startNanos, Duration wait) {
     while (true) {
       if (cursor != null && cursor.hasMore()) {
-        List<byte[]> entries = unread(cursor.next());
+        List<byte[]> entries = unread(read(cursor));
         if (!entries.isEmpty()) {
+          catalogFailures = 0;
           position += entries.size();
           return new Entries(position - entries.size(), entries);
         }
@@ -110,10 +110,17 @@ final class ChainReader implements LogReader {
   private boolean findLive(Duration wait) {
     if (cursor != null
         && chain.open().contains(cursor.segment())
-        && watch(List.of(cursor.segment()), wait, WATCH_CURRENT)) {
+        && watchCurrent(cursor.segment(), wait)) {
       return true;
     }
-    reload();
+    try {
+      reload();
+    } catch (StorageException e) {
+      if (e.reason() == Reason.UNAVAILABLE && watch(chain.open(), wait, WATCH_ALL)) {
+        return true;
+      }
+      throw e;
+    }
     if (findSealed() || chain.isFinal()) {
       return true;
     }
@@ -122,6 +129,15 @@ final class ChainReader implements LogReader {
       return false;
     }
     return watch(chain.open(), wait, WATCH_ALL);
+  }
+
+  private boolean watchCurrent(Segment current, Duration wait) {
+    try {
+      return watch(List.of(current), wait, WATCH_CURRENT);
+    } catch (StorageException e) {
+      reload(); // for the next try: the writer may have sealed it and gone elsewhere
+      throw e;
+    }
   }
 
   private boolean watch(List<Segment> segments, Duration wait, Duration longest) {
@@ -140,24 +156,23 @@ final class ChainReader implements LogReader {
   }
 
   /** Copies that fail may have been trimmed, deleted or repaired elsewhere: the catalog knows. */
-  private StorageException explain(StorageException failure) {
-    if (failure.reason() != Reason.UNAVAILABLE && failure.reason() != Reason.CORRUPT) {
-      return failure;
+  private Frames read(SegmentCursor from) {
+    try {
+      return from.next();
+    } catch (StorageException e) {
+      reload();
+      boolean outdated = !chain.log().getSegmentsList().contains(from.segment());
+      if (outdated) {
+        cursor = null;
+      }
+      throw new StorageException(
+          outdated ? Reason.UNAVAILABLE : e.reason(), chain.ref() + ": " + e.getMessage(), e);
     }
-    reload();
-    checkNotTrimmed();
-    boolean outdated = cursor != null && !chain.log().getSegmentsList().contains(cursor.segment());
-    if (outdated) {
-      cursor = null;
-    }
-    return new StorageException(
-        outdated ? Reason.UNAVAILABLE : failure.reason(),
-        chain.ref() + ": " + failure.getMessage(),
-        failure);
   }
 
   private void reload() {
-    Log now = names.log(chain.path());
+    Log now = names.within(CATALOG_PATIENCE.after(++catalogFailures)).log(chain.path());
+    catalogFailures = 0;
     if (!now.getId().equals(chain.log().getId())) {
       throw new StorageException(Reason.NOT_FOUND, chain.ref() + " has been deleted");
     }

@@ -30,6 +30,10 @@ import java.util.Optional;
 record Names(CatalogClient catalog, Duration patience) {
   static final int MAX_PAGE = 10_000;
 
+  Names within(Duration wait) {
+    return new Names(catalog, wait);
+  }
+
   EntryReply lookUp(StoragePath path) {
     return call(
         CatalogGrpc.getLookupMethod(), LookupRequest.newBuilder().setPath(path.name()).build());

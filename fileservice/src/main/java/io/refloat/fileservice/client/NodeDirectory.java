@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
 import io.refloat.fileservice.catalog.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.GrpcNetwork;
@@ -37,6 +38,7 @@ final class NodeDirectory implements AutoCloseable {
   private final RandomGenerator ids = new SecureRandom();
   private final Suspects slowWriters;
   private final Suspects slowReaders;
+  private final Signal outdated;
   private final Thread refresher;
   private volatile @Nullable View view;
 
@@ -50,6 +52,7 @@ final class NodeDirectory implements AutoCloseable {
     this.patience = patience;
     this.slowWriters = new Suspects(environment);
     this.slowReaders = new Suspects(environment);
+    this.outdated = new Signal(environment);
     this.refresher = environment.start("file-node-directory", this::keepFresh);
   }
 
@@ -101,13 +104,9 @@ final class NodeDirectory implements AutoCloseable {
     return network.call(node.address(), method, request, timeout);
   }
 
-  /** Asks the catalog now, and keeps the old list if that fails. */
-  void refresh() {
-    try {
-      load(REFRESH_PATIENCE);
-    } catch (StorageException e) {
-      log.debug("Cannot refresh the list of file nodes: {}", e.getMessage());
-    }
+  /** A call has failed, perhaps because a node has moved. Never blocks. */
+  void refreshSoon() {
+    outdated.raise();
   }
 
   @Override
@@ -118,6 +117,14 @@ final class NodeDirectory implements AutoCloseable {
   private View view() {
     View known = view;
     return known != null ? known : load(patience);
+  }
+
+  private void refresh() {
+    try {
+      load(REFRESH_PATIENCE);
+    } catch (StorageException e) {
+      log.debug("Cannot refresh the list of file nodes: {}", e.getMessage());
+    }
   }
 
   private View load(Duration wait) {
@@ -140,7 +147,7 @@ final class NodeDirectory implements AutoCloseable {
     try {
       while (!Thread.currentThread().isInterrupted()) {
         refresh();
-        environment.sleep(REFRESH_EVERY);
+        outdated.await(REFRESH_EVERY);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -11,9 +11,7 @@ import java.util.function.Supplier;
 record Retries(Environment environment, NodeDirectory nodes, Duration patience) {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(5), Duration.ofMillis(200));
 
-  /**
-   * Repeats {@code attempt} while it is {@code UNAVAILABLE}, with a fresh list of nodes each time.
-   */
+  /** Repeats {@code attempt} while it is {@code UNAVAILABLE}. */
   <T> T call(Supplier<T> attempt) {
     long start = environment.nanos();
     for (int failures = 1; ; failures++) {
@@ -23,8 +21,8 @@ record Retries(Environment environment, NodeDirectory nodes, Duration patience) 
         if (e.reason() != Reason.UNAVAILABLE || environment.since(start).compareTo(patience) > 0) {
           throw e;
         }
+        nodes.refreshSoon();
         pause(failures, e);
-        nodes.refresh();
       }
     }
   }

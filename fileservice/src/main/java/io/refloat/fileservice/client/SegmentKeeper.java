@@ -30,6 +30,7 @@ final class SegmentKeeper {
   private static final int MAX_SPARES_A_ROUND = 6;
 
   private final Environment environment;
+  private final NodeDirectory nodes;
   private final Names names;
   private final CopyMaker maker;
   private final LogRef owner;
@@ -54,6 +55,7 @@ final class SegmentKeeper {
       Signal spareAdded,
       Consumer<StorageException> onFenced) {
     this.environment = nodes.environment();
+    this.nodes = nodes;
     this.names = names;
     this.maker = new CopyMaker(nodes);
     this.owner = owner;
@@ -118,6 +120,7 @@ final class SegmentKeeper {
       if (e.reason() == Reason.FENCED) {
         onFenced.accept(e);
       }
+      nodes.refreshSoon();
       log.debug("Cannot look after the segments of {}: {}", owner, e.getMessage());
       return false;
     }

@@ -140,7 +140,9 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
       if (!group.isEmpty()) {
         store(target == null ? open(group.getFirst()) : target, group);
       }
-      if (last) {
+      if (last && target != null && target.copy.isRevoked()) {
+        end(Refusals.tokenGone(target.segment).getStatus());
+      } else if (last) {
         end(Status.OK);
       }
     } catch (IOException e) {
@@ -156,7 +158,9 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     Refusals.checkAddressee(host.name(), first.getNode());
     SegmentId segment = SegmentId.of(first.getSegment());
     LiveCopy copy = host.store().live(segment).orElseThrow(() -> Refusals.tokenGone(segment));
-    if (!copy.claim(first.getToken())) {
+    // Ending the stream with its token tells an idle writer, and frees the file of one that
+    // vanished.
+    if (!copy.claim(first.getToken(), this::onCancel)) {
       throw Refusals.tokenGone(segment);
     }
     target = new Target(segment, copy, host.folder().open(segment));

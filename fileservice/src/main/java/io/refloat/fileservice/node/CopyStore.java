@@ -4,8 +4,8 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -98,8 +98,10 @@ final class CopyStore {
     long valid;
     try (CopyFile file = folder.open(segment)) {
       valid = file.scan(Long.MAX_VALUE, pace).length();
-    } catch (NoSuchFileException e) {
-      valid = 0;
+    } catch (ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException e) {
+      valid = 0; // missing or unreadable
     }
     if (valid < promised) {
       forget(segment);

@@ -14,7 +14,6 @@ import io.refloat.protocol.files.ReadRequest;
 import io.refloat.protocol.files.Source;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.NoSuchFileException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,7 +106,7 @@ final class Fetcher {
     }
   }
 
-  private boolean holds(SegmentId segment, long length, IntConsumer pace) throws IOException {
+  private boolean holds(SegmentId segment, long length, IntConsumer pace) {
     try (CopyFile file = folder.open(segment)) {
       if (file.size() < length || file.scan(length, pace).length() < length) {
         return false;
@@ -115,8 +114,8 @@ final class Fetcher {
       file.sync();
       folder.syncName(segment);
       return true;
-    } catch (NoSuchFileException e) {
-      return false;
+    } catch (IOException e) {
+      return false; // missing, or on a bad part of the disk
     }
   }
 

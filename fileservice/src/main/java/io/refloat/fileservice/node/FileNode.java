@@ -37,11 +37,13 @@ public final class FileNode implements AutoCloseable {
       release();
       throw e;
     }
+    Address advertised = settings.advertised();
+    int port = advertised.port() == 0 ? listener.address().port() : advertised.port();
     NodeInfo self =
         NodeInfo.newBuilder()
             .setName(settings.name())
             .setRack(settings.rack())
-            .setAddress(listener.address().toString())
+            .setAddress(new Address(advertised.host(), port).toString())
             .setBoot(new SecureRandom().nextLong())
             .build();
     heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self));

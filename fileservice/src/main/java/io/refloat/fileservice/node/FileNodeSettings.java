@@ -9,6 +9,7 @@ import java.util.List;
  * How a file node runs.
  *
  * @param name its identity, which must stay with its folder; the address may change
+ * @param advertised where others reach it; port 0 stands for the one that it gets
  * @param repairBytesPerSecond how fast it may take in copies that nobody is waiting for
  * @param scrubBytesPerSecond how fast it may read its own copies in search of damage
  */
@@ -16,6 +17,7 @@ public record FileNodeSettings(
     String name,
     String rack,
     Address listen,
+    Address advertised,
     Path folder,
     List<Address> catalog,
     long repairBytesPerSecond,
@@ -36,16 +38,22 @@ public record FileNodeSettings(
     }
   }
 
-  /** With the default rates. */
+  /** Reached where it listens, and with the default rates. */
   public FileNodeSettings(
       String name, String rack, Address listen, Path folder, List<Address> catalog) {
     this(
         name,
         rack,
         listen,
+        listen,
         folder,
         catalog,
         DEFAULT_REPAIR_BYTES_PER_SECOND,
         DEFAULT_SCRUB_BYTES_PER_SECOND);
+  }
+
+  public FileNodeSettings withAdvertised(Address address) {
+    return new FileNodeSettings(
+        name, rack, listen, address, folder, catalog, repairBytesPerSecond, scrubBytesPerSecond);
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this process remembers of a copy that it made. None of it is ever written down, and that is
@@ -18,7 +19,7 @@ final class LiveCopy {
   private final long token;
   private final boolean forLog;
   private final List<Follower> followers = new ArrayList<>(0);
-  private boolean claimed;
+  private @Nullable Runnable evictWriter;
   private boolean revoked;
   private FrameRange synced = FrameRange.EMPTY;
   private FrameRange acknowledged = FrameRange.EMPTY;
@@ -37,11 +38,11 @@ final class LiveCopy {
   }
 
   /** Gives the right to append to the first who shows the token, and to nobody after. */
-  synchronized boolean claim(long shownToken) {
-    if (claimed || revoked || shownToken != token) {
+  synchronized boolean claim(long shownToken, Runnable onRevoked) {
+    if (evictWriter != null || revoked || shownToken != token) {
       return false;
     }
-    claimed = true;
+    evictWriter = onRevoked;
     return true;
   }
 
@@ -56,9 +57,17 @@ final class LiveCopy {
   }
 
   /** Destroys the token. Nothing beyond the result is ever acknowledged, even if it is mid-sync. */
-  synchronized FrameRange revoke() {
-    revoked = true;
-    return synced;
+  FrameRange revoke() {
+    Runnable evict;
+    synchronized (this) {
+      revoked = true;
+      evict = evictWriter;
+      evictWriter = null;
+    }
+    if (evict != null) {
+      evict.run();
+    }
+    return synced();
   }
 
   synchronized boolean isRevoked() {
