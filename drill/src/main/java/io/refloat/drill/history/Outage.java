@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 /** A time in which writes to some rows were waiting or failing and none was answered, or reads. */
 public record Outage(RowRange rows, Window window) {
   /**
-   * The longest outage of each of some disjoint ranges, in order of key and to within a {@code tick}, each of which costs four bits a range. Time in {@code excused} ends an outage as an answer would.
+   * The longest outage of each of some disjoint ranges, in order of key and to within a {@code
+   * tick}, each of which costs four bits a range. Time in {@code excused} ends an outage as an
+   * answer would.
    */
   public static List<Outage> longest(
       History history, Collection<RowRange> ranges, List<Window> excused, Duration tick) {

@@ -26,7 +26,8 @@ class OutageTest {
 
   @Test
   void anOutageLastsWhileWritesWaitAndNoneIsAnswered() {
-    List<Outage> outages = Outage.longest(history, RowRange.cutAt(List.of(Calls.ROW)), List.of(), TICK);
+    List<Outage> outages =
+        Outage.longest(history, RowRange.cutAt(List.of(Calls.ROW)), List.of(), TICK);
     assertThat(outages.getFirst().window().length()).isZero();
     assertThat(outages.getLast().window()).isEqualTo(new Window(10 * SECOND, 80 * SECOND));
   }

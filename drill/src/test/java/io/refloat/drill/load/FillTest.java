@@ -32,7 +32,9 @@ class FillTest {
   void eachGroupGetsItsRowsAndSharesThemUnevenly() {
     assertThat(fill.countThrough(shards.get(2).last())).isEqualTo(5_000);
     assertThat(fill.countThrough(shards.get(5).last())).isEqualTo(5_000);
-    assertThat(groups.getLast().stream().map(it -> fill.countThrough(it.last()) - fill.countThrough(it.first())))
+    assertThat(
+            groups.getLast().stream()
+                .map(it -> fill.countThrough(it.last()) - fill.countThrough(it.first())))
         .doesNotHaveDuplicates();
   }
 }
