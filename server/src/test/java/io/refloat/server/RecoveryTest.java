@@ -50,6 +50,28 @@ class RecoveryTest {
   }
 
   @Test
+  void theSmallPiecesOfAShardAreFetchedSideBySide() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+          TestServer heir = bed.server("heir");
+          for (String row : rows(1_000)) {
+            server.put(shard, row, "x".repeat(1_000));
+          }
+          server.node().kill();
+          bed.fenceAndSplit(server.incarnation(), heir);
+          var reads = new Gate(Call.READ_FILE, StorageLayout.SPLIT_OUTPUTS);
+          heir.storage().inject(reads);
+
+          heir.command(bed.assign(shard, heir).open());
+
+          assertThat(reads.held()).isEqualTo(shard.pieces.size()).isEqualTo(16);
+        });
+  }
+
+  @Test
   void aSecondDeathBeforeAnyFlushIsTheSameCaseAgain() {
     Testbed.run(
         bed -> {

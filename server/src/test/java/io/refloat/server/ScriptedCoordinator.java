@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.grpc.Status;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
@@ -16,7 +17,6 @@ import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
-import io.refloat.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +27,7 @@ import java.util.TreeMap;
 
 /** Answers servers as a coordinator would, but decides nothing: the test does. */
 final class ScriptedCoordinator {
-  static final Address ADDRESS = new Address("coordinator", 1);
+  final Address address;
 
   final Map<Long, ShardRecord> shards = new TreeMap<>();
   final List<JoinRequest> joins = new ArrayList<>();
@@ -38,40 +38,42 @@ final class ScriptedCoordinator {
 
   private final Map<String, Long> liveByName = new HashMap<>();
 
-  ScriptedCoordinator(SimulatedNode node) {
+  ScriptedCoordinator(Network network, Address listen) {
     var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
-    node.network()
-        .listen(
-            ADDRESS,
-            new Routes()
-                .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
-                .add(MembershipGrpc.getJoinMethod(), request -> completedFuture(join(request)))
-                .add(MembershipGrpc.getHeartbeatMethod(), beat -> completedFuture(heard(beat)))
-                .add(
-                    MembershipGrpc.getRecordFilesMethod(),
-                    request -> completedFuture(record(request))));
+    address =
+        network
+            .listen(
+                listen,
+                new Routes()
+                    .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
+                    .add(MembershipGrpc.getJoinMethod(), request -> completedFuture(join(request)))
+                    .add(MembershipGrpc.getHeartbeatMethod(), beat -> completedFuture(heard(beat)))
+                    .add(
+                        MembershipGrpc.getRecordFilesMethod(),
+                        request -> completedFuture(record(request))))
+            .address();
   }
 
   /** The server's latest incarnation that has sent a heartbeat, or 0. */
-  long incarnationOf(String name) {
+  synchronized long incarnationOf(String name) {
     return liveByName.getOrDefault(name, 0L);
   }
 
-  private JoinReply join(JoinRequest request) {
+  private synchronized JoinReply join(JoinRequest request) {
     if (!joins.contains(request)) {
       joins.add(request);
     }
     return JoinReply.newBuilder().setIncarnation(joins.indexOf(request) + 1).build();
   }
 
-  private HeartbeatReply heard(HeartbeatRequest beat) {
+  private synchronized HeartbeatReply heard(HeartbeatRequest beat) {
     long incarnation = beat.getIncarnation();
     heartbeats.add(beat);
     liveByName.merge(joins.get((int) incarnation - 1).getName(), incarnation, Math::max);
     return HeartbeatReply.newBuilder().setDismissed(dismissed.contains(incarnation)).build();
   }
 
-  private RecordFilesReply record(RecordFilesRequest request) {
+  private synchronized RecordFilesReply record(RecordFilesRequest request) {
     if (!recordsFiles) {
       throw Status.UNAVAILABLE.asRuntimeException();
     }

@@ -47,10 +47,12 @@ final class Testbed {
   private long lastEpoch;
   private long lastOutput;
 
-  private Testbed(Simulation simulation) {
+  Testbed(Simulation simulation) {
     this.simulation = simulation;
     storage = new MemoryStorage(simulation.driver());
-    coordinator = new ScriptedCoordinator(simulation.node(ScriptedCoordinator.ADDRESS.host()));
+    coordinator =
+        new ScriptedCoordinator(
+            simulation.node("coordinator").network(), new Address("coordinator", 1));
   }
 
   /** Runs {@code script} under several schedules. */
@@ -80,8 +82,7 @@ final class Testbed {
     client.inject(Faults.random(node, Duration.ofMillis(1), 0));
     var identity = new Identity(name, "rack", new Address(name, 1));
     ServerSettings settings =
-        tuning.apply(
-            ServerSettings.of(identity, List.of(ScriptedCoordinator.ADDRESS)).withHeap(1 << 30));
+        tuning.apply(ServerSettings.of(identity, List.of(coordinator.address)).withHeap(1 << 30));
     StorageServer server =
         node.call(() -> StorageServer.start(settings, node, node.network(), client));
     await(name + " has joined", () -> coordinator.incarnationOf(name) > before);
@@ -199,6 +200,10 @@ final class Testbed {
 
     boolean isHolding() {
       return held > 0;
+    }
+
+    int held() {
+      return held;
     }
 
     void open() {

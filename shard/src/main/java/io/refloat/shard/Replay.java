@@ -74,7 +74,10 @@ final class Replay {
     // In order of epoch, so that what is spilled together is an unbroken stretch of each row.
     Comparator<LogPiece> byEpoch = Comparator.comparingLong(piece -> piece.epoch().value());
     List<LogPiece> pieces = opening.pieces().stream().sorted(byEpoch).toList();
-    int atOnce = Math.clamp(opening.replayMemoryBytes() / 2 / usualWindow, 1, Fetches.MOST_AT_ONCE);
+    // Pieces are mostly far smaller than a window, and then more of them fit.
+    long largest = pieces.stream().mapToLong(LogPiece::bytes).max().orElse(1);
+    long fit = opening.replayMemoryBytes() / 2 / Math.clamp(largest, 1, usualWindow);
+    int atOnce = Math.clamp(fit, 1, Fetches.MOST_AT_ONCE);
     var fetches = new Fetches<>(context.environment(), pieces, this::begin, atOnce);
     for (LogPiece piece : pieces) {
       try {
