@@ -1,0 +1,105 @@
+package io.refloat.cli.run;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.server.Identity;
+import io.refloat.server.ServerSettings;
+import io.refloat.server.StorageServer;
+import io.refloat.server.upkeep.FlushThresholds;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code refloat run server}. */
+@Command(
+    name = "server",
+    description =
+        "Run a storage server, which hosts shards. It sizes its memory by the JVM's heap.",
+    footer =
+        "refloat run server --name s1 --rack r1 --listen 10.0.1.1:7400"
+            + " --catalog c1:7100,c2:7100,c3:7100 --coordinators c1:7300,c2:7300")
+final class ServerCommand extends NodeCommand {
+  @Mixin private CatalogOption catalog;
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every coordinator, active or not.")
+  private List<Address> coordinators;
+
+  @Option(
+      names = "--lease-ms",
+      paramLabel = "N",
+      description =
+          "How long reads are answered after an append, and so how long the next owner of a shard"
+              + " waits. 0 confirms every read and trusts no clock. Default: 200.")
+  private long leaseMillis = ServerSettings.DEFAULT_LEASE.toMillis();
+
+  @Option(
+      names = "--flush-memory-mb",
+      paramLabel = "N",
+      description =
+          "Flush when the memory tables take this much, and refuse writes at a third more."
+              + " Default: 30%% of the heap.")
+  private @Nullable Integer flushMemoryMib;
+
+  @Option(
+      names = "--flush-log-mb",
+      paramLabel = "N",
+      description =
+          "Flush when the log is this long, and refuse writes at twice that."
+              + " Default: the size of the heap, at most 2048.")
+  private @Nullable Integer flushLogMib;
+
+  @Option(
+      names = "--flush-shard-mb",
+      paramLabel = "N",
+      description =
+          "Flush a shard that has this much in the log, and refuse its writes at four times that."
+              + " Default: a sixteenth of the heap, at most 64.")
+  private @Nullable Integer flushShardMib;
+
+  @Option(
+      names = "--flush-age-s",
+      paramLabel = "N",
+      description = "Flush a shard whose oldest unflushed edit is this old. Default: 1800.")
+  private @Nullable Integer flushAgeSeconds;
+
+  @Override
+  void start(GrpcNetwork network, NodeProcess process) {
+    ServerSettings settings = settings();
+    FileService storage = process.own(FileService.connect(catalog.members));
+    process.own(StorageServer.start(settings, Environment.system(), network, storage));
+  }
+
+  private ServerSettings settings() {
+    try {
+      var usual = ServerSettings.of(new Identity(name, rack, listen, advertised()), coordinators);
+      FlushThresholds flush = usual.flush();
+      return usual
+          .withLease(Duration.ofMillis(leaseMillis))
+          .withFlush(
+              new FlushThresholds(
+                  bytes(flushMemoryMib, flush.memoryBytes()),
+                  bytes(flushLogMib, flush.logBytes()),
+                  bytes(flushShardMib, flush.shardBytes()),
+                  flushAgeSeconds == null ? flush.age() : Duration.ofSeconds(flushAgeSeconds)));
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(requireNonNullElse(e.getMessage(), e.toString()));
+    }
+  }
+
+  private static long bytes(@Nullable Integer mib, long otherwise) {
+    return mib == null ? otherwise : (long) mib << 20;
+  }
+}
