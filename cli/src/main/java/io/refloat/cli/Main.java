@@ -9,6 +9,7 @@ import io.refloat.cli.data.IncrementCommand;
 import io.refloat.cli.data.PutCommand;
 import io.refloat.cli.data.ScanCommand;
 import io.refloat.cli.drill.BenchCommand;
+import io.refloat.cli.drill.DemoCommand;
 import io.refloat.cli.drill.DrillCommand;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
     description = "A wide-column store that brings a lost rack's shards back.",
     footer = "refloat cluster up",
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       StatusCommand.class,
       TableCommand.class,

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,11 @@ public final class DrillRun {
   /** Like {@link #step}, for what changes too often to be logged. */
   public void progress(String line) {
     observer.progress(line);
+  }
+
+  /** The shape of the user's cluster if they gave one, and otherwise the drill's own. */
+  public ClusterShape shapeOr(Supplier<ClusterShape> own) {
+    return venue instanceof Given(LocalCluster given) ? given.layout().shape() : own.get();
   }
 
   /** A cluster that serves: a throwaway one of {@code shape}, unless the user gave their own. */

@@ -11,5 +11,10 @@ import picocli.CommandLine.Command;
           + " loose on one of yours."
     },
     footer = "refloat drill storage",
-    subcommands = {StorageDrillCommand.class})
+    subcommands = {
+      RackLossCommand.class,
+      ZombieCommand.class,
+      SteadyCommand.class,
+      StorageDrillCommand.class
+    })
 public final class DrillCommand {}

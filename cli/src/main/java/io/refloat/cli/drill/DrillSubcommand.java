@@ -33,6 +33,11 @@ public abstract class DrillSubcommand extends Subcommand {
   /** The drill, set up as its own options say. One with shapes offers them as {@code --shape}. */
   protected abstract Drill drill();
 
+  /** The result for people to read. */
+  protected String text(Verdict verdict) {
+    return FigureText.of(resultOf(verdict));
+  }
+
   @Override
   protected final void run() throws IOException {
     Drill drill = drill();
@@ -42,8 +47,7 @@ public abstract class DrillSubcommand extends Subcommand {
             : new DrillRun.Scratch(scratch);
     output().note("Seed " + seed);
     Verdict verdict = new DrillRun(seed, venue, new Terminal(output())).judge(drill);
-    ObjectNode result = resultOf(verdict);
-    output().result(result, () -> FigureText.of(result));
+    output().result(resultOf(verdict), () -> text(verdict));
     if (!verdict.ok()) {
       String logs = verdict.logs().isEmpty() ? "" : " (see " + verdict.logs().getLast() + ")";
       throw new CommandFailure(

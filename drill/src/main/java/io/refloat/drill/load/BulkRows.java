@@ -26,9 +26,6 @@ import java.util.stream.LongStream;
  * bits for each say whether it was acknowledged or refused, and scans are checked against those.
  */
 final class BulkRows {
-  private static final int BATCH_ROWS = 1_000;
-  private static final int THREADS = 32;
-
   private final Environment environment;
   private final Table table;
   private final Ledger ledger;
@@ -43,10 +40,16 @@ final class BulkRows {
   }
 
   /** Returns how many rows were acknowledged, and throws if a whole batch fails. */
-  long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes) throws InterruptedException {
+  long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes, Writers writers)
+      throws InterruptedException {
     Written written = begin(groups, rowsEach, rowBytes);
-    int batches = Math.ceilDiv(written.fill.size(), BATCH_ROWS);
-    Workers.run(environment, "fill", Math.min(THREADS, batches), batches, written::sendBatch);
+    int batches = Math.ceilDiv(written.fill.size(), writers.batchRows());
+    Workers.run(
+        environment,
+        "fill",
+        Math.min(writers.threads(), batches),
+        batches,
+        batch -> written.sendBatch(batch, writers.batchRows()));
     written.settled = true;
     return written.acknowledged.cardinality();
   }
@@ -83,10 +86,10 @@ final class BulkRows {
       this.format = new RowFormat(rowBytes);
     }
 
-    void sendBatch(int batch) {
-      long from = (long) batch * BATCH_ROWS;
+    void sendBatch(int batch, int batchRows) {
+      long from = (long) batch * batchRows;
       int[] numbers =
-          LongStream.range(from, Math.min(from + BATCH_ROWS, fill.size()))
+          LongStream.range(from, Math.min(from + batchRows, fill.size()))
               .mapToInt(fill::numberAtTurn)
               .toArray();
       List<RowChange> changes =

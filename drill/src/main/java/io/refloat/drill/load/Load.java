@@ -127,7 +127,12 @@ public final class Load implements AutoCloseable {
    */
   public long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes)
       throws InterruptedException {
-    return bulk.fill(groups, rowsEach, rowBytes);
+    return fill(groups, rowsEach, rowBytes, Writers.BATCHED);
+  }
+
+  public long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes, Writers writers)
+      throws InterruptedException {
+    return bulk.fill(groups, rowsEach, rowBytes, writers);
   }
 
   /** Starts the plan's open-loop traffic. Called at most once. */

@@ -37,6 +37,10 @@ public record LoadPlan(
     return new LoadPlan(seed, table, shards, writesPerSecond, writes, rowBytes, historyFile);
   }
 
+  public LoadPlan withWritesPerSecond(int rate) {
+    return new LoadPlan(seed, table, shards, rate, writesPerRead, rowBytes, historyFile);
+  }
+
   public LoadPlan withRowBytes(int bytes) {
     return new LoadPlan(seed, table, shards, writesPerSecond, writesPerRead, bytes, historyFile);
   }

@@ -1,0 +1,80 @@
+package io.refloat.cli.drill;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.Verdict;
+import io.refloat.drill.rackloss.RackLossDrill;
+import io.refloat.drill.rackloss.RackLossDrill.Event;
+import io.refloat.drill.rackloss.RackLossFigures;
+import io.refloat.drill.rackloss.RackLossPlan;
+import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
+import io.refloat.drill.stage.Shape;
+import io.refloat.drill.stage.Units;
+import io.refloat.localcluster.Node;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code refloat demo}: the rack-loss drill at its smallest, told as a story. */
+@Command(
+    name = "demo",
+    description = {
+      "See the main job on a throwaway cluster, in under a minute.",
+      "A rack goes silent under traffic, the coordinator is killed while it recovers, the shards"
+          + " come back, and every acknowledged write is checked."
+    },
+    footer = "refloat demo")
+public final class DemoCommand extends DrillSubcommand {
+  private static final int BAR_COLUMNS = 40;
+
+  private int shown = -1;
+
+  @Override
+  protected Drill drill() {
+    output().note("Starting a cluster of " + Shape.TINY.cluster() + ", and writing to it.");
+    return new RackLossDrill(
+        RackLossPlan.of(Shape.TINY).with(CoordinatorFate.KILLED_IN_MID_RECOVERY), this::tell);
+  }
+
+  private void tell(Event event) {
+    switch (event) {
+      case Event.RackLost(String rack, List<Node> nodes, int orphans) ->
+          output().note("%s goes silent, with %s and %d shards.".formatted(rack, nodes, orphans));
+      case Event.CoordinatorKilled(Node node, int offline) ->
+          output()
+              .note(
+                  "The recovery has begun. Killing %s, the active one, with %d shards offline."
+                      .formatted(node, offline));
+      case Event.ShardsBack(int back, int orphans, Duration sinceFault) -> {
+        if (back != shown) {
+          shown = back;
+          int full = BAR_COLUMNS * back / orphans;
+          String bar = "#".repeat(full) + ".".repeat(BAR_COLUMNS - full);
+          output()
+              .note(
+                  "  %5.2f s  %s  %d of %d back"
+                      .formatted(Units.seconds(sinceFault), bar, back, orphans));
+        }
+      }
+    }
+  }
+
+  @Override
+  protected String text(Verdict verdict) {
+    if (!verdict.ok()) {
+      return super.text(verdict);
+    }
+    Drill.Findings findings = verdict.findings().orElseThrow();
+    var figures = (RackLossFigures) findings.figures();
+    return """
+    Blackout: %.2f s from the fault, %.2f s from its detection.
+    %,d edits were replayed. Requests for other shards took %.0f ms at p99 meanwhile.
+    All %,d acknowledged writes were checked: none was lost or applied twice.\
+    """
+        .formatted(
+            figures.blackoutFromFaultS(),
+            figures.blackoutFromDetectionS(),
+            figures.unflushedEdits(),
+            figures.bystanderP99Ms(),
+            findings.acknowledgedWrites());
+  }
+}

@@ -1,0 +1,71 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.stage.Shape;
+import io.refloat.drill.stage.Stage;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
+import io.refloat.localcluster.Tuning;
+import io.refloat.protocol.control.InspectReply;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Builds up unflushed log on servers, by writing to them while their flushes are held back. */
+final class Backlog {
+  /** Tidewell's cells are tiny: 20 million edits to 2 GB of log. */
+  private static final long EDITS_PER_MB_AT_TIDEWELL = Math.ceilDiv(20_000_000, 2_048);
+
+  private static final int ROUNDS = 10;
+
+  private final RackLossPlan plan;
+  private final Predicate<Node> carries;
+
+  Backlog(RackLossPlan plan, Predicate<Node> lost) {
+    this.plan = plan;
+    Predicate<Node> server = node -> node.role() == Role.SERVER;
+    this.carries = plan.shape() == Shape.SMALL ? server : server.and(lost);
+  }
+
+  /** The only settings that differ from the shipped ones: room for the log, and no flush of it. */
+  Tuning tuning() {
+    long roomMb = 2L * plan.logMb() + (plan.shape() == Shape.TINY ? 96 : 384);
+    return Tuning.DEFAULTS
+        .withJvmOptions(carries, "-Xmx" + 2 * roomMb + "m")
+        .withArguments(
+            carries,
+            "--flush-memory-mb=" + roomMb,
+            "--flush-log-mb=" + roomMb,
+            "--flush-shard-mb=" + roomMb);
+  }
+
+  /** Fills in rounds, each sized by what the rows so far have really taken in the log. */
+  void build(DrillRun run, Stage stage) throws InterruptedException {
+    List<Node> servers = stage.servers().stream().filter(carries).toList();
+    List<List<RowRange>> shards = servers.stream().map(stage::shardsOf).toList();
+    int rowBytes = plan.load(run.seed()).rowBytes();
+    long rows = wantedBytes() / rowBytes / 20 + 1;
+    for (int round = 0; round < ROUNDS && rows > 0; round++) {
+      run.step("writing %,d rows to each of %d servers".formatted(rows, servers.size()));
+      stage.load().fill(shards, rows, rowBytes);
+      if (servers.stream().map(stage::inspect).anyMatch(server -> server.getFlushes() > 0)) {
+        // Only on a cluster that was not started for the drill. The figures say what there was.
+        return;
+      }
+      rows = servers.stream().map(stage::inspect).mapToLong(this::rowsLacking).max().orElse(0);
+    }
+  }
+
+  private long rowsLacking(InspectReply server) {
+    boolean tiny = plan.shape() == Shape.TWENTIETH || plan.shape() == Shape.FULL;
+    long edits = server.getUnflushedEdits();
+    long wantedEdits = tiny ? plan.logMb() * EDITS_PER_MB_AT_TIDEWELL : 0;
+    long bytesPerEdit = Math.max(server.getUnflushedBytes() / Math.max(edits, 1), 1);
+    long bytesLacking = wantedBytes() - server.getUnflushedBytes();
+    return Math.max(wantedEdits - edits, Math.ceilDiv(bytesLacking, bytesPerEdit));
+  }
+
+  private long wantedBytes() {
+    return (long) plan.logMb() << 20;
+  }
+}

@@ -1,0 +1,63 @@
+package io.refloat.drill.stage;
+
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.Machine;
+import java.util.Locale;
+
+/** The sizes at which drills run. Each server has a file node beside it. */
+public enum Shape {
+  /** For a laptop, and for the tests. */
+  TINY(4, 4, 200, 2_000, 200, 16, 2),
+  /** As in the measurements of HBase. */
+  SMALL(4, 12, 1_200, 10_000, 200, 256, 24),
+  /** Gives each survivor of a lost rack the same work as at Tidewell. Needs 32 cores. */
+  TWENTIETH(15, 30, 12_000, 100_000, 64, 2_048, 64),
+  /** Tidewell itself. */
+  FULL(15, 600, 240_000, 2_000_000, 64, 2_048, 2_000);
+
+  private final int racks;
+  private final int servers;
+  private final int shards;
+  private final int writesPerSecond;
+  private final int rowBytes;
+  private final int logMb;
+  private final int memoryGib;
+
+  Shape(
+      int racks,
+      int servers,
+      int shards,
+      int writesPerSecond,
+      int rowBytes,
+      int logMb,
+      int memoryGib) {
+    this.racks = racks;
+    this.servers = servers;
+    this.shards = shards;
+    this.writesPerSecond = writesPerSecond;
+    this.rowBytes = rowBytes;
+    this.logMb = logMb;
+    this.memoryGib = memoryGib;
+  }
+
+  /** Fails, before anything has started, if the cluster cannot fit this machine. */
+  public ClusterShape cluster() {
+    long available = Machine.current().memoryMib() >> 10;
+    if (available < memoryGib * 9L / 10) {
+      throw new IllegalStateException(
+          "the shape '%s' needs about %d GiB of memory, and this machine has %d"
+              .formatted(name().toLowerCase(Locale.ROOT), memoryGib, available));
+    }
+    return new ClusterShape(racks, servers, servers, 2);
+  }
+
+  public LoadPlan load(long seed) {
+    return LoadPlan.of(seed, shards, writesPerSecond).withRowBytes(rowBytes);
+  }
+
+  /** The unflushed log of each lost server. */
+  public int logMb() {
+    return logMb;
+  }
+}
