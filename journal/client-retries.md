@@ -45,3 +45,10 @@ one off; silence, a reset or `UNCERTAIN` does not. A failure with a count of zer
 A scan's position is a key in the client, so a move or a death needs no special case, and files are pinned for one
 page only. The price is that a scan is no snapshot, and that a row too large for one reply cannot be read at one
 instant: it is an error, unless the caller asks for it in pieces.
+
+## What the independent check found
+
+Drop a table, create it again, read: the client said "table was dropped". It had sent the read by its old map, then
+learned of the new table, and refused to let a request in doubt pass from one table to its namesake. That is right
+for a write that may have been applied, but a read cannot have been, and a write's refusal may be on its way. Now a
+read goes on, and a write waits for its attempt to be answered.

@@ -69,7 +69,7 @@ public class RefloatException extends RuntimeException {
       return translated;
     }
     if (failure instanceof RequestFailure given) {
-      return of(codeOf(given.reason()), changes && given.mayHaveApplied(), given.getMessage());
+      return of(codeOf(given.reason()), given.mayHaveApplied(), given.getMessage());
     }
     Status status = Status.fromThrowable(failure);
     Code code = codeOf(status.getCode());

@@ -62,6 +62,11 @@ final class ScriptedCluster {
     return new Server(news.getServersCount() + 1);
   }
 
+  /** The next {@link #assign} is for a new table of the same name. */
+  void dropAndCreateTable() {
+    news.clearShards().setWhole(true).getSchemaBuilder().setId(news.getSchema().getId() + 1);
+  }
+
   /** Publishes one shard, which replaces whatever it overlaps. */
   void assign(long shard, String start, String end, Server owner) {
     news.setVersion(news.getVersion() + 1);

@@ -61,6 +61,30 @@ class WriteTest {
         });
   }
 
+  /** Hazard 8: a table is created again under its old name. */
+  @Test
+  void aWriteSentToADroppedTableGoesOnToItsNamesakeOnlyIfItWasRefused() {
+    for (Reason answer : List.of(Reason.NOT_SERVING, Reason.UNCERTAIN)) {
+      run(
+          (simulation, cluster, server) -> {
+            Table table = cluster.table();
+            table.write(put("warm"));
+            server.onChange = _ -> refusal(answer, 0);
+            server.node.pause();
+            CompletableFuture<WriteResult> write = table.writeAsync(put("a"));
+            Server heir = cluster.addServer();
+            cluster.dropAndCreateTable();
+            cluster.assign(2, "", "", heir);
+            simulation.driver().sleep(ofMillis(100));
+            server.node.resume();
+
+            simulation.await("the write ends", ofSeconds(1), write::isDone);
+            assertThat(write.isCompletedExceptionally()).isEqualTo(answer == Reason.UNCERTAIN);
+            assertThat(heir.changes()).hasSize(answer == Reason.UNCERTAIN ? 0 : 1);
+          });
+    }
+  }
+
   @Test
   void writesGoOnWhileTheCoordinatorIsAway() {
     run(

@@ -41,4 +41,8 @@ final class Request {
     this.body = body;
     this.bytes = body.getSerializedSize() + OVERHEAD_BYTES;
   }
+
+  boolean mayHaveApplied() {
+    return kind == Kind.WRITE && inDoubt > 0;
+  }
 }

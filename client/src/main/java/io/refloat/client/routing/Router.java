@@ -149,8 +149,11 @@ public final class Router implements AutoCloseable {
     if (route == null) {
       request.lastTrouble = "no coordinator said where the table is";
       map.waiting.add(request);
-    } else if (before != null && before.tableId != route.tableId && request.inDoubt > 0) {
-      giveUp(request, Reason.NO_SUCH_TABLE, "table '" + request.table + "' was dropped");
+    } else if (before != null && before.tableId != route.tableId && request.mayHaveApplied()) {
+      // It must not reach both the dropped table and its namesake. A refusal may yet clear it.
+      if (request.attempt == null) {
+        giveUp(request, Reason.NO_SUCH_TABLE, "table '" + request.table + "' was dropped");
+      }
     } else {
       request.route = route;
       route.requests.add(request);
@@ -246,7 +249,7 @@ public final class Router implements AutoCloseable {
     }
     if (refusal.getReason() == Refusal.Reason.FORGOTTEN) {
       long stamp = outstanding.stampAbove(refusal.getHorizon());
-      if (request.inDoubt > 0) {
+      if (request.mayHaveApplied()) {
         giveUp(request, Reason.FORGOTTEN, "the shard no longer remembers whether it was applied");
         return;
       }
@@ -290,7 +293,7 @@ public final class Router implements AutoCloseable {
 
   private void giveUp(Request request, Reason reason, String message) {
     if (end(request)) {
-      var failure = new RequestFailure(reason, message, request.inDoubt > 0);
+      var failure = new RequestFailure(reason, message, request.mayHaveApplied());
       afterTurn.add(() -> request.result.completeExceptionally(failure));
     }
   }
@@ -305,8 +308,10 @@ public final class Router implements AutoCloseable {
     outstanding.remove(request);
     if (request.route != null) {
       request.route.requests.remove(request);
-    } else if (maps.containsKey(request.table)) {
-      maps.get(request.table).waiting.remove(request);
+    }
+    ShardMap map = maps.get(request.table);
+    if (map != null) {
+      map.waiting.remove(request);
     }
     return true;
   }
@@ -346,12 +351,10 @@ public final class Router implements AutoCloseable {
     }
     maps.remove(map.table);
     for (Request request : map.forget()) {
-      if (request.number < askedBelow || request.inDoubt > 0) {
+      if (request.number < askedBelow) {
         giveUp(request, Reason.NO_SUCH_TABLE, "there is no table '" + map.table + "'");
       } else {
         // It came after the question did, perhaps for a table that has been created since.
-        request.route = null;
-        request.attempt = null;
         route(request);
       }
     }
