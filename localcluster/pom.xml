@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.refloat</groupId>
-      <artifactId>refloat-fileservice</artifactId>
+      <artifactId>refloat-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -46,8 +46,9 @@ build_in_turn() {
 record_startup_cache() {
   local build=$1
   "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -Xmx1g -XX:AOTCacheOutput="$build/refloat.aot" \
-    -cp "$build/lib/*" io.refloat.cli.Rehearsal >"$build/rehearsal.log" 2>&1 ||
+    -cp "$build/lib/*" io.refloat.cli.Rehearsal "$build/cluster" >"$build/rehearsal.log" 2>&1 ||
     echo "refloat: commands will start more slowly than they could; see $build/rehearsal.log"
+  rm -rf "$build/cluster"
 }
 
 # Keeps the latest, which a command may be about to start, and any that a process is running from.

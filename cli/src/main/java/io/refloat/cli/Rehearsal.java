@@ -3,22 +3,50 @@ package io.refloat.cli;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Run once by each build, so that the JVM can record which classes commands and nodes load, and
- * keep them ready in its start-up cache.
+ * A short life of a whole cluster inside one JVM. Each build runs it once, so that the JVM can
+ * record the classes that commands and nodes need, and keep them ready in its start-up cache.
  */
 final class Rehearsal {
+  private static final Duration LONGEST = Duration.ofMinutes(1);
+
   private Rehearsal() {}
 
-  public static void main(String[] arguments) {
+  /** Takes a folder, which the caller deletes afterwards. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Environment environment = Environment.system();
+    environment.after(LONGEST, () -> Runtime.getRuntime().halt(1));
     Logging.forCommand();
-    execute("--help");
-    execute("status", "--json", "--cluster", "127.0.0.1:1");
-    System.exit(0);
+    LocalCluster cluster =
+        LocalCluster.openOrCreate(Path.of(arguments[0]), ClusterShape.storageOnly(3, 3));
+    for (Node node : cluster.layout().nodes()) {
+      environment.startDedicated(node.name(), () -> execute(cluster, cluster.commandOf(node)));
+    }
+    try (var storage = FileService.connect(cluster.layout().catalog())) {
+      storage.createLog(new StoragePath("log")).append(new byte[1]).join();
+      storage.fenceLog(new StoragePath("log"));
+    }
+    for (String command : List.of("--help", "status", "status --json")) {
+      execute(cluster, List.of(command.split(" ", -1)));
+    }
+    Runtime.getRuntime().halt(0);
   }
 
-  private static void execute(String... arguments) {
-    new Commands(new Main(), Output.standard()).execute(arguments);
+  private static void execute(LocalCluster cluster, List<String> command) {
+    var words = new ArrayList<>(command);
+    words.add("--cluster=" + cluster.folder());
+    new Commands(new Main(), Output.standard()).execute(words.toArray(String[]::new));
   }
 }

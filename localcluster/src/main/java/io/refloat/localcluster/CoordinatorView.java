@@ -10,11 +10,9 @@ import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * What the coordinators say at one moment. Unlike a client it asks once, and never retries.
@@ -23,20 +21,16 @@ import java.util.concurrent.CompletableFuture;
  * @param status from the active one, if there is one
  */
 public record CoordinatorView(Map<Address, LocateReply> answers, Optional<ClusterStatus> status) {
-  /** Asks all at once, so that silent ones cost one {@code timeout} between them. */
   public static CoordinatorView ask(Network network, List<Address> coordinators, Duration timeout) {
-    var locating = new LinkedHashMap<Address, CompletableFuture<LocateReply>>();
-    var reporting = new LinkedHashMap<Address, CompletableFuture<ClusterStatus>>();
-    for (Address address : coordinators) {
-      var locate = LocateRequest.getDefaultInstance();
-      var report = GetStatusRequest.getDefaultInstance();
-      locating.put(address, network.call(address, AdminGrpc.getLocateMethod(), locate, timeout));
-      reporting.put(
-          address, network.call(address, AdminGrpc.getGetStatusMethod(), report, timeout));
-    }
+    var locate = LocateRequest.getDefaultInstance();
+    var report = GetStatusRequest.getDefaultInstance();
+    var locating =
+        new RollCall<>(network, coordinators, AdminGrpc.getLocateMethod(), locate, timeout);
+    var reporting =
+        new RollCall<>(network, coordinators, AdminGrpc.getGetStatusMethod(), report, timeout);
     return new CoordinatorView(
-        answered(locating),
-        answered(reporting).values().stream()
+        locating.answers(),
+        reporting.answers().values().stream()
             .max(Comparator.comparingLong(ClusterStatus::getGeneration)));
   }
 
@@ -53,14 +47,9 @@ public record CoordinatorView(Map<Address, LocateReply> answers, Optional<Cluste
     return status.map(ClusterStatus::getServersList).orElse(List.of());
   }
 
-  private static <T> Map<Address, T> answered(Map<Address, CompletableFuture<T>> calls) {
-    var answers = new LinkedHashMap<Address, T>();
-    calls.forEach(
-        (address, call) ->
-            call.thenApply(Optional::of)
-                .exceptionally(_ -> Optional.empty())
-                .join()
-                .ifPresent(answer -> answers.put(address, answer)));
-    return answers;
+  public boolean countsAsLive(Node server) {
+    return servers().stream()
+        .filter(known -> known.getState() == ServerStatus.State.LIVE)
+        .anyMatch(known -> known.getName().equals(server.name()));
   }
 }

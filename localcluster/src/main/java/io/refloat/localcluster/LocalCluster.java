@@ -92,6 +92,11 @@ public final class LocalCluster {
     return new NodeDisk(folder.data(node));
   }
 
+  /** The words after {@code refloat} that run {@code node}. */
+  public List<String> commandOf(Node node) {
+    return new NodeLauncher(folder, layout, tuning).arguments(node);
+  }
+
   /** Sets what this object starts nodes with from now on. It is not saved in the folder. */
   public void tune(Tuning tuning) {
     this.tuning = tuning;

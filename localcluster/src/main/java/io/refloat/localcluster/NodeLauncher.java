@@ -22,7 +22,6 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
     command.addAll(tuning.jvmOptionsOf(node));
     command.add(MAIN_CLASS);
     command.addAll(arguments(node));
-    command.addAll(tuning.argumentsOf(node));
     Process process =
         Jvm.detached(command)
             .directory(folder.home(node).toFile())
@@ -32,7 +31,7 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
     return new OsProcess(process.toHandle());
   }
 
-  private List<String> arguments(Node node) {
+  List<String> arguments(Node node) {
     var words = new ArrayList<>(List.of("run", node.role().label()));
     words.add("--name=" + node.name());
     words.add("--rack=" + node.rack());
@@ -44,6 +43,7 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
           case COORDINATOR -> List.<String>of();
           case SERVER -> List.of("--coordinators=" + joined(layout.coordinators()));
         });
+    words.addAll(tuning.argumentsOf(node));
     return words;
   }
 

@@ -1,15 +1,10 @@
 package io.refloat.localcluster;
 
-import io.refloat.environment.Environment;
-import io.refloat.fileservice.catalog.CatalogClient;
 import io.refloat.protocol.GrpcNetwork;
-import io.refloat.protocol.admin.ClusterStatus;
-import io.refloat.protocol.admin.ServerStatus;
-import io.refloat.protocol.files.CatalogStatus;
-import io.refloat.protocol.files.NodeInfo;
-import io.refloat.storage.StorageException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Tells whether a cluster serves, by asking its nodes. */
 final class Readiness implements AutoCloseable {
@@ -17,11 +12,9 @@ final class Readiness implements AutoCloseable {
 
   private final Layout layout;
   private final GrpcNetwork network = new GrpcNetwork();
-  private final CatalogClient catalog;
 
   Readiness(Layout layout) {
     this.layout = layout;
-    this.catalog = new CatalogClient(network, Environment.system(), layout.catalog());
   }
 
   /** The first thing that is not ready, or nothing if the cluster serves. */
@@ -29,46 +22,37 @@ final class Readiness implements AutoCloseable {
     return obstacleInStorage().or(this::obstacleInStore);
   }
 
+  @Override
+  public void close() {
+    network.close();
+  }
+
   private Optional<String> obstacleInStorage() {
-    CatalogStatus status;
-    try {
-      status = catalog.status(TIMEOUT);
-    } catch (StorageException e) {
+    Optional<CatalogView> catalog = CatalogView.ask(network, layout.catalog(), TIMEOUT);
+    if (catalog.isEmpty()) {
       return Optional.of("the catalog to elect a leader");
     }
-    if (!status.getMembersList().stream().allMatch(CatalogStatus.Member::getAlive)) {
-      return Optional.of("the catalog's members to join");
-    }
-    long alive = status.getFileNodesList().stream().filter(NodeInfo::getAlive).count();
-    long missing = layout.shape().fileNodes() - alive;
-    return missing > 0 ? Optional.of(missing + " file nodes to join") : Optional.empty();
+    Predicate<Node> heard = catalog.get()::hears;
+    return absent(Role.CATALOG, heard).or(() -> absent(Role.FILE_NODE, heard));
   }
 
   private Optional<String> obstacleInStore() {
     if (layout.coordinators().isEmpty()) {
       return Optional.empty();
     }
-    Optional<ClusterStatus> status =
-        CoordinatorView.ask(network, layout.coordinators(), TIMEOUT).status();
-    return status.isEmpty() ? Optional.of("an active coordinator") : obstacleIn(status.get());
+    CoordinatorView view = CoordinatorView.ask(network, layout.coordinators(), TIMEOUT);
+    if (view.status().isEmpty()) {
+      return Optional.of("a coordinator to become active");
+    }
+    int offline = layout.shape().servers() == 0 ? 0 : view.status().get().getOfflineShards();
+    return absent(Role.COORDINATOR, node -> view.answers().containsKey(node.address()))
+        .or(() -> absent(Role.SERVER, view::countsAsLive))
+        .or(() -> offline == 0 ? Optional.empty() : Optional.of(offline + " shards to open"));
   }
 
-  private Optional<String> obstacleIn(ClusterStatus status) {
-    long live =
-        status.getServersList().stream()
-            .filter(server -> server.getState() == ServerStatus.State.LIVE)
-            .count();
-    if (live < layout.shape().servers()) {
-      return Optional.of((layout.shape().servers() - live) + " servers to join");
-    }
-    if (status.getOfflineShards() > 0 && live > 0) {
-      return Optional.of(status.getOfflineShards() + " shards to open");
-    }
-    return Optional.empty();
-  }
-
-  @Override
-  public void close() {
-    network.close();
+  private Optional<String> absent(Role role, Predicate<Node> present) {
+    List<Node> absent = layout.withRole(role).stream().filter(present.negate()).toList();
+    String others = absent.size() > 1 ? " and " + (absent.size() - 1) + " more" : "";
+    return absent.stream().findFirst().map(first -> first + others + " to join");
   }
 }

@@ -6,6 +6,7 @@ import io.refloat.cli.cluster.StatusReport.Shards;
 import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Subcommand;
+import io.refloat.localcluster.CatalogView;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -13,6 +14,7 @@ import io.refloat.localcluster.OsProcess;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.ServerStatus;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Command;
     name = "status",
     description = {
       "Show the cluster's nodes, and how many shards and operations it has.",
-      "A node is live, joining, paused, unreachable or dead."
+      "A node is live, joining, paused, unreachable or dead; or just running, if those who would know more are down."
     },
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
 public final class StatusCommand extends Subcommand {
@@ -36,53 +38,61 @@ public final class StatusCommand extends Subcommand {
 
   @Override
   protected void run() {
-    StatusReport report =
-        switch (cluster()) {
-          case ClusterLocation.Local(var folder) -> ofLocal(LocalCluster.open(folder));
-          case ClusterLocation.Remote(var coordinators) -> ofRemote(coordinators);
-        };
-    output().result(report, report::text);
+    try (var network = new GrpcNetwork()) {
+      StatusReport report =
+          switch (cluster()) {
+            case ClusterLocation.Local(var folder) -> ofLocal(LocalCluster.open(folder), network);
+            case ClusterLocation.Remote(var coordinators) -> ofRemote(coordinators, network);
+          };
+      output().result(report, report::text);
+    }
   }
 
-  private static StatusReport ofLocal(LocalCluster local) {
+  private static StatusReport ofLocal(LocalCluster local, Network network) {
     local.refresh();
-    CoordinatorView view =
-        ask(
-            local.layout().withRole(Role.COORDINATOR).stream()
-                .filter(node -> local.process(node).filter(p -> !p.isPaused()).isPresent())
-                .map(Node::address)
-                .toList());
-    return report(local.layout().nodes().stream().map(node -> localNode(local, node, view)), view);
+    var view = CoordinatorView.ask(network, awake(local, Role.COORDINATOR), TIMEOUT);
+    Optional<CatalogView> catalog = CatalogView.ask(network, awake(local, Role.CATALOG), TIMEOUT);
+    return report(
+        local.layout().nodes().stream().map(node -> localNode(local, node, view, catalog)), view);
   }
 
-  private static NodeStatus localNode(LocalCluster local, Node node, CoordinatorView view) {
+  /** Asking a paused node would only cost the timeout. */
+  private static List<Address> awake(LocalCluster local, Role role) {
+    return local.layout().withRole(role).stream()
+        .filter(node -> local.process(node).filter(process -> !process.isPaused()).isPresent())
+        .map(Node::address)
+        .toList();
+  }
+
+  private static NodeStatus localNode(
+      LocalCluster local, Node node, CoordinatorView view, Optional<CatalogView> catalog) {
     Optional<OsProcess> process = local.process(node);
     return new NodeStatus(
         node.name(),
         node.role().label(),
         node.rack(),
-        process.map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view)).orElse("dead"),
+        process
+            .map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view, catalog))
+            .orElse("dead"),
         node.address().toString(),
         process.map(OsProcess::pid).orElse(null),
         local.disk(node).path().toString(),
         node.role() == Role.COORDINATOR ? isActive(node.address(), view) : null);
   }
 
-  private static String stateOfRunning(Node node, CoordinatorView view) {
-    return switch (node.role()) {
-      case CATALOG, FILE_NODE -> "live";
-      case COORDINATOR -> view.answers().containsKey(node.address()) ? "live" : "unreachable";
-      case SERVER ->
-          view.servers().stream()
-                  .filter(server -> server.getState() == ServerStatus.State.LIVE)
-                  .anyMatch(server -> server.getName().equals(node.name()))
-              ? "live"
-              : "joining";
-    };
+  private static String stateOfRunning(
+      Node node, CoordinatorView view, Optional<CatalogView> catalog) {
+    Optional<Boolean> joined =
+        switch (node.role()) {
+          case CATALOG, FILE_NODE -> catalog.map(leader -> leader.hears(node));
+          case COORDINATOR -> Optional.of(view.answers().containsKey(node.address()));
+          case SERVER -> view.status().map(_ -> view.countsAsLive(node));
+        };
+    return joined.map(yes -> yes ? "live" : "joining").orElse("running");
   }
 
-  private static StatusReport ofRemote(List<Address> coordinators) {
-    CoordinatorView view = ask(coordinators);
+  private static StatusReport ofRemote(List<Address> coordinators, Network network) {
+    var view = CoordinatorView.ask(network, coordinators, TIMEOUT);
     if (view.answers().isEmpty()) {
       throw new CommandFailure("no coordinator answers at " + coordinators);
     }
@@ -115,12 +125,6 @@ public final class StatusCommand extends Subcommand {
 
   private static boolean isActive(Address coordinator, CoordinatorView view) {
     return view.active().equals(Optional.of(coordinator));
-  }
-
-  private static CoordinatorView ask(List<Address> coordinators) {
-    try (var network = new GrpcNetwork()) {
-      return CoordinatorView.ask(network, coordinators, TIMEOUT);
-    }
   }
 
   private static StatusReport report(Stream<NodeStatus> nodes, CoordinatorView view) {

@@ -26,6 +26,9 @@ final class FileNodeCommand extends NodeCommand {
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
-    process.own(FileNode.start(new FileNodeSettings(name, rack, listen, dataDir, catalog.members)));
+    process.own(
+        FileNode.start(
+            new FileNodeSettings(name, rack, listen, dataDir, catalog.members)
+                .withAdvertised(advertised())));
   }
 }
