@@ -14,4 +14,12 @@ public interface CellCursor {
 
   /** No cell here is later than this, so a later tombstone hides all of them in its scope. */
   Sequence newest();
+
+  /**
+   * No put later than this has a lower timestamp than an earlier put here. So once a later
+   * tombstone hides one version of a column, it hides all of this cursor's that follow.
+   */
+  default Sequence newestBackdated() {
+    return newest();
+  }
 }

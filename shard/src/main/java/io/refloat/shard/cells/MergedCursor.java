@@ -66,6 +66,13 @@ public final class MergedCursor {
     }
   }
 
+  /** Moves past a put that {@code tombstone} hides, and maybe more that it hides in that column. */
+  public void nextAfterHidden(Sequence tombstone, StoredCell endOfColumn) {
+    Lane lane = lanes.removeLast();
+    boolean allHidden = lane.cursor.newestBackdated().isBefore(tombstone);
+    moved(lane, allHidden ? lane.cursor.seek(endOfColumn) : lane.cursor.next());
+  }
+
   private void moved(Lane lane, @Nullable StoredCell cell) {
     moves++;
     if (cell != null) {

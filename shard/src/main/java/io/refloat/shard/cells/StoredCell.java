@@ -157,6 +157,21 @@ public final class StoredCell implements Comparable<StoredCell> {
     return rowTo;
   }
 
+  /**
+   * Eight bytes of the row from {@code depth} on, padded with zeros: they sort as rows do, or tie.
+   */
+  public long rowBytesFrom(int depth) {
+    int from = rowFrom + depth;
+    if (from + Long.BYTES <= rowTo) {
+      return (long) ByteReader.LONGS.get(bytes, from);
+    }
+    long word = 0;
+    for (int i = from; i < from + Long.BYTES; i++) {
+      word = (word << Byte.SIZE) | (i < rowTo ? bytes[i] & 0xff : 0);
+    }
+    return word;
+  }
+
   public byte[] copyRow() {
     return Arrays.copyOfRange(bytes, rowFrom, rowTo);
   }

@@ -23,34 +23,24 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
       return null;
     }
     List<SortedFile> byAge =
-        files.stream().sorted(Comparator.comparing(SortedFile::newest)).toList();
+        files.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
     long newerBytes = byAge.stream().mapToLong(CompactionPlan::weight).sum();
     for (int from = 0; from + FEWEST_INPUTS <= byAge.size(); from++) {
       newerBytes -= weight(byAge.get(from));
       if (weight(byAge.get(from)) <= newerBytes) {
         List<SortedFile> inputs = byAge.subList(from, Math.min(byAge.size(), from + MOST_INPUTS));
-        return new CompactionPlan(inputs, reach(inputs, files));
+        return new CompactionPlan(inputs, Reach.of(inputs, files));
       }
     }
     return null;
   }
 
-  private static long weight(SortedFile file) {
-    return Math.max(file.ref().bytes(), SMALL_FILE_BYTES);
+  /** A file with no cells must not pass for the oldest, or it would drag all the others in. */
+  private static Sequence age(SortedFile file) {
+    return file.hasCells() ? file.newest() : file.checkpointAsOf();
   }
 
-  // Unflushed edits need no thought: for any one row they are later than all that is in files.
-  private static Reach reach(List<SortedFile> inputs, List<SortedFile> files) {
-    Sequence oldest = inputs.stream().map(SortedFile::oldest).reduce(Sequence.LAST, Sequence::min);
-    Sequence newest = inputs.getLast().newest();
-    List<SortedFile> notLater =
-        files.stream()
-            .filter(file -> !inputs.contains(file) && !newest.isBefore(file.oldest()))
-            .toList();
-    if (notLater.isEmpty()) {
-      return Reach.FROM_THE_START;
-    }
-    boolean allEarlier = notLater.stream().allMatch(file -> file.newest().isBefore(oldest));
-    return allEarlier ? Reach.UNBROKEN : Reach.SCATTERED;
+  private static long weight(SortedFile file) {
+    return Math.max(file.ref().bytes(), SMALL_FILE_BYTES);
   }
 }

@@ -54,6 +54,10 @@ public final class SortedFile {
     return footer.newest();
   }
 
+  public boolean hasCells() {
+    return !newest().isBefore(oldest());
+  }
+
   /** Known without reading the checkpoint. */
   public Sequence checkpointAsOf() {
     return footer.checkpointAsOf();

@@ -56,8 +56,9 @@ final class CellSorter {
   private boolean sortByDigit(int from, int to) {
     int depth = sharedPrefix(from, to);
     for (int i = from; i < to; i++) {
+      chunks.readRow(addresses[i], other);
       // The sign bit is flipped because the sort is of signed numbers.
-      keys[i] = ((digit(addresses[i], depth) << PLACE_BITS) | (i - from)) ^ Long.MIN_VALUE;
+      keys[i] = ((other.rowBytesFrom(depth) & ~PLACE_MASK) | (i - from)) ^ Long.MIN_VALUE;
     }
     Arrays.sort(keys, from, to);
     if (sameDigit(from, to - 1)) {
@@ -86,17 +87,6 @@ final class CellSorter {
       shared = differ < 0 ? shared : differ;
     }
     return shared;
-  }
-
-  /** The row's bytes from {@code depth} on, padded with zeros. */
-  private long digit(long address, int depth) {
-    chunks.readRow(address, other);
-    int start = other.rowFrom() + depth;
-    long digit = 0;
-    for (int i = start; i < start + DIGIT_BYTES; i++) {
-      digit = (digit << Byte.SIZE) | (i < other.rowTo() ? other.array()[i] & 0xff : 0);
-    }
-    return digit;
   }
 
   private boolean sameDigit(int a, int b) {

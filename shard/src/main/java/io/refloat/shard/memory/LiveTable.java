@@ -1,6 +1,7 @@
 package io.refloat.shard.memory;
 
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.edit.EditFormat;
@@ -15,15 +16,17 @@ import org.jspecify.annotations.Nullable;
  * The edits of one opening, indexed as they come by a skip list that lies in one array of ints. One
  * thread at a time adds, and readers never wait for it.
  *
- * <p>A node is its cell's chunk and position, and then a link for each of its levels. The head is
- * node 0, which as a link means the end. When the array grows it is copied, and a reader carries on
- * in the old one, which has every edit that it may see.
+ * <p>A node is its cell's chunk and position, the first bytes of its row (which spare most steps of
+ * a search a cache miss), and then a link for each of its levels. The head is node 0, which as a
+ * link means the end. When the array grows it is copied, and a reader carries on in the old one,
+ * which has every edit that it may see.
  */
 public final class LiveTable implements MemoryTable {
   private static final VarHandle LINKS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int CHUNK = 0;
   private static final int POSITION = 1;
-  private static final int FIRST_LINK = 2;
+  private static final int PREFIX = 2;
+  private static final int FIRST_LINK = 4;
   private static final int LEVELS = 13;
   private static final int HEAD = 0;
 
@@ -32,6 +35,7 @@ public final class LiveTable implements MemoryTable {
   private volatile int[] nodes = new int[FIRST_LINK + LEVELS];
   private volatile long heapBytes;
   private volatile long lastCounter;
+  private volatile long lastBackdated;
 
   // The writer's own.
   private final int[] path = new int[LEVELS];
@@ -39,6 +43,7 @@ public final class LiveTable implements MemoryTable {
   private final StoredCell scratch = new StoredCell();
   private int used = FIRST_LINK + LEVELS;
   private long cells;
+  private long highestTimestamp;
 
   public LiveTable(Epoch epoch) {
     this.epoch = epoch.value();
@@ -64,10 +69,23 @@ public final class LiveTable implements MemoryTable {
     list[node + CHUNK] = arena.lastChunk();
     list[node + POSITION] = position;
     EditFormat.readCell(arena.chunk(arena.lastChunk()), position, added);
+    noteTimestamp(added);
+    long prefix = added.rowBytesFrom(0);
+    list[node + PREFIX] = (int) (prefix >>> Integer.SIZE);
+    list[node + PREFIX + 1] = (int) prefix;
     search(list, added, scratch, path);
     for (int level = 0; level < height; level++) {
       list[node + FIRST_LINK + level] = list[path[level] + FIRST_LINK + level];
       LINKS.setRelease(list, path[level] + FIRST_LINK + level, node);
+    }
+  }
+
+  private void noteTimestamp(StoredCell cell) {
+    if (cell.kind() == Kind.PUT) {
+      if (cell.timestamp() < highestTimestamp) {
+        lastBackdated = cell.counter();
+      }
+      highestTimestamp = Math.max(highestTimestamp, cell.timestamp());
     }
   }
 
@@ -80,11 +98,12 @@ public final class LiveTable implements MemoryTable {
 
   /** Returns the first node not before {@code key}, and notes the last one before at each level. */
   private int search(int[] list, StoredCell key, StoredCell view, int @Nullable [] before) {
+    long prefix = key.rowBytesFrom(0);
     int node = HEAD;
     int notBefore = HEAD;
     for (int level = LEVELS - 1; level >= 0; level--) {
       int next = link(list, node, level);
-      while (next != HEAD && next != notBefore && compare(list, next, key, view) < 0) {
+      while (next != HEAD && next != notBefore && compare(list, next, prefix, key, view) < 0) {
         node = next;
         next = link(list, node, level);
       }
@@ -96,7 +115,13 @@ public final class LiveTable implements MemoryTable {
     return notBefore;
   }
 
-  private int compare(int[] list, int node, StoredCell key, StoredCell view) {
+  private int compare(int[] list, int node, long keyPrefix, StoredCell key, StoredCell view) {
+    long prefix =
+        ((long) list[node + PREFIX] << Integer.SIZE)
+            | Integer.toUnsignedLong(list[node + PREFIX + 1]);
+    if (prefix != keyPrefix) {
+      return Long.compareUnsigned(prefix, keyPrefix);
+    }
     return EditFormat.compare(arena.chunk(list[node + CHUNK]), list[node + POSITION], key, view);
   }
 
@@ -147,6 +172,11 @@ public final class LiveTable implements MemoryTable {
     @Override
     public Sequence newest() {
       return new Sequence(epoch, through);
+    }
+
+    @Override
+    public Sequence newestBackdated() {
+      return new Sequence(epoch, Math.min(through, lastBackdated));
     }
   }
 }

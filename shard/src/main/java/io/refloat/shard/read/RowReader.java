@@ -110,8 +110,12 @@ final class RowReader {
     while ((cell = cursor.current()) != null
         && cell.compareTo(end) < 0
         && cell.timestamp() >= part.lowestTimestamp()) {
+      if (cell.sequence().isBefore(deleted)) {
+        cursor.nextAfterHidden(deleted, end);
+        continue;
+      }
       // Of the puts at one timestamp the latest comes first, and replaces the others.
-      if (cell.timestamp() != previous && !cell.sequence().isBefore(deleted)) {
+      if (cell.timestamp() != previous) {
         previous = cell.timestamp();
         if (!plan.isTooNew(cell.timestamp())) {
           add(new Cell(column, cell.timestamp(), cell.copyValue()));

@@ -14,7 +14,7 @@ final class OutcomeRun {
   /** An outcome unpacked. Its stamp is the highest of its run. */
   record Entry(long number, long stamp, Outcome.Decided outcome) {}
 
-  private static final int FULL_BYTES = 384;
+  private static final int FULL_BYTES = 512;
   private static final long OVERHEAD_BYTES = 96;
 
   private final ByteWriter packed = new ByteWriter(16);
