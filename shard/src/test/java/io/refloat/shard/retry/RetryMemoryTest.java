@@ -1,0 +1,86 @@
+package io.refloat.shard.retry;
+
+import static io.refloat.shard.fixture.Words.APPLIED;
+import static io.refloat.shard.fixture.Words.counted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.shard.ShardSettings;
+import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RetryMemoryTest {
+  private static final long MINUTE = 60_000;
+
+  @Test
+  void aMinuteOfChangesBehindOneStalledRequestFitsAndThenGoes() {
+    var memory = new RetryMemory(ShardSettings.DEFAULT.retryMemoryBytes());
+    long changes = 6_000_000;
+    for (long number = 1; number <= changes; number++) {
+      memory.remember(new ChangeId(1, number, number / 100, 0), APPLIED);
+    }
+
+    assertThat(memory.heapBytes()).isLessThan(3 * changes);
+    assertThat(memory.recall(new ChangeId(1, 0, 0, 0))).isNull();
+    assertThat(memory.recall(new ChangeId(1, 1, 0, 0))).isEqualTo(APPLIED);
+    memory.remember(new ChangeId(1, changes + 1, MINUTE, changes + 1), APPLIED);
+    assertThat(memory.heapBytes()).isLessThan(500);
+  }
+
+  @Test
+  void aQuietClientIsForgottenOnlyWhenTheClockAndOtherStampsAgree() {
+    var memory = new RetryMemory(1 << 20);
+    var quiet = new ChangeId(1, 5, 1000, 5);
+    memory.remember(quiet, APPLIED);
+
+    memory.forgetOld(900 * MINUTE);
+    assertThat(memory.recall(quiet)).isEqualTo(APPLIED);
+    memory.remember(new ChangeId(2, 1, 900 * MINUTE, 0), APPLIED);
+    memory.forgetOld(2000);
+    assertThat(memory.recall(quiet)).isEqualTo(APPLIED);
+
+    memory.forgetOld(900 * MINUTE);
+    assertThat(memory.recall(quiet)).isEqualTo(new Outcome.Forgotten(1000));
+    assertThat(memory.recall(new ChangeId(1, 6, 1001, 5))).isNull();
+  }
+
+  /** Stamps are wild, numbers come out of order, and the memory is far too small. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aDecidedChangeIsNeverTakenForNew(long seed) {
+    var random = new SplittableRandom(seed);
+    long capacity = 8 << 10;
+    var memory = new RetryMemory(capacity);
+    List<ChangeId> decided = new ArrayList<>();
+    int remembered = 0;
+    for (long step = 100; step < 30_000; step++) {
+      long client = random.nextInt(4) == 0 ? random.nextLong(40) : 0;
+      long finishedBelow = client % 2 == 0 ? 0 : step - random.nextInt(100);
+      var id = new ChangeId(client, step ^ 21, step + random.nextInt(500), finishedBelow);
+      if (memory.recall(id) == null) {
+        memory.remember(id, counted(id.number()));
+        decided.add(id);
+      }
+      if (random.nextInt(500) == 0) {
+        byte[] encoded = memory.encode();
+        memory = random.nextBoolean() ? memory : new RetryMemory(capacity);
+        memory.absorb(encoded);
+      }
+      if (!decided.isEmpty()) {
+        ChangeId old = decided.get(Math.max(0, decided.size() - 1 - random.nextInt(3000)));
+        Outcome answer = memory.recall(old);
+        if (!(answer instanceof Outcome.Forgotten)) {
+          assertThat(answer).isEqualTo(counted(old.number()));
+          remembered++;
+        }
+      }
+      assertThat(memory.heapBytes()).isLessThanOrEqualTo(capacity);
+    }
+    assertThat(remembered).isBetween(1000, 29_000);
+  }
+}
