@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Measure one part of Refloat.",
     footer = "refloat bench storage",
-    subcommands = {StorageBenchCommand.class})
+    subcommands = {StorageBenchCommand.class, ProcedureBenchCommand.class})
 public final class BenchCommand {}
