@@ -6,6 +6,7 @@ import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogStatus;
@@ -36,6 +37,7 @@ final class Leader implements AutoCloseable {
   private final Address self;
   private final Environment environment;
   private final Liveness liveness;
+  private final Repair repair;
   private volatile boolean closed;
 
   Leader(
@@ -44,6 +46,7 @@ final class Leader implements AutoCloseable {
     this.self = settings.address();
     this.environment = environment;
     this.liveness = new Liveness(leadership);
+    this.repair = new Repair(leadership, self, settings.replaceAfter(), network, environment);
     environment.start("catalog-leader", this::tickUntilClosed);
   }
 
@@ -65,6 +68,7 @@ final class Leader implements AutoCloseable {
       throws InterruptedException, ExecutionException, TimeoutException {
     NodeRecord node = Wire.from(heartbeat.getNode());
     environment.await(liveness.heard(node), PATIENCE);
+    heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
     return NodeHeartbeatReply.getDefaultInstance();
   }
 
@@ -81,7 +85,12 @@ final class Leader implements AutoCloseable {
     }
     CatalogState state = confirmedState();
     state.nodes().all().forEach(node -> status.addFileNodes(Wire.of(node)));
-    return status.setNames(state.namespace().size()).build();
+    Repair.Progress progress = environment.await(repair.progress(), PATIENCE);
+    return status
+        .setNames(state.namespace().size())
+        .setUnderReplicated(progress.underReplicated())
+        .setSurveying(progress.surveying())
+        .build();
   }
 
   ReplaceMemberReply replace(ReplaceMemberRequest request)
@@ -108,6 +117,7 @@ final class Leader implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    repair.close();
   }
 
   private CompletableFuture<Boolean> hasJoined(Address member) {

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Names a segment for ever. The era says when the catalog stops waiting to hear of it. */
-public record SegmentId(int era, long random) {
+public record SegmentId(int era, long random) implements Comparable<SegmentId> {
   private static final Pattern TEXT = Pattern.compile("[0-9a-f]{8}-[0-9a-f]{16}");
 
   public static SegmentId of(Id id) {
@@ -25,6 +25,12 @@ public record SegmentId(int era, long random) {
 
   public Id toProto() {
     return Id.newBuilder().setEra(era).setRandom(random).build();
+  }
+
+  /** Oldest era first. */
+  @Override
+  public int compareTo(SegmentId other) {
+    return era != other.era ? Integer.compare(era, other.era) : Long.compare(random, other.random);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.refloat.fileservice.catalog.state.Entry.StoredFile;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.AddSegmentsRequest;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
@@ -59,13 +60,13 @@ public interface Change {
 
   private static Change createLog(CreateLogRequest request) {
     String path = Wire.path(request.getPath());
-    var log = new StoredLog(Wire.from(request.getLog()), false, 0, List.of());
+    var log = new StoredLog(SegmentId.of(request.getLog()), false, 0, List.of());
     return state -> reply(state.namespace().create(path, log));
   }
 
   private static Change addSegments(AddSegmentsRequest request) {
     String path = Wire.path(request.getPath());
-    EntryId log = Wire.from(request.getLog());
+    SegmentId log = SegmentId.of(request.getLog());
     List<Open> segments = request.getSegmentsList().stream().map(Wire::open).toList();
     long distinct =
         segments.stream().map(Open::id).filter(id -> !id.equals(log)).distinct().count();
@@ -75,13 +76,13 @@ public interface Change {
 
   private static Change fence(FenceRequest request) {
     String path = Wire.path(request.getPath());
-    EntryId idIfFree = Wire.from(request.getIdIfFree());
+    SegmentId idIfFree = SegmentId.of(request.getIdIfFree());
     return state -> replyWithLog(state.namespace().fence(path, idIfFree), state, path);
   }
 
   private static Change seal(SealRequest request) {
     String path = Wire.path(request.getPath());
-    EntryId log = Wire.from(request.getLog());
+    SegmentId log = SegmentId.of(request.getLog());
     List<Sealed> seals = request.getSegmentsList().stream().map(Wire::sealed).toList();
     return state -> {
       Outcome outcome = state.namespace().seal(path, log, seals);
@@ -91,14 +92,14 @@ public interface Change {
 
   private static Change trim(TrimRequest request) {
     String path = Wire.path(request.getPath());
-    EntryId log = Wire.from(request.getLog());
+    SegmentId log = SegmentId.of(request.getLog());
     Wire.require(request.getBefore() >= 0, "the entry to trim to is out of range");
     return state -> reply(state.namespace().trim(path, log, request.getBefore()));
   }
 
   private static Change delete(DeleteRequest request) {
     String path = Wire.path(request.getPath());
-    return state -> reply(state.namespace().delete(path, Wire.from(request.getId())));
+    return state -> reply(state.namespace().delete(path, SegmentId.of(request.getId())));
   }
 
   private static Change advanceGeneration(AdvanceGenerationRequest request) {
@@ -125,7 +126,7 @@ public interface Change {
   }
 
   private static Change moveCopies(MoveCopies request) {
-    EntryId id = Wire.from(request.getSegment());
+    SegmentId id = SegmentId.of(request.getSegment());
     List<String> expected = Wire.nodes(request.getExpectedList());
     List<String> nodes = Wire.nodes(request.getNodesList());
     Wire.require(!nodes.isEmpty(), "a segment cannot be moved to no node");

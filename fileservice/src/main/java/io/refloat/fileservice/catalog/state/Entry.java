@@ -2,19 +2,20 @@ package io.refloat.fileservice.catalog.state;
 
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.SegmentId;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** What a name stands for. */
 public sealed interface Entry {
-  EntryId id();
+  SegmentId id();
 
   List<StoredSegment> segments();
 
   /** An immutable file, which is one segment. */
   record StoredFile(Sealed content) implements Entry {
     @Override
-    public EntryId id() {
+    public SegmentId id() {
       return content.id();
     }
 
@@ -25,7 +26,7 @@ public sealed interface Entry {
   }
 
   /** A log, whose entries below {@code first} are trimmed. */
-  record StoredLog(EntryId id, boolean fenced, long first, List<StoredSegment> segments)
+  record StoredLog(SegmentId id, boolean fenced, long first, List<StoredSegment> segments)
       implements Entry {
     public List<Open> openSegments() {
       return segments.stream().filter(Open.class::isInstance).map(Open.class::cast).toList();
@@ -51,7 +52,7 @@ public sealed interface Entry {
               .filter(
                   segment ->
                       !(segment instanceof Sealed sealed)
-                          || (sealed.length() > 0 && sealed.end() > newFirst))
+                          || (!sealed.frames().isEmpty() && sealed.frames().end() > newFirst))
               .toList();
       return new StoredLog(id, fenced, newFirst, kept);
     }

@@ -4,6 +4,7 @@ import io.refloat.fileservice.catalog.state.CatalogState.Generation;
 import io.refloat.fileservice.catalog.state.Entry.StoredFile;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Segment;
@@ -43,7 +44,7 @@ public final class FrozenState implements AutoCloseable {
       totals = null;
     }
     namespace.readFrozenEntries(ENTRIES_PER_BLOCK).forEach(entry -> block.addNames(nameOf(entry)));
-    namespace.readFrozenDropped(ENTRIES_PER_BLOCK).forEach(id -> block.addDropped(Wire.of(id)));
+    namespace.readFrozenDropped(ENTRIES_PER_BLOCK).forEach(id -> block.addDropped(id.toProto()));
     boolean empty = !block.hasTotals() && block.getNamesCount() + block.getDroppedCount() == 0;
     return empty ? null : block.build();
   }
@@ -64,7 +65,7 @@ public final class FrozenState implements AutoCloseable {
 
   private static void restore(SnapshotBlock block, Namespace namespace) {
     block.getNamesList().forEach(name -> namespace.restore(name.getPath(), entryOf(name)));
-    block.getDroppedList().forEach(id -> namespace.restoreDropped(Wire.from(id)));
+    block.getDroppedList().forEach(id -> namespace.restoreDropped(SegmentId.of(id)));
   }
 
   private static Totals totalsOf(CatalogState state) {
@@ -108,7 +109,7 @@ public final class FrozenState implements AutoCloseable {
         name.setLog(Wire.of(log));
         log.openSegments().stream()
             .filter(Open::abandoned)
-            .forEach(segment -> name.addAbandoned(Wire.of(segment.id())));
+            .forEach(segment -> name.addAbandoned(segment.id().toProto()));
       }
     }
     return name.build();
@@ -121,7 +122,7 @@ public final class FrozenState implements AutoCloseable {
     Log log = name.getLog();
     List<StoredSegment> segments =
         log.getSegmentsList().stream().map(segment -> segmentOf(segment, name)).toList();
-    return new StoredLog(Wire.from(log.getId()), log.getFenced(), log.getFirst(), segments);
+    return new StoredLog(SegmentId.of(log.getId()), log.getFenced(), log.getFirst(), segments);
   }
 
   private static StoredSegment segmentOf(Segment segment, Name name) {

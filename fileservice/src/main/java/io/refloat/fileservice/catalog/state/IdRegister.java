@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.fileservice.segment.SegmentId;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,8 @@ final class IdRegister {
   /** More than one, so that forgetting keeps up; few, so that no change takes long. */
   private static final int FORGOTTEN_AT_A_TIME = 4;
 
-  private final Map<EntryId, String> paths;
-  private final FreezableMap<EntryId, Boolean> dropped = new FreezableMap<>();
+  private final Map<SegmentId, String> paths;
+  private final FreezableMap<SegmentId, Boolean> dropped = new FreezableMap<>();
   private int firstEra;
   private int era;
 
@@ -33,7 +34,7 @@ final class IdRegister {
     return era;
   }
 
-  FreezableMap<EntryId, Boolean> dropped() {
+  FreezableMap<SegmentId, Boolean> dropped() {
     return dropped;
   }
 
@@ -44,42 +45,42 @@ final class IdRegister {
     }
   }
 
-  @Nullable String pathOf(EntryId id) {
+  @Nullable String pathOf(SegmentId id) {
     return paths.get(id);
   }
 
-  boolean isUsable(EntryId id) {
+  boolean isUsable(SegmentId id) {
     return isOurs(id) && !hasExpired(id) && !paths.containsKey(id) && dropped.get(id) == null;
   }
 
   /** Whether the id is not registered, and never will be. */
-  boolean isGarbage(EntryId id) {
+  boolean isGarbage(SegmentId id) {
     return isOurs(id) && !paths.containsKey(id) && (hasExpired(id) || dropped.get(id) != null);
   }
 
   /** A catalog begins at a random era, so that it never collects what another catalog stored. */
-  boolean isOurs(EntryId id) {
+  boolean isOurs(SegmentId id) {
     return era > 0 && id.era() >= firstEra && id.era() <= era;
   }
 
-  void register(EntryId id, String path) {
+  void register(SegmentId id, String path) {
     paths.put(id, path);
   }
 
-  void drop(EntryId id) {
+  void drop(SegmentId id) {
     paths.remove(id);
     if (!hasExpired(id)) {
       dropped.put(id, true);
     }
     for (int i = 0; i < FORGOTTEN_AT_A_TIME; i++) {
-      Map.Entry<EntryId, Boolean> oldest = dropped.view().firstEntry();
+      Map.Entry<SegmentId, Boolean> oldest = dropped.view().firstEntry();
       if (oldest != null && hasExpired(oldest.getKey())) {
         dropped.remove(oldest.getKey());
       }
     }
   }
 
-  private boolean hasExpired(EntryId id) {
+  private boolean hasExpired(SegmentId id) {
     return id.era() < era - ERAS_UNTIL_EXPIRY;
   }
 }

@@ -4,6 +4,7 @@ import io.refloat.fileservice.catalog.state.Entry.StoredFile;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,8 +32,12 @@ public final class Namespace {
 
   /** Hears of changes as they are applied, and must not block. */
   public interface Watcher {
-    /** A segment has been sealed, or its copies have moved. */
-    void placed(Sealed segment);
+    /**
+     * A segment has been sealed, or its copies have moved.
+     *
+     * @param doubtful whether a node restarted while it was open, perhaps with an old disk
+     */
+    void placed(Sealed segment, boolean doubtful);
 
     /** A segment is gone for good. */
     void dropped(StoredSegment segment);
@@ -68,7 +73,7 @@ public final class Namespace {
     return page;
   }
 
-  public synchronized @Nullable StoredSegment segment(EntryId id) {
+  public synchronized @Nullable StoredSegment segment(SegmentId id) {
     String path = ids.pathOf(id);
     Entry entry = path == null ? null : entries.get(path);
     return entry == null
@@ -77,12 +82,12 @@ public final class Namespace {
   }
 
   /** Whether no copy of this segment can ever be needed. */
-  public synchronized boolean isGarbage(EntryId id) {
+  public synchronized boolean isGarbage(SegmentId id) {
     return ids.isGarbage(id);
   }
 
   /** Whether the id was made for this catalog, rather than for an earlier or another one. */
-  public synchronized boolean isOurs(EntryId id) {
+  public synchronized boolean isOurs(SegmentId id) {
     return ids.isOurs(id);
   }
 
@@ -115,7 +120,7 @@ public final class Namespace {
     return Outcome.OK;
   }
 
-  synchronized Outcome addSegments(String path, EntryId logId, List<Open> segments) {
+  synchronized Outcome addSegments(String path, SegmentId logId, List<Open> segments) {
     StoredLog log = logOf(path, logId);
     if (log == null || log.fenced()) {
       segments.forEach(this::refuse);
@@ -129,7 +134,7 @@ public final class Namespace {
     return Outcome.OK;
   }
 
-  synchronized Outcome fence(String path, EntryId idIfFree) {
+  synchronized Outcome fence(String path, SegmentId idIfFree) {
     return switch (entries.get(path)) {
       case null -> create(path, new StoredLog(idIfFree, true, 0, List.of()));
       case StoredFile _ -> Outcome.ALREADY_EXISTS;
@@ -140,18 +145,18 @@ public final class Namespace {
     };
   }
 
-  synchronized Outcome seal(String path, EntryId logId, List<Sealed> seals) {
+  synchronized Outcome seal(String path, SegmentId logId, List<Sealed> seals) {
     StoredLog log = logOf(path, logId);
     if (log == null) {
       return Outcome.NOT_FOUND;
     }
-    var byId = new HashMap<EntryId, StoredSegment>();
+    var byId = new HashMap<SegmentId, StoredSegment>();
     seals.forEach(seal -> byId.put(seal.id(), seal));
     store(path, log.changing(s -> s instanceof Open ? byId.getOrDefault(s.id(), s) : s).trim(0));
     return Outcome.OK;
   }
 
-  synchronized Outcome trim(String path, EntryId logId, long before) {
+  synchronized Outcome trim(String path, SegmentId logId, long before) {
     StoredLog log = logOf(path, logId);
     if (log == null || log.fenced()) {
       return Outcome.FENCED;
@@ -160,7 +165,7 @@ public final class Namespace {
     return Outcome.OK;
   }
 
-  synchronized Outcome delete(String path, EntryId id) {
+  synchronized Outcome delete(String path, SegmentId id) {
     Entry entry = entries.get(path);
     if (entry == null || !entry.id().equals(id)) {
       return Outcome.OK;
@@ -177,7 +182,7 @@ public final class Namespace {
   /**
    * Records where repair has put a sealed segment, unless it no longer lies on {@code expected}.
    */
-  synchronized Outcome moveCopies(EntryId id, List<String> expected, List<String> nodes) {
+  synchronized Outcome moveCopies(SegmentId id, List<String> expected, List<String> nodes) {
     String path = ids.pathOf(id);
     if (path == null || !(segment(id) instanceof Sealed old) || !old.nodes().equals(expected)) {
       return Outcome.NOT_FOUND;
@@ -216,7 +221,7 @@ public final class Namespace {
     }
   }
 
-  synchronized void restoreDropped(EntryId id) {
+  synchronized void restoreDropped(SegmentId id) {
     ids.dropped().put(id, true);
   }
 
@@ -233,7 +238,7 @@ public final class Namespace {
     return entries.readFrozen(limit);
   }
 
-  synchronized List<EntryId> readFrozenDropped(int limit) {
+  synchronized List<SegmentId> readFrozenDropped(int limit) {
     return ids.dropped().readFrozen(limit).stream().map(Map.Entry::getKey).toList();
   }
 
@@ -242,22 +247,22 @@ public final class Namespace {
     ids.dropped().thaw();
   }
 
-  private @Nullable StoredLog logOf(String path, EntryId id) {
+  private @Nullable StoredLog logOf(String path, SegmentId id) {
     return entries.get(path) instanceof StoredLog log && log.id().equals(id) ? log : null;
   }
 
   /** Replaces what a name stands for, and deals with the segments that differ. */
   private void store(String path, Entry entry) {
-    var before = new LinkedHashMap<EntryId, StoredSegment>();
+    var before = new LinkedHashMap<SegmentId, StoredSegment>();
     Entry old = entries.get(path);
     if (old != null) {
       old.segments().forEach(segment -> before.put(segment.id(), segment));
     }
     restore(path, entry);
     for (StoredSegment segment : entry.segments()) {
-      boolean changed = !segment.equals(before.remove(segment.id()));
-      if (changed && watcher != null && segment instanceof Sealed sealed) {
-        watcher.placed(sealed);
+      StoredSegment earlier = before.remove(segment.id());
+      if (watcher != null && segment instanceof Sealed sealed && !sealed.equals(earlier)) {
+        watcher.placed(sealed, earlier instanceof Open open && open.abandoned());
       }
     }
     before.values().forEach(this::drop);

@@ -1,10 +1,12 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
 import java.util.List;
 
 /** A file's bytes, or a part of a log's, and the file nodes that hold them. */
 public sealed interface StoredSegment {
-  EntryId id();
+  SegmentId id();
 
   List<String> nodes();
 
@@ -14,20 +16,17 @@ public sealed interface StoredSegment {
    * @param tokens one for each of {@code nodes}
    * @param abandoned whether one of the nodes has restarted, so that no append can succeed any more
    */
-  record Open(EntryId id, List<String> nodes, List<Long> tokens, boolean abandoned)
+  record Open(SegmentId id, List<String> nodes, List<Long> tokens, boolean abandoned)
       implements StoredSegment {
     Open abandon() {
       return new Open(id, nodes, tokens, true);
     }
   }
 
-  /**
-   * A segment of {@code length} bytes, which hold the frames from {@code first} up to {@code end}.
-   */
-  record Sealed(EntryId id, List<String> nodes, long length, long first, long end)
-      implements StoredSegment {
+  /** A segment whose frames are settled for good. */
+  record Sealed(SegmentId id, List<String> nodes, FrameRange frames) implements StoredSegment {
     Sealed on(List<String> otherNodes) {
-      return new Sealed(id, otherNodes, length, first, end);
+      return new Sealed(id, otherNodes, frames);
     }
   }
 }

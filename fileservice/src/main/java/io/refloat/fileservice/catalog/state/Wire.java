@@ -4,12 +4,13 @@ import io.refloat.fileservice.catalog.state.Entry.StoredFile;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Extent;
-import io.refloat.protocol.files.Id;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Outcome;
@@ -32,10 +33,6 @@ public final class Wire {
     return new StoragePath(name).name();
   }
 
-  public static EntryId from(Id id) {
-    return new EntryId(id.getEra(), id.getRandom());
-  }
-
   public static NodeRecord from(NodeInfo node) {
     require(node.getAddress().length() <= StoragePath.MAX_LENGTH, "a node's address is too long");
     return new NodeRecord(
@@ -45,10 +42,6 @@ public final class Wire {
         node.getBoot(),
         node.getWritable(),
         node.getAlive());
-  }
-
-  public static Id of(EntryId id) {
-    return Id.newBuilder().setEra(id.era()).setRandom(id.random()).build();
   }
 
   public static NodeInfo of(NodeRecord node) {
@@ -63,24 +56,20 @@ public final class Wire {
   }
 
   public static Segment of(StoredSegment segment) {
-    var message = Segment.newBuilder().setId(of(segment.id()));
+    var message = Segment.newBuilder().setId(segment.id().toProto());
     for (int i = 0; i < segment.nodes().size(); i++) {
       long token = segment instanceof Open open ? open.tokens().get(i) : 0;
       message.addCopies(Copy.newBuilder().setNode(segment.nodes().get(i)).setToken(token));
     }
     if (segment instanceof Sealed sealed) {
-      message.setSealed(
-          Extent.newBuilder()
-              .setLength(sealed.length())
-              .setFirst(sealed.first())
-              .setEnd(sealed.end()));
+      message.setSealed(sealed.frames().toProto());
     }
     return message.build();
   }
 
   public static Log of(StoredLog log) {
     var message =
-        Log.newBuilder().setId(of(log.id())).setFenced(log.fenced()).setFirst(log.first());
+        Log.newBuilder().setId(log.id().toProto()).setFenced(log.fenced()).setFirst(log.first());
     log.segments().forEach(segment -> message.addSegments(of(segment)));
     return message.build();
   }
@@ -100,7 +89,7 @@ public final class Wire {
     require(!segment.hasSealed(), "a segment must be open when it is added to a log");
     require(segment.getCopiesCount() > 0, "an open segment has no copies");
     List<Long> tokens = segment.getCopiesList().stream().map(Copy::getToken).toList();
-    return new Open(from(segment.getId()), nodesOf(segment), tokens, false);
+    return new Open(SegmentId.of(segment.getId()), nodesOf(segment), tokens, false);
   }
 
   static Sealed sealed(Segment segment) {
@@ -110,12 +99,7 @@ public final class Wire {
         extent.getLength() >= 0 && extent.getFirst() >= 0 && extent.getFirst() <= extent.getEnd(),
         "a segment's extent is out of range");
     require(extent.getLength() == 0 || segment.getCopiesCount() > 0, "a segment has no copies");
-    return new Sealed(
-        from(segment.getId()),
-        nodesOf(segment),
-        extent.getLength(),
-        extent.getFirst(),
-        extent.getEnd());
+    return new Sealed(SegmentId.of(segment.getId()), nodesOf(segment), FrameRange.of(extent));
   }
 
   static List<String> nodes(List<String> names) {

@@ -1,0 +1,80 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.group.Leadership;
+import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.protocol.files.Outcome;
+import io.refloat.protocol.files.OutcomeReply;
+import io.refloat.protocol.files.group.Command;
+import io.refloat.protocol.files.group.MoveCopies;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Carries out remedies, each on a thread of its own. */
+record Copier(
+    Leadership leadership,
+    NodeCalls nodes,
+    InventorySchedule inventories,
+    Environment environment) {
+  private static final Logger log = LoggerFactory.getLogger(Copier.class);
+  private static final Duration CHECK_EVERY = Duration.ofMillis(500);
+  private static final int FAILURES_WORTH_A_WARNING = 5;
+
+  /** Starts the remedy, and tells {@code then} whether it succeeded. */
+  void apply(Remedy remedy, int earlierFailures, Consumer<Boolean> then) {
+    environment.start(
+        "catalog-copier",
+        () -> {
+          boolean succeeded = false;
+          try {
+            fetch(remedy);
+            succeeded = remedy.isInPlace() || list(remedy);
+          } catch (ExecutionException | TimeoutException e) {
+            log.atLevel(earlierFailures == FAILURES_WORTH_A_WARNING ? Level.WARN : Level.DEBUG)
+                .log("Cannot repair segment {}: {}", remedy.segment().id(), e.getMessage());
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          } finally {
+            then.accept(succeeded);
+          }
+        });
+  }
+
+  /** A fetch is throttled and may take minutes, so what ends the wait is its node's death. */
+  private void fetch(Remedy remedy)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    CompletableFuture<?> fetched = nodes.fetch(remedy);
+    while (true) {
+      try {
+        environment.await(fetched, CHECK_EVERY);
+        return;
+      } catch (TimeoutException e) {
+        NodeRecord target = leadership.state().nodes().named(remedy.target().name());
+        if (target == null || !target.alive() || !leadership.holds()) {
+          fetched.cancel(false);
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Has no timeout: until the change is settled, the new copy must not be taken for surplus. */
+  private boolean list(Remedy remedy) throws InterruptedException, ExecutionException {
+    var move =
+        MoveCopies.newBuilder()
+            .setSegment(remedy.segment().id().toProto())
+            .addAllExpected(remedy.segment().nodes())
+            .addAllNodes(remedy.nodesAfter());
+    var reply = (OutcomeReply) leadership.submit(Command.newBuilder().setMoveCopies(move)).get();
+    remedy.segment().nodes().stream()
+        .filter(node -> !remedy.nodesAfter().contains(node))
+        .forEach(inventories::followUp);
+    return reply.getOutcome() == Outcome.OK;
+  }
+}

@@ -1,0 +1,95 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.NodeTable;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Whose disk to compare with the catalog, and when: at once after a start of the node or the
+ * leader, or a spell of silence; again a little later, for what was in flight then; and otherwise
+ * every ten minutes. Thread-safe.
+ */
+final class InventorySchedule {
+  private static final Duration ROUTINE = Duration.ofMinutes(10);
+  private static final Duration LATEST_FOLLOW_UP = Duration.ofSeconds(30);
+  private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), LATEST_FOLLOW_UP);
+
+  private final Duration followUp;
+  private final Environment environment;
+  private final Map<String, Turn> turns = new HashMap<>();
+
+  /**
+   * The next inventory of one run of a node, of which {@code known} says whether it has had one.
+   */
+  private static final class Turn {
+    final long boot;
+    boolean known;
+    int failures;
+    long dueNanos;
+
+    Turn(long boot, long dueNanos) {
+      this.boot = boot;
+      this.dueNanos = dueNanos;
+    }
+  }
+
+  InventorySchedule(Duration replaceAfter, Environment environment) {
+    this.followUp = Collections.min(List.of(replaceAfter, LATEST_FOLLOW_UP));
+    this.environment = environment;
+  }
+
+  /** Up to {@code limit} nodes whose turn has come. Each must then be reported done or failed. */
+  synchronized List<NodeRecord> takeDue(NodeTable table, int limit) {
+    table.all().stream().filter(node -> !node.alive()).forEach(node -> turns.remove(node.name()));
+    List<NodeRecord> due =
+        table.all().stream()
+            .filter(node -> node.alive() && environment.nanos() - turnOf(node).dueNanos >= 0)
+            .sorted(Comparator.comparing(node -> turnOf(node).known))
+            .limit(limit)
+            .toList();
+    due.forEach(node -> turnOf(node).dueNanos = environment.nanos() + ROUTINE.toNanos());
+    return due;
+  }
+
+  synchronized void done(NodeRecord node) {
+    Turn turn = turnOf(node);
+    if (!turn.known) {
+      followUp(node.name());
+    }
+    turn.known = true;
+    turn.failures = 0;
+  }
+
+  synchronized void failed(NodeRecord node) {
+    Turn turn = turnOf(node);
+    turn.dueNanos = environment.nanos() + RETRIES.after(++turn.failures).toNanos();
+  }
+
+  synchronized void followUp(String node) {
+    Turn turn = turns.get(node);
+    long soon = environment.nanos() + followUp.toNanos();
+    if (turn != null && turn.dueNanos - soon > 0) {
+      turn.dueNanos = soon;
+    }
+  }
+
+  synchronized boolean knowsEveryLiveNode(NodeTable table) {
+    return table.all().stream().filter(NodeRecord::alive).allMatch(node -> turnOf(node).known);
+  }
+
+  private Turn turnOf(NodeRecord node) {
+    Turn turn = turns.get(node.name());
+    if (turn == null || turn.boot != node.boot()) {
+      turn = new Turn(node.boot(), environment.nanos());
+      turns.put(node.name(), turn);
+    }
+    return turn;
+  }
+}

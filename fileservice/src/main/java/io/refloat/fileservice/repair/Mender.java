@@ -1,0 +1,206 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.catalog.state.Namespace;
+import io.refloat.fileservice.catalog.state.StoredSegment;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.SegmentId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Decides what is repaired when. One thread does all of it, in {@link #work}, which never waits;
+ * the other methods only leave it a note. It holds the ids of the segments that are in trouble, and
+ * looks at the others only when they change, or in one slow pass when the fleet does.
+ */
+final class Mender {
+  private static final int AT_ONCE_ON_A_NODE = 3;
+  private static final int AT_ONCE = 128;
+  private static final int FAILURES_BEFORE_LEAVING_A_NODE = 3;
+  private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
+
+  private final Namespace namespace;
+  private final Environment environment;
+  private final FleetWatch watch;
+  private final Copier copier;
+  private final Signal wake;
+  private final Queue<Runnable> notes = new ConcurrentLinkedQueue<>();
+  private final Set<SegmentId> inHand = ConcurrentHashMap.newKeySet();
+  private final Set<SegmentId> underReplicated = new HashSet<>();
+  private final SequencedSet<SegmentId> urgent = new LinkedHashSet<>();
+  private final SequencedSet<SegmentId> waiting = new LinkedHashSet<>();
+  private final Map<SegmentId, Set<String>> suspects = new HashMap<>();
+  private final Map<SegmentId, Integer> failures = new HashMap<>();
+  private final Map<String, Integer> busyNodes = new HashMap<>();
+  private Fleet fleet;
+  private Sweep sweep;
+  private boolean sweepAgain;
+
+  Mender(Namespace namespace, FleetWatch watch, Copier copier, Signal wake) {
+    this.namespace = namespace;
+    this.watch = watch;
+    this.copier = copier;
+    this.environment = copier.environment();
+    this.wake = wake;
+    this.fleet = watch.current();
+    this.sweep = new Sweep(namespace);
+  }
+
+  void lookAt(SegmentId id) {
+    notes.add(() -> examine(id));
+  }
+
+  /** Has a copy verified, and made again if need be. One of an open segment waits for the seal. */
+  void suspect(SegmentId id, String node) {
+    notes.add(
+        () -> {
+          suspects.computeIfAbsent(id, _ -> new HashSet<>()).add(node);
+          examine(id);
+        });
+  }
+
+  /** Whether a new copy may be about to be listed. True from before its fetch until it is. */
+  boolean hasInHand(SegmentId id) {
+    return inHand.contains(id);
+  }
+
+  CompletableFuture<Repair.Progress> progress() {
+    var progress = new CompletableFuture<Repair.Progress>();
+    notes.add(
+        () -> {
+          noticeFleet();
+          boolean surveying = sweepAgain || !sweep.isOver();
+          progress.complete(new Repair.Progress(underReplicated.size(), surveying));
+        });
+    wake.raise();
+    return progress;
+  }
+
+  void work() {
+    noticeFleet();
+    for (Runnable note; (note = notes.poll()) != null; ) {
+      note.run();
+    }
+    if (sweep.isOver() && sweepAgain) {
+      sweep = new Sweep(namespace);
+      sweepAgain = false;
+    }
+    sweep.advance(
+        segment -> {
+          if (!Diagnosis.isPlainlyHealthy(segment, fleet)
+              || underReplicated.contains(segment.id())) {
+            examine(segment.id());
+          }
+        });
+    if (!watch.isQuietTime()) {
+      dispatch(urgent);
+      dispatch(waiting);
+    }
+  }
+
+  private void noticeFleet() {
+    Fleet now = watch.current();
+    sweepAgain |=
+        now.table().version() != fleet.table().version() || !now.gone().equals(fleet.gone());
+    fleet = now;
+  }
+
+  /** Brings the count up to date, and queues the segment if something can be done for it. */
+  private Optional<Remedy> examine(SegmentId id) {
+    if (inHand.contains(id)) {
+      return Optional.empty();
+    }
+    urgent.remove(id);
+    waiting.remove(id);
+    underReplicated.remove(id);
+    StoredSegment segment = namespace.segment(id);
+    suspects.computeIfPresent(
+        id,
+        (_, nodes) -> {
+          nodes.retainAll(segment == null ? List.of() : segment.nodes());
+          return nodes.isEmpty() ? null : nodes;
+        });
+    Optional<Remedy> remedy =
+        segment instanceof Sealed sealed ? diagnose(sealed) : Optional.empty();
+    if (remedy.isEmpty()) {
+      failures.remove(id);
+    }
+    return remedy;
+  }
+
+  private Optional<Remedy> diagnose(Sealed segment) {
+    SegmentId id = segment.id();
+    boolean mendingFails =
+        suspects.containsKey(id) && failures.getOrDefault(id, 0) >= FAILURES_BEFORE_LEAVING_A_NODE;
+    var diagnosis =
+        new Diagnosis(segment, fleet, suspects.getOrDefault(id, Set.of()), mendingFails);
+    if (diagnosis.isUnderReplicated()) {
+      underReplicated.add(id);
+    }
+    Optional<Remedy> remedy = diagnosis.remedy(environment.random());
+    remedy.ifPresent(found -> (found.sources().size() < 2 ? urgent : waiting).add(id));
+    return remedy;
+  }
+
+  /** A segment whose node is busy goes to the back, and a run of such ends the round. */
+  private void dispatch(SequencedSet<SegmentId> queue) {
+    int skips = Math.min(queue.size(), AT_ONCE);
+    while (skips > 0 && !queue.isEmpty() && inHand.size() < AT_ONCE) {
+      Optional<Remedy> remedy = examine(queue.removeFirst());
+      if (remedy.isEmpty()) {
+        continue;
+      }
+      if (busyNodes.getOrDefault(remedy.get().target().name(), 0) < AT_ONCE_ON_A_NODE) {
+        begin(remedy.get());
+      } else {
+        skips--;
+      }
+    }
+  }
+
+  private void begin(Remedy remedy) {
+    SegmentId id = remedy.segment().id();
+    String target = remedy.target().name();
+    urgent.remove(id);
+    waiting.remove(id);
+    inHand.add(id);
+    busyNodes.merge(target, 1, Integer::sum);
+    // Cleared now rather than on success, lest a report that comes in meanwhile be cleared with it.
+    suspects.getOrDefault(id, new HashSet<>()).remove(target);
+    copier.apply(
+        remedy,
+        failures.getOrDefault(id, 0),
+        succeeded -> {
+          notes.add(() -> end(remedy, succeeded));
+          wake.raise();
+        });
+  }
+
+  private void end(Remedy remedy, boolean succeeded) {
+    SegmentId id = remedy.segment().id();
+    inHand.remove(id);
+    busyNodes.merge(remedy.target().name(), -1, Integer::sum);
+    if (succeeded) {
+      failures.remove(id);
+      examine(id);
+      return;
+    }
+    if (remedy.isInPlace()) {
+      suspects.computeIfAbsent(id, _ -> new HashSet<>()).add(remedy.target().name());
+    }
+    environment.after(RETRIES.after(failures.merge(id, 1, Integer::sum)), () -> lookAt(id));
+  }
+}

@@ -1,0 +1,100 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.fileservice.catalog.state.Entry.StoredLog;
+import io.refloat.fileservice.catalog.state.Namespace;
+import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Seals the open segments that nobody else is going to, since only a sealed one can be repaired:
+ * those of a fence that was not finished, and those with a copy that is damaged or whose node has
+ * restarted or is gone. Sealing is safe at any time; a live writer moves to another segment.
+ */
+final class OpenSegments {
+  private static final Logger log = LoggerFactory.getLogger(OpenSegments.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private final Namespace namespace;
+  private final FleetWatch watch;
+  private final Address catalog;
+  private final Set<SegmentId> damaged = ConcurrentHashMap.newKeySet();
+  private Set<SegmentId> stuckLastRound = Set.of();
+
+  private record Stuck(String path, StoredLog log, List<Open> segments) {}
+
+  OpenSegments(Namespace namespace, FleetWatch watch, Address catalog) {
+    this.namespace = namespace;
+    this.watch = watch;
+    this.catalog = catalog;
+  }
+
+  void sealSoon(SegmentId id) {
+    damaged.add(id);
+  }
+
+  boolean areSettled() {
+    return stuck(_ -> true).isEmpty();
+  }
+
+  /** Writers and fencers do this sooner and better, so they get one round's grace. */
+  void sealStuck() {
+    damaged.removeIf(id -> !(namespace.segment(id) instanceof Open));
+    List<Stuck> overdue = stuck(stuckLastRound::contains);
+    stuckLastRound =
+        stuck(_ -> true).stream()
+            .flatMap(stuck -> stuck.segments().stream().map(Open::id))
+            .collect(Collectors.toSet());
+    if (!overdue.isEmpty()) {
+      try (FileService files = FileService.connect(List.of(catalog), PATIENCE)) {
+        overdue.forEach(stuck -> seal(files, stuck));
+      }
+    }
+  }
+
+  private static void seal(FileService files, Stuck stuck) {
+    try {
+      List<Segment> segments = stuck.segments().stream().map(Wire::of).toList();
+      files.seal(new StoragePath(stuck.path()), Wire.of(stuck.log()), segments);
+    } catch (StorageException e) {
+      log.debug("Cannot seal what is open in {} yet: {}", stuck.path(), e.getMessage());
+    }
+  }
+
+  private List<Stuck> stuck(Predicate<SegmentId> wanted) {
+    Fleet fleet = watch.current();
+    var found = new ArrayList<Stuck>();
+    for (String path : namespace.logsWithOpenSegments()) {
+      if (namespace.lookup(path) instanceof StoredLog stored) {
+        List<Open> segments =
+            stored.openSegments().stream()
+                .filter(open -> wanted.test(open.id()) && (stored.fenced() || isStuck(open, fleet)))
+                .toList();
+        if (!segments.isEmpty()) {
+          found.add(new Stuck(path, stored, segments));
+        }
+      }
+    }
+    return found;
+  }
+
+  private boolean isStuck(Open segment, Fleet fleet) {
+    return segment.abandoned()
+        || damaged.contains(segment.id())
+        || segment.nodes().stream().anyMatch(fleet::isGone);
+  }
+}

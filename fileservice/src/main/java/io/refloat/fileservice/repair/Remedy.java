@@ -1,0 +1,16 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import java.util.List;
+
+/**
+ * One step of a segment's repair: {@code target} gets a sound copy from {@code sources}, and the
+ * segment is then listed on {@code nodesAfter}.
+ */
+record Remedy(
+    Sealed segment, NodeRecord target, List<NodeRecord> sources, List<String> nodesAfter) {
+  boolean isInPlace() {
+    return nodesAfter.equals(segment.nodes());
+  }
+}

@@ -1,0 +1,139 @@
+package io.refloat.fileservice.repair;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.fileservice.catalog.group.Leadership;
+import io.refloat.fileservice.catalog.state.Namespace;
+import io.refloat.fileservice.catalog.state.StoredSegment;
+import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.HeldCopy;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Repair for one leader's term. It starts at once, and is soon over once closed. */
+public final class Repair implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Repair.class);
+
+  private final Namespace namespace;
+  private final Environment environment;
+  private final Mender mender;
+  private final Inventories inventories;
+  private final OpenSegments openSegments;
+  private final Garbage garbage;
+  private volatile boolean closed;
+
+  /**
+   * How much is left to do.
+   *
+   * @param surveying whether some change has yet to be looked at, so that the count may be too low
+   */
+  public record Progress(int underReplicated, boolean surveying) {}
+
+  /** The copies of a node that has been dead for {@code replaceAfter} are made again elsewhere. */
+  public Repair(
+      Leadership leadership,
+      Address catalog,
+      Duration replaceAfter,
+      Network network,
+      Environment environment) {
+    var nodes = new NodeCalls(network);
+    var fleet = new FleetWatch(leadership.state(), replaceAfter, environment);
+    var schedule = new InventorySchedule(replaceAfter, environment);
+    var menderHasWork = new Signal(environment);
+    this.namespace = leadership.state().namespace();
+    this.environment = environment;
+    this.mender =
+        new Mender(
+            namespace, fleet, new Copier(leadership, nodes, schedule, environment), menderHasWork);
+    this.inventories = new Inventories(leadership, nodes, schedule, mender, environment);
+    this.openSegments = new OpenSegments(namespace, fleet, catalog);
+    this.garbage = new Garbage(leadership.state(), nodes);
+    namespace.watch(new Changes());
+    repeat("repair", Duration.ofMillis(100), menderHasWork, mender::work);
+    repeat("inventory", Duration.ofMillis(100), new Signal(environment), inventories::takeDue);
+    repeat(
+        "open-segments", Duration.ofSeconds(1), new Signal(environment), openSegments::sealStuck);
+    repeat("garbage", Duration.ofMillis(200), new Signal(environment), garbage::deleteSome);
+  }
+
+  /** A node has found that its copy can serve no more than the given length. */
+  public void reportDamage(String node, HeldCopy copy) {
+    StoredSegment segment = namespace.segment(SegmentId.of(copy.getSegment()));
+    if (segment == null || !segment.nodes().contains(node)) {
+      return;
+    }
+    switch (segment) {
+      case Open open -> {
+        openSegments.sealSoon(open.id());
+        mender.suspect(open.id(), node);
+      }
+      case Sealed sealed -> {
+        if (copy.getLength() < sealed.frames().length()) {
+          mender.suspect(sealed.id(), node);
+        }
+      }
+    }
+  }
+
+  public CompletableFuture<Progress> progress() {
+    // In the order in which work is handed on, so that none is missed between two parts.
+    boolean looking = !openSegments.areSettled() || !inventories.areUpToDate();
+    return mender
+        .progress()
+        .thenApply(now -> new Progress(now.underReplicated(), looking || now.surveying()));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    namespace.watch(null);
+  }
+
+  private void repeat(String name, Duration pause, Signal wake, Chore chore) {
+    environment.start(
+        "catalog-" + name,
+        () -> {
+          try {
+            for (; !closed; wake.await(pause)) {
+              runLoudly(name, chore);
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
+  }
+
+  private static void runLoudly(String name, Chore chore) throws InterruptedException {
+    try {
+      chore.run();
+    } catch (RuntimeException e) {
+      log.error("A round of {} failed", name, e);
+    }
+  }
+
+  private interface Chore {
+    void run() throws InterruptedException;
+  }
+
+  private final class Changes implements Namespace.Watcher {
+    @Override
+    public void placed(Sealed segment, boolean doubtful) {
+      mender.lookAt(segment.id());
+      if (doubtful) {
+        segment.nodes().forEach(node -> mender.suspect(segment.id(), node));
+      }
+    }
+
+    @Override
+    public void dropped(StoredSegment segment) {
+      mender.lookAt(segment.id());
+      garbage.add(segment);
+    }
+  }
+}
