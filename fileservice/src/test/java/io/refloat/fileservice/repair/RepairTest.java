@@ -67,7 +67,11 @@ class RepairTest {
       service.awaitNodes();
       awaitRepaired(service);
 
-      List<Id> wereOpen = open.stream().map(Segment::getId).toList();
+      List<Id> wereOpen =
+          open.stream()
+              .filter(s -> service.holders(s).contains(rolledBack))
+              .map(Segment::getId)
+              .toList();
       assertThat(service.lookUp(LOG).getLog().getSegmentsList())
           .filteredOn(segment -> wereOpen.contains(segment.getId()))
           .isNotEmpty()
