@@ -43,6 +43,7 @@ public final class Stage implements AutoCloseable {
   private final Network network = new GrpcNetwork();
   private final RefloatClient client;
   private final Path history;
+  private final String table;
   private final Load load;
 
   public Stage(DrillRun run, LocalCluster cluster, LoadPlan plan) throws IOException {
@@ -51,7 +52,7 @@ public final class Stage implements AutoCloseable {
     client = RefloatClient.connect(cluster.layout().coordinators(), CLIENT);
     history = Files.createTempFile(cluster.folder(), "history", ".bin");
     run.step("creating a table of %,d shards".formatted(plan.shards()));
-    String table = "drill-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    table = "drill-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     load =
         Load.create(Environment.system(), client, plan.withTable(table).withHistoryFile(history));
   }
@@ -62,6 +63,11 @@ public final class Stage implements AutoCloseable {
 
   public Load load() {
     return load;
+  }
+
+  /** The name of the load's table. */
+  public String table() {
+    return table;
   }
 
   public Admin admin() {
