@@ -58,7 +58,7 @@ class LoadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2, 3, 19, 47, 61, 208})
   void aRightStorePassesThroughBadWeatherAndUnknownOutcomes(long seed) {
     run(
         seed,
