@@ -72,7 +72,8 @@ class ServerBenchmark {
       openAll(first, "first");
       write(first, 8, 50, 1_000); // warms up
       write(first, 8, 200, 1_000);
-      write(first, 64, 2_000, 1);
+      write(first, 64, 1_000, 1); // warms up
+      write(first, 64, 1_000, 1);
       write(first, 1, 2_000, 1);
       recover(first, heir);
     }
@@ -88,6 +89,7 @@ class ServerBenchmark {
   }
 
   private void write(StorageServer server, int clients, int requests, int batch) {
+    Duration cpuBefore = cpuTime();
     long start = environment.nanos();
     IntStream.range(0, clients)
         .mapToObj(
@@ -97,10 +99,20 @@ class ServerBenchmark {
                     client -> environment.start("client", client)))
         .toList()
         .forEach(CompletableFuture::join);
+    int changes = clients * requests * batch;
     double seconds = environment.since(start).toNanos() / 1e9;
     System.out.printf(
-        "%d clients, batches of %d: %.0f changes/s, %.2f ms a request%n",
-        clients, batch, clients * requests * batch / seconds, 1e3 * seconds / requests);
+        "%d clients, batches of %d: %.0f changes/s, %.2f ms a request, %.1f us of CPU a change%n",
+        clients,
+        batch,
+        changes / seconds,
+        1e3 * seconds / requests,
+        cpuTime().minus(cpuBefore).toNanos() / 1e3 / changes);
+  }
+
+  /** Of the clients too. */
+  private static Duration cpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 
   private void writeAsOneClient(StorageServer server, int requests, int batch) {

@@ -5,4 +5,8 @@ public record LogPosition(long entry, long offset) {
   public LogPosition orEarlier(LogPosition other) {
     return entry <= other.entry ? this : other;
   }
+
+  LogPosition after(int entryBytes) {
+    return new LogPosition(entry + 1, offset + entryBytes);
+  }
 }

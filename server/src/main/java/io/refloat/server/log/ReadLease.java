@@ -29,7 +29,7 @@ public final class ReadLease {
   public boolean confirm() {
     long age = log.nanosSinceProven();
     if (age >= lengthNanos) {
-      return log.commitFresh().awaitDurable();
+      return log.commitFresh().join();
     }
     if (age >= lengthNanos / 2 && !log.isAppending()) {
       log.commitFresh(); // so that a steady stream of reads never has to wait

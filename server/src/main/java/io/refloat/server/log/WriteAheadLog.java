@@ -6,26 +6,30 @@ import io.refloat.server.life.Lifetime;
 import io.refloat.shard.Edit;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Group commit. Edits of all shards gather in the open entry, and one thread sends it as soon as
- * few enough appends are outstanding: at once when the server is idle, and in ever larger entries
- * as it gets busier. A second thread applies the edits, in order, as they become durable. The first
- * append that fails ends the incarnation.
+ * Group commit. Edits of all shards join one queue, and one thread sends what has gathered there as
+ * soon as few enough appends are outstanding: at once when the server is idle, and in ever larger
+ * entries as it gets busier. A second thread applies the edits, in order, as they become durable.
+ * The first append that fails ends the incarnation.
  *
- * <p>The queues here are bounded by the requests in flight, each of which waits for its edits.
+ * <p>An entry is just edits back to back: each carries its length, checksum, epoch and counter. The
+ * queues here are bounded by the requests in flight, each of which waits for its edits.
  */
 public final class WriteAheadLog {
-  private static final int FULL_ENTRY_BYTES = 1 << 20;
+  /** The edit that fills an entry may run past this, but never past what storage allows. */
+  private static final int FULL_ENTRY_BYTES = 2 << 20;
+
   private static final int APPENDS_IN_FLIGHT = 2;
 
   /** An idle server appends too, or nobody would learn that it cannot. */
@@ -35,15 +39,11 @@ public final class WriteAheadLog {
   private final Lifetime lifetime;
   private final Environment environment;
   private final Signal work;
+  private final Queue<Edit> unsent = new ConcurrentLinkedQueue<>();
   private final Queue<Append> inFlight = new ConcurrentLinkedQueue<>();
-  private final BlockingQueue<LogEntry> unapplied = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Unapplied> unapplied = new LinkedBlockingQueue<>();
+  private volatile Entry next = new Entry(new LogPosition(0, 0));
   private volatile @Nullable Append lastAcknowledged;
-  private volatile boolean probeDue;
-
-  private final ReentrantLock lock = new ReentrantLock();
-  private final Queue<LogEntry> unsent = new ArrayDeque<>();
-  private volatile LogEntry open = new LogEntry(new LogPosition(0, 0));
-  private boolean openIsAwaited;
 
   public WriteAheadLog(LogWriter writer, Lifetime lifetime) {
     this.writer = writer;
@@ -55,23 +55,11 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Queues an edit behind every edit added before it, and never waits for storage. It is applied
-   * once it is durable, unless the lifetime ends first.
+   * Queues an edit behind every edit added before it. It is applied once it is durable, unless the
+   * lifetime ends first. Takes no lock.
    */
   public void add(Edit edit) {
-    lock.lock();
-    try {
-      if (lifetime.isOver()) {
-        return;
-      }
-      if (open.size() > 0 && open.size() + edit.bytes().length > FULL_ENTRY_BYTES) {
-        closeOpenEntry();
-        work.raise();
-      }
-      open.add(edit);
-    } finally {
-      lock.unlock();
-    }
+    unsent.add(edit);
   }
 
   /** Sends what has been added. A request calls this once, so that its edits share an entry. */
@@ -79,21 +67,20 @@ public final class WriteAheadLog {
     work.raise();
   }
 
-  /** Commits an entry, empty if need be, that is sent only after this call began. */
-  LogEntry commitFresh() {
-    lock.lock();
-    try {
-      openIsAwaited = true;
-      return open;
-    } finally {
-      lock.unlock();
-      work.raise();
-    }
+  /**
+   * Commits an entry, empty if need be, that is sent only after this call began. The result is true
+   * once it is durable, or false if the incarnation is over.
+   */
+  CompletableFuture<Boolean> commitFresh() {
+    Entry entry = next;
+    entry.awaited = true;
+    work.raise();
+    return entry.acknowledged;
   }
 
   /** No edit added after this call goes before the result. */
   public LogPosition end() {
-    return open.position();
+    return next.position;
   }
 
   /** How long ago the latest append that succeeded was sent. The log was not fenced then. */
@@ -106,7 +93,7 @@ public final class WriteAheadLog {
     return !inFlight.isEmpty();
   }
 
-  /** How long the oldest unacknowledged append has waited. Takes no lock. */
+  /** How long the oldest unacknowledged append has waited. */
   public Duration stalledFor() {
     Append oldest = inFlight.peek();
     return oldest == null ? Duration.ZERO : environment.since(oldest.sentNanos());
@@ -116,7 +103,7 @@ public final class WriteAheadLog {
   public void trim(LogPosition position) {
     Append last = lastAcknowledged;
     if (last != null) {
-      writer.trim(Math.min(position.entry(), last.position().entry() + 1));
+      writer.trim(Math.min(position.entry(), last.entry().position.entry() + 1));
     }
   }
 
@@ -124,54 +111,45 @@ public final class WriteAheadLog {
     try {
       probeNowAndThen();
       while (!lifetime.isOver()) {
-        for (LogEntry entry = takeDue(); entry != null; entry = takeDue()) {
-          send(entry);
+        if (inFlight.size() < APPENDS_IN_FLIGHT && (next.awaited || !unsent.isEmpty())) {
+          sendNext();
+        } else {
+          work.await();
         }
-        work.await();
       }
     } catch (StorageException e) {
       fail(e);
-    } catch (RuntimeException | Error e) {
-      lifetime.endByBug(e); // before stopping, which counts on nothing more being added
     } finally {
-      stop();
+      next.acknowledged.complete(false);
+      inFlight.forEach(append -> append.entry().acknowledged.complete(false));
+      writer.close();
     }
   }
 
   private void probeNowAndThen() {
     if (!lifetime.isOver()) {
-      probeDue = true;
-      work.raise();
+      commitFresh();
       environment.after(PROBE_EVERY, this::probeNowAndThen);
     }
   }
 
-  private @Nullable LogEntry takeDue() {
-    lock.lock();
-    try {
-      boolean wanted = open.size() > 0 || openIsAwaited || probeDue;
-      if (wanted && unsent.isEmpty() && inFlight.size() < APPENDS_IN_FLIGHT) {
-        closeOpenEntry();
-        probeDue = false;
-      }
-      return unsent.poll();
-    } finally {
-      lock.unlock();
+  private void sendNext() {
+    var edits = new ArrayList<Edit>();
+    int size = 0;
+    while (size < FULL_ENTRY_BYTES && !unsent.isEmpty()) {
+      edits.add(unsent.remove());
+      size += edits.getLast().bytes().length;
     }
-  }
+    ByteBuffer bytes = ByteBuffer.allocate(size);
+    edits.forEach(edit -> bytes.put(edit.bytes()));
 
-  private void closeOpenEntry() {
-    LogEntry closed = open;
-    unsent.add(closed);
-    unapplied.add(closed);
-    open = closed.next();
-    openIsAwaited = false;
-  }
-
-  private void send(LogEntry entry) {
-    var append = new Append(entry.position(), environment.nanos(), entry.acknowledged());
+    // The end moves after the edits are taken, and before the entry is sent. Trimming counts on the
+    // first of these, and the read lease on the second.
+    var append = new Append(next, environment.nanos());
     inFlight.add(append);
-    writer.append(entry.encode()).whenComplete((number, failure) -> settle(append, failure));
+    next = new Entry(append.entry().position.after(size));
+    unapplied.add(new Unapplied(edits, append.entry().acknowledged));
+    writer.append(bytes.array()).whenComplete((_, failure) -> settle(append, failure));
   }
 
   private void settle(Append append, @Nullable Throwable failure) {
@@ -181,13 +159,13 @@ public final class WriteAheadLog {
       fail(failure);
     }
     inFlight.remove(append);
-    append.acknowledged().complete(!lifetime.isOver());
+    append.entry().acknowledged.complete(!lifetime.isOver());
     work.raise();
   }
 
   private void applyUntilOver() throws InterruptedException {
-    for (LogEntry entry = unapplied.take(); entry.awaitDurable(); entry = unapplied.take()) {
-      entry.apply();
+    for (Unapplied sent = unapplied.take(); sent.acknowledged().join(); sent = unapplied.take()) {
+      sent.edits().forEach(Edit::apply);
     }
   }
 
@@ -195,19 +173,19 @@ public final class WriteAheadLog {
     lifetime.end("its log failed: " + failure.getMessage());
   }
 
-  /** Releases whoever waits for an entry. The open one stays open, and failed, for ever. */
-  private void stop() {
-    lock.lock();
-    try {
-      open.acknowledged().complete(false);
-      unsent.forEach(entry -> entry.acknowledged().complete(false));
-    } finally {
-      lock.unlock();
+  private static final class Entry {
+    final LogPosition position;
+    final CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
+
+    /** Somebody wants it sent, even with no edits. */
+    volatile boolean awaited;
+
+    Entry(LogPosition position) {
+      this.position = position;
     }
-    inFlight.forEach(append -> append.acknowledged().complete(false));
-    writer.close();
   }
 
-  private record Append(
-      LogPosition position, long sentNanos, CompletableFuture<Boolean> acknowledged) {}
+  private record Append(Entry entry, long sentNanos) {}
+
+  private record Unapplied(List<Edit> edits, CompletableFuture<Boolean> acknowledged) {}
 }
