@@ -1,6 +1,7 @@
 package io.refloat.protocol;
 
 import io.grpc.MethodDescriptor;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,8 +29,19 @@ public interface Network extends AutoCloseable {
   /** Whether a call failed to connect, so that its request certainly reached nobody. */
   static boolean neverSent(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof java.net.ConnectException) {
+      if (cause instanceof ConnectException) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the peer's machine answered that nothing listens there, which silence never proves. */
+  static boolean refused(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof ConnectException) {
+        // An attempt that timed out is a ConnectException too, and only the text tells them apart.
+        return String.valueOf(cause.getMessage()).contains("refused");
       }
     }
     return false;
