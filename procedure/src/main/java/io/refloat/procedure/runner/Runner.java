@@ -96,6 +96,14 @@ public final class Runner<S, C, E> implements AutoCloseable {
   }
 
   /**
+   * The same for one generation, as {@link #status} gave it. A standby that is still reading old
+   * logs may show a generation that is long over, and then this does nothing.
+   */
+  public void takeOverFrom(long generation) {
+    standby.hurry(generation);
+  }
+
+  /**
    * Completes after {@link #close}. Fails if the runner had to stop, as it does with a {@link
    * DamagedLogException}, or for a live procedure that it cannot decode.
    */

@@ -67,6 +67,11 @@ final class Standby<S, C, E> {
     }
   }
 
+  /** Takes over without waiting, if {@code generation} is the latest. For any thread. */
+  void hurry(long generation) {
+    knownDead.accumulateAndGet(generation, Math::max);
+  }
+
   /** Returns once this process has taken over. */
   Claim<S, C, E> awaitClaim() throws InterruptedException {
     try (Replica<S, C, E> replica = load()) {
