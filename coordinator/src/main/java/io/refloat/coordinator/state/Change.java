@@ -1,0 +1,91 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Everything that can happen to the cluster's state. New ids and epochs are not given here: they
+ * are taken from the state's counters when the change is applied, and so are the same in replay.
+ */
+public sealed interface Change {
+  /** Of a server's life, and of its recovery afterwards. */
+  sealed interface OfServer extends Change {}
+
+  /** Of a table as a whole. */
+  sealed interface OfTable extends Change {}
+
+  /** Of some shards. */
+  sealed interface OfShards extends Change {}
+
+  record ServerJoined(String name, String rack, Address address, long token, Duration lease)
+      implements OfServer {}
+
+  /** It has created its log, and may be given shards. */
+  record ServerReady(Incarnation server) implements OfServer {}
+
+  /** Orphans all of its shards, and ends their epochs. */
+  record ServerDied(Incarnation server, String cause, long micros) implements OfServer {}
+
+  record LogFenced(Incarnation server, long micros) implements OfServer {}
+
+  record LogPartSplit(Incarnation server, SplitPart part) implements OfServer {}
+
+  /** Hands each orphan its pieces of the log, which closes it, and makes the log garbage. */
+  record LogSplit(Incarnation server, long micros) implements OfServer {}
+
+  record RecoveryEnded(Incarnation server, long micros) implements OfServer {}
+
+  /** Adds a table that clients cannot see yet, with shards that are to be opened. */
+  record TableAdded(String name, List<Family> families, List<RowKey> splitKeys)
+      implements OfTable {}
+
+  record TablePublished(TableId table) implements OfTable {}
+
+  record TableAltered(TableId table, List<Family> set, List<String> dropped) implements OfTable {}
+
+  /** Every server that answers for the table has its latest schema. */
+  record SchemaSpread(TableId table) implements OfTable {}
+
+  /** Hides a table from clients, and wants all of its shards discarded. */
+  record TableRetired(TableId table) implements OfTable {}
+
+  /** Forgets a table that is at rest, and lets go of its files. */
+  record TableRemoved(TableId table) implements OfTable {}
+
+  record ShardWanted(ShardId shard, Goal goal) implements OfShards {}
+
+  /** Gives closed shards to a server, each with a new epoch. */
+  record ShardsAssigned(Incarnation server, List<ShardId> shards) implements OfShards {}
+
+  record ShardsAdvanced(Advance advance, List<ShardId> shards) implements OfShards {}
+
+  /** Replaces a shard at rest by two, which refer to its files and pieces of log. */
+  record ShardSplit(ShardId parent, RowKey key) implements OfShards {}
+
+  /** Replaces two neighbours at rest by one, which refers to the files and pieces of both. */
+  record ShardsMerged(ShardId lower, ShardId upper) implements OfShards {}
+
+  /** The next flush or compaction of the shard's current epoch. */
+  record FilesChanged(
+      ShardId shard,
+      List<SortedFile> added,
+      List<SortedFile> removed,
+      long flushedThrough,
+      boolean piecesFlushed)
+      implements OfShards {}
+
+  /** Files that no record names, and that nobody can report any more. */
+  record GarbageFound(List<String> paths) implements Change {}
+
+  record GarbageDeleted(List<String> paths) implements Change {}
+
+  /** The steps of an assignment that need no further data. */
+  enum Advance {
+    OPENED,
+    FLUSHED,
+    CLOSING,
+    CLOSED,
+    LEASE_ENDED
+  }
+}

@@ -1,0 +1,207 @@
+package io.refloat.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.procedure.Waker;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The durable state of the cluster. Only {@link #apply} changes it, at a cost that depends on the
+ * change and not on the size of the cluster. It belongs to one thread; others get an {@link Image}.
+ */
+public final class ClusterState {
+  private final Map<TableId, Table> tables = new HashMap<>();
+  private final Map<String, Table> tablesByName = new TreeMap<>();
+  private final Map<ShardId, Shard> shards = new HashMap<>();
+  private final Map<Incarnation, Set<ShardId>> shardsByServer = new HashMap<>();
+  private final Servers servers = new Servers();
+  private final Files files = new Files();
+  private long lastTable;
+  private long lastShard;
+  private long lastEpoch;
+  private long lastIncarnation;
+  private Waker waker = _ -> {};
+  private Waker observer = _ -> {};
+
+  /** The state of a new cluster. */
+  public ClusterState() {}
+
+  /** The state that {@code image} was taken of. */
+  public ClusterState(Image image) {
+    lastTable = image.counters().table();
+    lastShard = image.counters().shard();
+    lastEpoch = image.counters().epoch();
+    lastIncarnation = image.counters().incarnation();
+    image.recoveries().forEach(servers::put);
+    image.servers().forEach(servers::put);
+    image.tables().forEach(head -> add(new Table(head)));
+    image.shardsByVersion().forEach(this::index);
+    image.sharedFiles().forEach(files::add);
+    image.garbage().forEach(files::condemn);
+  }
+
+  /**
+   * Applies a change, and wakes the {@link ShardId} of each shard that it touches, the {@link
+   * Incarnation} of each server, and the name of each table whose map or schema it touches.
+   */
+  public void apply(Change change, Waker touched) {
+    waker = touched;
+    switch (change) {
+      case Change.OfServer ofServer -> new ServerChanges(this).apply(ofServer);
+      case Change.OfTable ofTable -> new TableChanges(this).apply(ofTable);
+      case Change.OfShards ofShards -> new ShardChanges(this).apply(ofShards);
+      case Change.GarbageFound found -> found.paths().forEach(files::condemn);
+      case Change.GarbageDeleted deleted -> deleted.paths().forEach(files::deleted);
+    }
+  }
+
+  /** Tells {@code next} of the same keys. It may take note, but not look at the state just then. */
+  public void observe(Waker next) {
+    observer = next;
+  }
+
+  /** Copies one reference for each shard, and none of their files. */
+  public Image image() {
+    return new Image(
+        counters(),
+        servers.all(),
+        servers.recoveries(),
+        tables().stream().map(Table::head).toList(),
+        new ArrayList<>(shards.values()),
+        new HashMap<>(files.shared()),
+        List.copyOf(files.garbage()));
+  }
+
+  public Counters counters() {
+    return new Counters(lastTable, lastShard, lastEpoch, lastIncarnation);
+  }
+
+  public Servers servers() {
+    return servers;
+  }
+
+  public Files files() {
+    return files;
+  }
+
+  /** In order of name, with those being created or dropped. */
+  public Collection<Table> tables() {
+    return Collections.unmodifiableCollection(tablesByName.values());
+  }
+
+  /** The table of that name, at whatever stage. */
+  public Optional<Table> tableNamed(String name) {
+    return Optional.ofNullable(tablesByName.get(name));
+  }
+
+  public Table table(TableId id) {
+    return requireNonNull(tables.get(id), "unknown table");
+  }
+
+  public Collection<Shard> shards() {
+    return Collections.unmodifiableCollection(shards.values());
+  }
+
+  public Optional<Shard> findShard(ShardId id) {
+    return Optional.ofNullable(shards.get(id));
+  }
+
+  public Shard shard(ShardId id) {
+    return requireNonNull(shards.get(id), "unknown shard");
+  }
+
+  /** The shards that a server has or may have open, or that wait for its log to be split. */
+  public Set<ShardId> shardsOn(Incarnation server) {
+    return Collections.unmodifiableSet(shardsByServer.getOrDefault(server, Set.of()));
+  }
+
+  TableId nextTableId() {
+    return new TableId(++lastTable);
+  }
+
+  ShardId nextShardId() {
+    return new ShardId(++lastShard);
+  }
+
+  Epoch nextEpoch() {
+    return new Epoch(++lastEpoch);
+  }
+
+  Incarnation nextIncarnation() {
+    return new Incarnation(++lastIncarnation);
+  }
+
+  void touched(Object key) {
+    waker.wake(key);
+    observer.wake(key);
+  }
+
+  void add(Table table) {
+    tables.put(table.id(), table);
+    tablesByName.put(table.name(), table);
+  }
+
+  void remove(Table table) {
+    tables.remove(table.id());
+    tablesByName.remove(table.name());
+  }
+
+  void add(Shard shard) {
+    Table table = table(shard.table());
+    index(shard.atVersion(table.nextMapVersion()));
+    touched(shard.id());
+    touched(table.name());
+  }
+
+  /** Replaces the shard of the same id. */
+  void update(Shard shard) {
+    Shard before = shard(shard.id());
+    Table table = table(shard.table());
+    Shard after = shard.phase() == before.phase() ? shard : shard.atVersion(table.nextMapVersion());
+    shards.put(after.id(), after);
+    table.replace(before, after);
+    if (before.phase() == Phase.CLOSED) {
+      indexByServer(after);
+    } else if (after.phase() == Phase.CLOSED) {
+      Set<ShardId> hosted = requireNonNull(shardsByServer.get(before.server()));
+      hosted.remove(before.id());
+      if (hosted.isEmpty()) {
+        shardsByServer.remove(before.server());
+      }
+    }
+    touched(after.id());
+    if (after.phase() != before.phase() || after.isAtRest()) {
+      touched(table.name());
+    }
+  }
+
+  /** Forgets a shard that is at rest, and lets go of its files. */
+  void remove(Shard shard) {
+    shards.remove(shard.id());
+    table(shard.table()).remove(shard);
+    shard.contents().paths().forEach(files::release);
+    touched(shard.id());
+  }
+
+  private void index(Shard shard) {
+    shards.put(shard.id(), shard);
+    table(shard.table()).add(shard);
+    indexByServer(shard);
+  }
+
+  private void indexByServer(Shard shard) {
+    if (shard.phase() != Phase.CLOSED) {
+      shardsByServer.computeIfAbsent(shard.server(), _ -> new LinkedHashSet<>()).add(shard.id());
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.refloat.coordinator.state;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The cluster's state at one moment, which any thread may read: for snapshots, the sweep for lost
+ * files, and checks. Nobody may change its collections.
+ *
+ * @param shards in no particular order
+ * @param sharedFiles the number of references to each file that has more than one
+ */
+public record Image(
+    Counters counters,
+    List<Server> servers,
+    List<Recovery> recoveries,
+    List<Table.Head> tables,
+    List<Shard> shards,
+    Map<String, Integer> sharedFiles,
+    List<String> garbage) {
+
+  /** Table by table, and within each from the oldest change to the newest. */
+  public List<Shard> shardsByVersion() {
+    return shards.stream()
+        .sorted(
+            Comparator.<Shard>comparingLong(shard -> shard.table().value())
+                .thenComparingLong(Shard::version))
+        .toList();
+  }
+
+  /** Every file that the state refers to, and so must exist. */
+  public Set<String> namedFiles() {
+    var named = new HashSet<String>();
+    shards.forEach(shard -> shard.contents().paths().forEach(named::add));
+    for (Recovery recovery : recoveries) {
+      recovery.parts().stream()
+          .filter(part -> !part.pieces().isEmpty())
+          .forEach(part -> named.add(part.output()));
+    }
+    return named;
+  }
+}

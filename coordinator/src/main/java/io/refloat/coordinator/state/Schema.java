@@ -1,0 +1,38 @@
+package io.refloat.coordinator.state;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * A table's name and families.
+ *
+ * @param version rises with each alter
+ * @param lastFamilyId the highest that the table has ever used
+ */
+public record Schema(
+    TableId table, String name, long version, List<Family> families, int lastFamilyId) {
+  public Schema {
+    families = List.copyOf(families);
+  }
+
+  static Schema first(TableId table, String name, List<Family> families) {
+    return new Schema(table, name, 0, List.of(), 0).altered(families, List.of());
+  }
+
+  public boolean hasFamily(String family) {
+    return families.stream().anyMatch(each -> each.name().equals(family));
+  }
+
+  /** The next version. A family that is {@code set} keeps its id if it has one. */
+  public Schema altered(List<Family> set, List<String> dropped) {
+    var byName = new LinkedHashMap<String, Family>();
+    families.forEach(family -> byName.put(family.name(), family));
+    dropped.forEach(byName::remove);
+    int lastId = lastFamilyId;
+    for (Family family : set) {
+      Family old = byName.get(family.name());
+      byName.put(family.name(), family.withId(old == null ? ++lastId : old.id()));
+    }
+    return new Schema(table, name, version + 1, List.copyOf(byName.values()), lastId);
+  }
+}

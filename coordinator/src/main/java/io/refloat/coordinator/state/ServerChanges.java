@@ -1,0 +1,100 @@
+package io.refloat.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.coordinator.state.Change.LogFenced;
+import io.refloat.coordinator.state.Change.LogPartSplit;
+import io.refloat.coordinator.state.Change.LogSplit;
+import io.refloat.coordinator.state.Change.RecoveryEnded;
+import io.refloat.coordinator.state.Change.ServerDied;
+import io.refloat.coordinator.state.Change.ServerJoined;
+import io.refloat.coordinator.state.Change.ServerReady;
+import io.refloat.protocol.StorageLayout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+
+/** What the changes of a server's life do to the state. */
+record ServerChanges(ClusterState state) {
+  void apply(Change.OfServer change) {
+    switch (change) {
+      case ServerJoined joined -> join(joined);
+      case ServerReady(var server) -> put(state.servers().get(server).in(Server.Stage.LIVE));
+      case ServerDied died -> die(died);
+      case LogFenced(var server, long micros) -> put(recoveryOf(server).fenced(micros));
+      case LogPartSplit(var server, var part) -> put(recoveryOf(server).with(part));
+      case LogSplit(var server, long micros) -> handOutPieces(recoveryOf(server), micros);
+      case RecoveryEnded(var server, long micros) -> put(recoveryOf(server).ended(micros));
+    }
+  }
+
+  private void join(ServerJoined joined) {
+    put(
+        new Server(
+            state.nextIncarnation(),
+            joined.name(),
+            joined.rack(),
+            joined.address(),
+            joined.token(),
+            joined.lease(),
+            Server.Stage.JOINING));
+  }
+
+  private void die(ServerDied died) {
+    Server server = state.servers().get(died.server());
+    if (server.isDead()) {
+      throw new IllegalStateException(server + " cannot die twice");
+    }
+    // Sorted, because the index's order depends on whether it was loaded from a snapshot.
+    List<ShardId> orphans = state.shardsOn(died.server()).stream().sorted().toList();
+    put(Recovery.begun(server, died.cause(), orphans, died.micros()));
+    put(server.in(Server.Stage.DEAD));
+    for (ShardId id : orphans) {
+      Shard shard = state.shard(id);
+      state.update(shard.with(shard.assignment().orphaned(server.lease())));
+    }
+  }
+
+  private void handOutPieces(Recovery recovery, long micros) {
+    var byEpoch = new HashMap<Epoch, List<LogPiece>>();
+    var ranges = new HashMap<Epoch, KeyRange>();
+    for (ShardId id : recovery.orphans()) {
+      Shard shard = state.shard(id);
+      byEpoch.put(shard.epoch(), new ArrayList<>(shard.contents().pieces()));
+      ranges.put(shard.epoch(), shard.range());
+    }
+    for (SplitPart part : recovery.parts()) {
+      state.files().add(part.output(), part.pieces().size());
+      for (SplitPart.Piece piece : part.pieces()) {
+        Epoch epoch = piece.epoch();
+        KeyRange range = requireNonNull(ranges.get(epoch));
+        requireNonNull(byEpoch.get(epoch))
+            .add(
+                new LogPiece(
+                    part.output(), piece.offset(), piece.bytes(), piece.edits(), epoch, range));
+      }
+    }
+    for (ShardId id : recovery.orphans()) {
+      Shard shard = state.shard(id);
+      var contents =
+          new Contents(shard.contents().files(), requireNonNull(byEpoch.get(shard.epoch())));
+      state.update(shard.with(contents).with(shard.assignment().recovered()));
+    }
+    state.files().condemn(StorageLayout.serverLog(recovery.incarnation().value()));
+    put(recovery.split(micros));
+  }
+
+  private Recovery recoveryOf(Incarnation server) {
+    return state.servers().recoveryOf(server).orElseThrow();
+  }
+
+  private void put(Server server) {
+    state.servers().put(server);
+    state.touched(server.incarnation());
+  }
+
+  private void put(Recovery recovery) {
+    state.servers().put(recovery);
+    state.touched(recovery.incarnation());
+  }
+}

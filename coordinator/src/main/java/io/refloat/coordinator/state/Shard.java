@@ -1,0 +1,61 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.coordinator.state.Assignment.Phase;
+
+/**
+ * A shard at one moment. Being immutable, it can be handed to another thread without copying.
+ *
+ * @param version that of its table's map when its place in the map last changed
+ */
+public record Shard(
+    ShardId id,
+    TableId table,
+    KeyRange range,
+    Contents contents,
+    Assignment assignment,
+    Goal goal,
+    long version) {
+
+  static Shard closed(ShardId id, TableId table, KeyRange range, Contents contents, Goal goal) {
+    return new Shard(id, table, range, contents, Assignment.NEW, goal, 0);
+  }
+
+  public Phase phase() {
+    return assignment.phase();
+  }
+
+  /** The owner or, while closed, the last one. */
+  public Incarnation server() {
+    return assignment.server();
+  }
+
+  public Epoch epoch() {
+    return assignment.epoch();
+  }
+
+  /** Whether it serves, and nothing more is wanted of it. */
+  public boolean isSettled() {
+    return phase() == Phase.OPEN && goal instanceof Goal.Open;
+  }
+
+  /** Whether its contents are complete and no server, even a dead one, still answers for it. */
+  public boolean isAtRest() {
+    return phase() == Phase.CLOSED && assignment.formerLease().isZero();
+  }
+
+  Shard with(Contents other) {
+    return new Shard(id, table, range, other, assignment, goal, version);
+  }
+
+  Shard with(Assignment other) {
+    return new Shard(id, table, range, contents, other, goal, version);
+  }
+
+  Shard with(Goal other) {
+    return new Shard(id, table, range, contents, assignment, other, version);
+  }
+
+  Shard atVersion(long other) {
+    return new Shard(id, table, range, contents, assignment, goal, other);
+  }
+}

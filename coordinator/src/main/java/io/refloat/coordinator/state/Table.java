@@ -1,0 +1,159 @@
+package io.refloat.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.refloat.coordinator.state.Assignment.Phase;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A table, with the indexes that keep every question about its shards cheap. */
+public final class Table {
+  /** Clients see a table only while it is {@code SERVING}. */
+  public enum Stage {
+    CREATING,
+    SERVING,
+    DROPPING
+  }
+
+  /**
+   * A table without its shards.
+   *
+   * @param spreadVersion the version of the schema that all of its servers are known to have
+   */
+  public record Head(Schema schema, long spreadVersion, Stage stage, long mapVersion) {}
+
+  private final TreeMap<RowKey, ShardId> byStart = new TreeMap<>();
+  private final LinkedHashSet<ShardId> byVersion = new LinkedHashSet<>();
+  private final Map<Incarnation, Integer> shardsByServer = new HashMap<>();
+  private Schema schema;
+  private long spreadVersion;
+  private Stage stage;
+  private long mapVersion;
+  private int openShards;
+  private int shardsAtRest;
+
+  Table(Head head) {
+    schema = head.schema();
+    spreadVersion = head.spreadVersion();
+    stage = head.stage();
+    mapVersion = head.mapVersion();
+  }
+
+  public TableId id() {
+    return schema.table();
+  }
+
+  public String name() {
+    return schema.name();
+  }
+
+  /** Whether every server that answers for the table has its latest schema. */
+  public boolean isSchemaSpread() {
+    return spreadVersion == schema.version();
+  }
+
+  public Schema schema() {
+    return schema;
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  /** Rises with each change that a client should hear of, alike on every coordinator. */
+  public long mapVersion() {
+    return mapVersion;
+  }
+
+  /** In order of key. */
+  public Collection<ShardId> shards() {
+    return Collections.unmodifiableCollection(byStart.values());
+  }
+
+  /** The one whose place in the map changed last comes first. */
+  public Iterable<ShardId> shardsNewestFirst() {
+    return Collections.unmodifiableCollection(byVersion.reversed());
+  }
+
+  public ShardId shardHolding(RowKey key) {
+    return requireNonNull(byStart.floorEntry(key)).getValue();
+  }
+
+  /** The shard that ends at {@code boundary}. */
+  public ShardId shardBelow(RowKey boundary) {
+    return requireNonNull(byStart.lowerEntry(boundary)).getValue();
+  }
+
+  public int offlineShards() {
+    return byStart.size() - openShards;
+  }
+
+  public boolean isAtRest() {
+    return shardsAtRest == byStart.size();
+  }
+
+  /** The servers that have, or may have, one of its shards open. */
+  public Set<Incarnation> servers() {
+    return Collections.unmodifiableSet(shardsByServer.keySet());
+  }
+
+  public int shardsOn(Incarnation server) {
+    return shardsByServer.getOrDefault(server, 0);
+  }
+
+  Head head() {
+    return new Head(schema, spreadVersion, stage, mapVersion);
+  }
+
+  void spread() {
+    spreadVersion = schema.version();
+  }
+
+  void enter(Stage next) {
+    stage = next;
+    mapVersion++;
+  }
+
+  void alter(Schema next) {
+    schema = next;
+    mapVersion++;
+  }
+
+  long nextMapVersion() {
+    return ++mapVersion;
+  }
+
+  /** Shards must be added in order of version. */
+  void add(Shard shard) {
+    byStart.put(shard.range().start(), shard.id());
+    byVersion.addLast(shard.id());
+    count(shard, 1);
+  }
+
+  void replace(Shard before, Shard after) {
+    if (after.version() != before.version()) {
+      byVersion.addLast(after.id());
+    }
+    count(before, -1);
+    count(after, 1);
+  }
+
+  void remove(Shard shard) {
+    byStart.remove(shard.range().start());
+    byVersion.remove(shard.id());
+    count(shard, -1);
+  }
+
+  private void count(Shard shard, int change) {
+    openShards += shard.phase() == Phase.OPEN ? change : 0;
+    shardsAtRest += shard.isAtRest() ? change : 0;
+    if (shard.phase() != Phase.CLOSED) {
+      shardsByServer.merge(shard.server(), change, (a, b) -> a + b == 0 ? null : a + b);
+    }
+  }
+}
