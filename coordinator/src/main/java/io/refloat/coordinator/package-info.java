@@ -1,2 +1,10 @@
-/** Cluster state, its procedures, placement and failure detection. */
+/**
+ * The coordinator. {@link io.refloat.coordinator.Coordinator} is the process, and {@link
+ * io.refloat.coordinator.Leadership} is what it does while it is the active one.
+ *
+ * <p>A request comes in through {@code api} and becomes a procedure of {@code operations} or, when
+ * {@code detection} finds a server dead, of {@code recovery}. Procedures change the {@code state};
+ * {@code assignment} then opens and closes shards to match, where {@code placement} says, and
+ * {@code garbage} deletes what is left over.
+ */
 package io.refloat.coordinator;

@@ -1,0 +1,165 @@
+package io.refloat.coordinator;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.format.ClusterDomain;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Image;
+import io.refloat.environment.Environment;
+import io.refloat.procedure.NotActiveException;
+import io.refloat.procedure.OverloadedException;
+import io.refloat.procedure.runner.Runner;
+import io.refloat.procedure.runner.RunnerStatus;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.storage.SharedStorage;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator process. Of all that share a storage, one is active and the others follow its
+ * log, ready to take over. None keeps anything on a local disk.
+ */
+public final class Coordinator implements AutoCloseable {
+  private final CoordinatorSettings settings;
+  private final Runner<ClusterState, Change, Effect> runner;
+  private final Network.Listener listener;
+  private final Lookout lookout;
+  private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
+
+  /**
+   * Starts as a standby, and returns at once. The caller closes the network and the storage, after
+   * the coordinator.
+   */
+  public static Coordinator start(
+      CoordinatorSettings settings,
+      Environment environment,
+      Network network,
+      SharedStorage storage) {
+    return new Coordinator(settings, environment, network, storage);
+  }
+
+  private Coordinator(
+      CoordinatorSettings settings,
+      Environment environment,
+      Network network,
+      SharedStorage storage) {
+    this.settings = settings;
+    // The port comes first. Holding it proves that an earlier process of this address is dead, and
+    // a second one started by mistake fails here without having deposed the first.
+    var started = new CompletableFuture<Runner<ClusterState, Change, Effect>>();
+    listener = network.listen(settings.listen(), routes(started));
+    Address address =
+        settings.advertised().port() == 0 ? listener.address() : settings.advertised();
+    runner =
+        Runner.start(
+            environment,
+            storage,
+            new ClusterDomain(),
+            engine -> lead(new Term(engine, environment, network, storage)),
+            settings.log(address));
+    started.complete(runner);
+    lookout = new Lookout(runner, address, environment, network);
+  }
+
+  /** Where it listens. */
+  public Address address() {
+    return listener.address();
+  }
+
+  /** Whether it is active, and how much of the procedure log it has read and written. */
+  public RunnerStatus status() {
+    return runner.status();
+  }
+
+  /**
+   * The durable state of the cluster, for {@link Invariants}.
+   *
+   * @throws NotActiveException if this is a standby
+   */
+  public CompletableFuture<Image> image() {
+    return runner.engine().transact(transaction -> transaction.state().image());
+  }
+
+  /** Completes after {@link #close}, and fails if it had to stop, as for a damaged log. */
+  public CompletableFuture<@Nullable Void> stopped() {
+    return runner.stopped();
+  }
+
+  /** Hands over to a standby, if this one is active. */
+  @Override
+  public void close() {
+    lookout.close();
+    runner.close();
+    listener.close();
+  }
+
+  private Leadership lead(Term term) {
+    var next = new Leadership(term, settings, () -> leadership.set(null));
+    leadership.set(next);
+    return next;
+  }
+
+  private Routes routes(CompletableFuture<Runner<ClusterState, Change, Effect>> started) {
+    var routes = new Routes();
+    routes.add(AdminGrpc.getLocateMethod(), _ -> started.thenApply(it -> locate(it.status())));
+    add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
+    add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
+    add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));
+    add(routes, AdminGrpc.getGetOperationMethod(), (to, ask) -> to.admin.getOperation(ask));
+    add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));
+    add(routes, AdminGrpc.getCancelMethod(), (to, ask) -> to.admin.cancel(ask));
+    add(routes, AdminGrpc.getGetStatusMethod(), (to, _) -> to.admin.getStatus());
+    add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
+    add(routes, MembershipGrpc.getHeartbeatMethod(), (to, ask) -> to.membership.heartbeat(ask));
+    add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
+    return routes;
+  }
+
+  /** Adds a route that only the active coordinator answers. */
+  private <Q, R> void add(
+      Routes routes,
+      MethodDescriptor<Q, R> method,
+      BiFunction<Leadership, Q, CompletableFuture<R>> handler) {
+    routes.add(
+        method,
+        request -> {
+          Leadership active = leadership.get();
+          CompletableFuture<R> reply =
+              active == null
+                  ? CompletableFuture.failedFuture(
+                      new NotActiveException(settings.name() + " is a standby"))
+                  : handler.apply(active, request);
+          return reply.exceptionallyCompose(why -> CompletableFuture.failedFuture(forCaller(why)));
+        });
+  }
+
+  private static Throwable forCaller(Throwable failure) {
+    return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+      case NotActiveException e ->
+          Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+      case OverloadedException e ->
+          Status.RESOURCE_EXHAUSTED.withDescription(e.getMessage()).asRuntimeException();
+      case null, default -> failure;
+    };
+  }
+
+  private LocateReply locate(RunnerStatus status) {
+    return LocateReply.newBuilder()
+        .setName(settings.name())
+        .setRack(settings.rack())
+        .setActive(status.active())
+        .setGeneration(status.generation())
+        .build();
+  }
+}

@@ -1,0 +1,121 @@
+package io.refloat.coordinator;
+
+import io.refloat.coordinator.api.AdminService;
+import io.refloat.coordinator.api.MapService;
+import io.refloat.coordinator.api.MembershipService;
+import io.refloat.coordinator.assignment.Assignments;
+import io.refloat.coordinator.assignment.Leases;
+import io.refloat.coordinator.assignment.SchemaSpreader;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.detection.Vigil;
+import io.refloat.coordinator.garbage.Collector;
+import io.refloat.coordinator.garbage.Sweep;
+import io.refloat.coordinator.placement.Loads;
+import io.refloat.coordinator.placement.Muster;
+import io.refloat.coordinator.recovery.DeadLogs;
+import io.refloat.coordinator.recovery.Splitters;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.procedure.Leader;
+import io.refloat.procedure.Transaction;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The active coordinator's parts, wired together. One is made for each term and dropped at its end,
+ * so this holds everything that is not durable.
+ */
+final class Leadership implements Leader<ClusterState, Change, Effect> {
+  private final Term term;
+  private final Runnable onEnd;
+  private final Loads loads = new Loads();
+  private final Vigil vigil;
+  private final Assignments assignments;
+  private final Splitters splitters;
+  private final DeadLogs deadLogs;
+  private final Set<Incarnation> changedServers = new LinkedHashSet<>();
+
+  final MembershipService membership;
+  final AdminService admin;
+  final MapService maps;
+
+  Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
+    this.term = term;
+    this.onEnd = onEnd;
+    var detector = new FailureDetector(settings.silenceLimit(), term.nanos());
+    var muster = new Muster(detector);
+    var leases = new Leases(term.environment());
+    vigil = new Vigil(term, detector);
+    assignments = new Assignments(term, detector, muster, loads, leases);
+    splitters = new Splitters(term, detector, muster);
+    deadLogs = new DeadLogs(term, leases, splitters);
+    membership = new MembershipService(term.engine(), detector, loads);
+    admin = new AdminService(term.engine());
+    maps = new MapService(term.engine(), term.environment());
+  }
+
+  /** Carries on from the state, as if all that is unsettled in it had just changed. */
+  @Override
+  public void begin(Transaction<ClusterState, Change, Effect> transaction) {
+    ClusterState state = transaction.state();
+    state.observe(this::touched);
+    state.servers().latest().forEach(server -> touched(server.incarnation()));
+    state.shards().stream().filter(shard -> !shard.isSettled()).forEach(it -> touched(it.id()));
+    react(transaction, List.of());
+    tick(transaction);
+    new Collector(term).collect(transaction);
+    new Sweep(term).schedule(transaction);
+  }
+
+  @Override
+  public void react(Transaction<ClusterState, Change, Effect> transaction, List<Change> changes) {
+    ClusterState state = transaction.state();
+    for (Incarnation server : changedServers) {
+      vigil.follow(state, server);
+      // A dead server's last report is what tells how busy its orphans will be.
+      if (!state.servers().isLiving(server) && state.servers().recoveryOf(server).isEmpty()) {
+        loads.forget(server);
+      }
+    }
+    changedServers.clear();
+    assignments.settle(transaction);
+  }
+
+  @Override
+  public void perform(List<Effect> effects) {
+    for (Effect effect : effects) {
+      switch (effect) {
+        case Effect.FenceLog(var server) -> deadLogs.fence(server);
+        case Effect.SplitLog(var server) -> deadLogs.split(server);
+        case Effect.SpreadSchema(var table) ->
+            term.engine().post(new SchemaSpreader(term, table)::spread);
+        case Effect.Start(var call) -> call.run();
+      }
+    }
+  }
+
+  @Override
+  public void end() {
+    onEnd.run();
+  }
+
+  private void touched(Object key) {
+    if (key instanceof ShardId shard) {
+      assignments.changed(shard);
+    } else if (key instanceof Incarnation server) {
+      changedServers.add(server);
+    }
+  }
+
+  private void tick(Transaction<ClusterState, Change, Effect> transaction) {
+    assignments.tick(transaction);
+    splitters.dispatch(transaction.state());
+    vigil.tick(transaction);
+    transaction.after(FailureDetector.TICK, this::tick);
+  }
+}

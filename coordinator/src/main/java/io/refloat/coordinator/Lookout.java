@@ -1,0 +1,85 @@
+package io.refloat.coordinator;
+
+import io.refloat.environment.Environment;
+import io.refloat.procedure.runner.Runner;
+import io.refloat.procedure.runner.RunnerStatus;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateRequest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a standby take over as soon as the active coordinator's process is gone, rather than when
+ * its log has been silent for long enough. The log gives that process's address as its name.
+ */
+final class Lookout implements AutoCloseable {
+  private static final Duration EVERY = Duration.ofMillis(50);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** From a process that has never answered, a refusal may be left over from its predecessor. */
+  private static final int REFUSALS_FROM_A_STRANGER = 4;
+
+  private final Runner<?, ?, ?> runner;
+  private final Address own;
+  private final Environment environment;
+  private final Network network;
+  private volatile boolean closed;
+
+  // Each look begins when the one before has ended.
+  private long generation;
+  private boolean hasAnswered;
+  private int refusals;
+  private boolean hasBeenActive;
+
+  Lookout(Runner<?, ?, ?> runner, Address own, Environment environment, Network network) {
+    this.runner = runner;
+    this.own = own;
+    this.environment = environment;
+    this.network = network;
+    lookLater();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void lookLater() {
+    if (!closed) {
+      environment.after(EVERY, this::look);
+    }
+  }
+
+  private void look() {
+    RunnerStatus status = runner.status();
+    hasBeenActive |= status.active();
+    if (status.generation() != generation) {
+      generation = status.generation();
+      hasAnswered = false;
+      refusals = 0;
+    }
+    if (status.activeName().isEmpty() || status.activeName().equals(own.toString())) {
+      lookLater();
+      return;
+    }
+    network
+        .call(
+            Address.parse(status.activeName()),
+            AdminGrpc.getLocateMethod(),
+            LocateRequest.getDefaultInstance(),
+            TIMEOUT)
+        .whenComplete((_, failure) -> saw(failure));
+  }
+
+  private void saw(@Nullable Throwable failure) {
+    hasAnswered |= failure == null;
+    refusals = failure != null && Network.refused(failure) ? refusals + 1 : 0;
+    // Two coordinators with a firewall between them must not depose each other for ever.
+    if (hasAnswered ? refusals > 0 : refusals >= REFUSALS_FROM_A_STRANGER && !hasBeenActive) {
+      runner.takeOverFrom(generation);
+    }
+    lookLater();
+  }
+}

@@ -1,0 +1,120 @@
+package io.refloat.coordinator.api;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.operations.Refusal;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.procedure.Engine;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.ProcedureStatus;
+import io.refloat.protocol.admin.CancelReply;
+import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.GetOperationRequest;
+import io.refloat.protocol.admin.ListOperationsReply;
+import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.ListTablesReply;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.SubmitReply;
+import io.refloat.protocol.admin.SubmitRequest;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Operators submit operations, follow them, and ask how the cluster is. */
+public final class AdminService {
+  private static final int USUAL_PAGE = 1_000;
+  private static final int LONGEST_PAGE = 10_000;
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+  private final Engine<ClusterState, Change, Effect> engine;
+
+  public AdminService(Engine<ClusterState, Change, Effect> engine) {
+    this.engine = engine;
+  }
+
+  /** The token comes first: a retry must not be refused because its first try has succeeded. */
+  public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+    String token = Requests.token(request);
+    Duration deadline = Requests.deadline(request);
+    var operation = Requests.operation(request);
+    return engine
+        .transact(
+            transaction -> {
+              Optional<ProcedureId> earlier = transaction.submitted(token);
+              if (earlier.isPresent()) {
+                return earlier.get();
+              }
+              Optional<Refusal> refusal = operation.refusal(transaction.state());
+              if (refusal.isPresent()) {
+                throw statusOf(refusal.get()).asRuntimeException();
+              }
+              return transaction.submit(operation, token, deadline);
+            })
+        .thenApply(id -> SubmitReply.newBuilder().setId(id.value()).build());
+  }
+
+  public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
+    var id = new ProcedureId(request.getId());
+    return engine
+        .watch(
+            id,
+            waitOf(request.getWaitMillis()),
+            view -> view.procedure(id).map(ProcedureStatus::ended).orElse(true),
+            view -> view.procedure(id))
+        .thenApply(status -> Reports.operation(status.orElseThrow(() -> unknown(id))));
+  }
+
+  public CompletableFuture<ListOperationsReply> listOperations(ListOperationsRequest request) {
+    var after = new ProcedureId(request.getAfterId());
+    int limit = request.getLimit() <= 0 ? USUAL_PAGE : Math.min(request.getLimit(), LONGEST_PAGE);
+    return engine.transact(
+        view -> {
+          var reply = ListOperationsReply.newBuilder();
+          view.procedures(after, limit, request.getOnlyLive())
+              .forEach(status -> reply.addOperations(Reports.operation(status)));
+          return reply.build();
+        });
+  }
+
+  public CompletableFuture<CancelReply> cancel(CancelRequest request) {
+    var id = new ProcedureId(request.getId());
+    return engine.transact(
+        transaction -> {
+          if (transaction.procedure(id).isEmpty()) {
+            throw unknown(id);
+          }
+          return CancelReply.newBuilder().setAccepted(transaction.cancel(id, "cancelled")).build();
+        });
+  }
+
+  public CompletableFuture<ListTablesReply> listTables() {
+    return engine.transact(view -> Reports.tables(view.state()));
+  }
+
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return engine.transact(view -> Reports.status(view, engine.generation()));
+  }
+
+  static Duration waitOf(int millis) {
+    return Duration.ofMillis(Math.min(Integer.toUnsignedLong(millis), LONGEST_WAIT.toMillis()));
+  }
+
+  private static StatusRuntimeException unknown(ProcedureId id) {
+    return Status.NOT_FOUND
+        .withDescription("there is no operation " + id + ", or it ended too long ago")
+        .asRuntimeException();
+  }
+
+  private static Status statusOf(Refusal refusal) {
+    Status status =
+        switch (refusal.kind()) {
+          case INVALID -> Status.INVALID_ARGUMENT;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
+        };
+    return status.withDescription(refusal.message());
+  }
+}

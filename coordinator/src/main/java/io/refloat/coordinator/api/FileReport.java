@@ -1,0 +1,104 @@
+package io.refloat.coordinator.api;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Wire;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Epoch;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.SortedFile;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.FileChange;
+import io.refloat.storage.StoragePath;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A server's word that it has flushed or compacted a shard, which counts once it is recorded. */
+record FileReport(Epoch epoch, long number, Change.FilesChanged change, List<String> abandoned) {
+
+  static FileReport of(FileChange message) {
+    var change =
+        new Change.FilesChanged(
+            new ShardId(message.getShardId()),
+            message.getAddedList().stream().map(Wire::file).toList(),
+            message.getRemovedList().stream().map(Wire::file).toList(),
+            message.getFlushedThrough(),
+            message.getPiecesFlushed());
+    var report =
+        new FileReport(
+            new Epoch(message.getEpoch()),
+            message.getNumber(),
+            change,
+            List.copyOf(message.getAbandonedList()));
+    // The sweep goes by names, and would delete a file that was reported under another epoch.
+    String folder = StorageLayout.SORTED_FILES + message.getEpoch() + "/";
+    report
+        .written()
+        .forEach(path -> report.require(new StoragePath(path).name().startsWith(folder), path));
+    return report;
+  }
+
+  /** Throws if any report cannot be applied, so that a bad request changes nothing. */
+  static void checkAll(List<FileReport> reports, Incarnation server, ClusterState state) {
+    var reached = new HashMap<ShardId, Long>();
+    for (FileReport report : reports) {
+      Shard shard = report.shardOf(server, state).orElse(null);
+      if (shard == null) {
+        continue;
+      }
+      long last = reached.getOrDefault(shard.id(), shard.assignment().changesRecorded());
+      report.require(report.number >= 1 && report.number <= last + 1, "its number");
+      if (report.number == last + 1) {
+        reached.put(shard.id(), report.number);
+        report.checkAgainst(shard);
+      }
+    }
+  }
+
+  /** Records the change, unless that has been done. False if the epoch is over. */
+  boolean record(Transaction<ClusterState, Change, Effect> transaction, Incarnation server) {
+    Optional<Shard> shard = shardOf(server, transaction.state());
+    if (shard.isPresent() && number > shard.get().assignment().changesRecorded()) {
+      transaction.change(change);
+      if (!abandoned.isEmpty()) {
+        transaction.change(new Change.GarbageFound(abandoned));
+      }
+    }
+    return shard.isPresent();
+  }
+
+  private Optional<Shard> shardOf(Incarnation server, ClusterState state) {
+    return state
+        .findShard(change.shard())
+        .filter(shard -> shard.assignment().hasLivingOwner())
+        .filter(shard -> shard.epoch().equals(epoch) && shard.server().equals(server));
+  }
+
+  private void checkAgainst(Shard shard) {
+    Set<String> known = shard.contents().paths().collect(Collectors.toCollection(HashSet::new));
+    written().forEach(path -> require(known.add(path), path));
+    for (SortedFile file : change.added()) {
+      require(file.range().clippedTo(shard.range()).isPresent(), "the range of " + file.path());
+    }
+  }
+
+  private Stream<String> written() {
+    return Stream.concat(change.added().stream().map(SortedFile::path), abandoned.stream());
+  }
+
+  private void require(boolean fits, String what) {
+    if (!fits) {
+      throw new IllegalArgumentException(
+          "change %d of %s cannot be recorded: %s does not fit"
+              .formatted(number, change.shard(), what));
+    }
+  }
+}

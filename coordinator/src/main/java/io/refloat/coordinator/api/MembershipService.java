@@ -1,0 +1,141 @@
+package io.refloat.coordinator.api;
+
+import io.grpc.Status;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.Loads;
+import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Servers;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.procedure.Engine;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.control.HeartbeatReply;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.JoinReply;
+import io.refloat.protocol.control.JoinRequest;
+import io.refloat.protocol.control.RecordFilesReply;
+import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.ShardLoad;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Servers join, show that they are alive, and report their files. */
+public final class MembershipService {
+  /** Every orphan stays offline for this long, so a longer one could break the promise of 60 s. */
+  private static final Duration LONGEST_LEASE = Duration.ofSeconds(30);
+
+  private final Engine<ClusterState, Change, Effect> engine;
+  private final FailureDetector detector;
+  private final Loads loads;
+
+  public MembershipService(
+      Engine<ClusterState, Change, Effect> engine, FailureDetector detector, Loads loads) {
+    this.engine = engine;
+    this.detector = detector;
+    this.loads = loads;
+  }
+
+  public CompletableFuture<JoinReply> join(JoinRequest request) {
+    var lease = Duration.ofMillis(Integer.toUnsignedLong(request.getLeaseMillis()));
+    if (lease.compareTo(LONGEST_LEASE) > 0) {
+      throw new IllegalArgumentException("a lease is at most " + LONGEST_LEASE.toSeconds() + " s");
+    }
+    var joined =
+        new Change.ServerJoined(
+            Requests.name("server", request.getName()),
+            Requests.name("rack", request.getRack()),
+            Address.parse(request.getAddress()),
+            request.getToken(),
+            lease);
+    var former = new Incarnation(request.getAfterIncarnation());
+    return engine.transact(
+        transaction ->
+            JoinReply.newBuilder()
+                .setIncarnation(join(transaction, joined, former).value())
+                .build());
+  }
+
+  private static Incarnation join(
+      Transaction<ClusterState, Change, Effect> transaction,
+      Change.ServerJoined joined,
+      Incarnation former) {
+    Servers servers = transaction.state().servers();
+    Server namesake = servers.named(joined.name()).orElse(null);
+    if (namesake != null) {
+      if (namesake.joinToken() == joined.token()) {
+        return namesake.incarnation();
+      }
+      // A zombie and the process that replaced it would otherwise oust each other for ever.
+      if (namesake.stage() == Server.Stage.LIVE
+          && !former.equals(Incarnation.NONE)
+          && namesake.incarnation().compareTo(former) > 0) {
+        throw Status.ALREADY_EXISTS
+            .withDescription("the name now belongs to the server at " + namesake.address())
+            .asRuntimeException();
+      }
+      RecoverServer.declareDead(transaction, namesake.incarnation(), "it joined again");
+    }
+    transaction.change(joined);
+    return servers.named(joined.name()).orElseThrow().incarnation();
+  }
+
+  /** The usual answer promises nothing, and so need not wait for the log. */
+  public CompletableFuture<HeartbeatReply> heartbeat(HeartbeatRequest request) {
+    var server = new Incarnation(request.getIncarnation());
+    var rates = new HashMap<ShardId, Integer>();
+    for (ShardLoad load : request.getLoadsList()) {
+      rates.put(new ShardId(load.getShardId()), Math.max(load.getRequestsPerSecond(), 0));
+    }
+    var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
+    var living = new CompletableFuture<Boolean>();
+    engine.post(transaction -> living.complete(heard(transaction, server, stalled, rates)));
+    return living.thenCompose(
+        known ->
+            known
+                ? CompletableFuture.completedFuture(HeartbeatReply.getDefaultInstance())
+                : engine.transact(
+                    transaction ->
+                        HeartbeatReply.newBuilder()
+                            .setDismissed(!transaction.state().servers().isLiving(server))
+                            .build()));
+  }
+
+  private boolean heard(
+      Transaction<ClusterState, Change, Effect> transaction,
+      Incarnation server,
+      Duration stalled,
+      Map<ShardId, Integer> rates) {
+    Servers servers = transaction.state().servers();
+    if (!servers.isLiving(server)) {
+      return false;
+    }
+    if (servers.get(server).stage() == Server.Stage.JOINING) {
+      transaction.change(new Change.ServerReady(server));
+    }
+    detector.heard(server, stalled);
+    if (!rates.isEmpty()) {
+      loads.report(server, rates);
+    }
+    return true;
+  }
+
+  public CompletableFuture<RecordFilesReply> recordFiles(RecordFilesRequest request) {
+    var server = new Incarnation(request.getIncarnation());
+    List<FileReport> reports = request.getChangesList().stream().map(FileReport::of).toList();
+    return engine.transact(
+        transaction -> {
+          FileReport.checkAll(reports, server, transaction.state());
+          var reply = RecordFilesReply.newBuilder();
+          reports.forEach(report -> reply.addRecorded(report.record(transaction, server)));
+          return reply.build();
+        });
+  }
+}

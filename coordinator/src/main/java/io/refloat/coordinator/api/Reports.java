@@ -1,0 +1,112 @@
+package io.refloat.coordinator.api;
+
+import io.refloat.coordinator.core.Wire;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Recovery;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Table;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.View;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.ListTablesReply;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.ServerStatus;
+import java.util.List;
+
+/** What operators are shown. None of it looks at single shards. */
+final class Reports {
+  private Reports() {}
+
+  static ListTablesReply tables(ClusterState state) {
+    var reply = ListTablesReply.newBuilder();
+    for (Table table : state.tables()) {
+      if (table.stage() == Table.Stage.SERVING) {
+        reply
+            .addTablesBuilder()
+            .setSchema(Wire.schema(table.schema()))
+            .setShards(table.shards().size());
+      }
+    }
+    return reply.build();
+  }
+
+  static ClusterStatus status(View<ClusterState> view, long generation) {
+    ClusterState state = view.state();
+    List<Table> serving =
+        state.tables().stream().filter(table -> table.stage() == Table.Stage.SERVING).toList();
+    var status =
+        ClusterStatus.newBuilder()
+            .setGeneration(generation)
+            .setShards(serving.stream().mapToInt(table -> table.shards().size()).sum())
+            .setOfflineShards(serving.stream().mapToInt(Table::offlineShards).sum())
+            .setRunningOperations(view.running())
+            .setQueuedOperations(view.queued());
+    state.servers().latest().forEach(server -> status.addServers(server(state, server)));
+    for (Recovery recovery : state.servers().recoveries()) {
+      status
+          .addRecoveriesBuilder()
+          .setServer(recovery.server())
+          .setIncarnation(recovery.incarnation().value())
+          .setCause(recovery.cause())
+          .setShards(recovery.orphans().size())
+          .setLogBytes(recovery.logBytes())
+          .setDetectedMicros(recovery.times().detected())
+          .setFencedMicros(recovery.times().fenced())
+          .setSplitMicros(recovery.times().split())
+          .setOpenedMicros(recovery.times().opened());
+    }
+    return status.build();
+  }
+
+  static Operation operation(ProcedureStatus status) {
+    var operation =
+        Operation.newBuilder()
+            .setId(status.id().value())
+            .setParentId(status.parent().map(ProcedureId::value).orElse(0L))
+            .setKind(status.kind())
+            .setDescription(status.description())
+            .setState(stateOf(status))
+            .setStep(status.step())
+            .setCommitted(status.committed())
+            .setReason(status.reason())
+            .setSubmittedMicros(status.submittedMicros())
+            .setEndedMicros(status.endedMicros());
+    status.children().forEach(child -> operation.addChildIds(child.value()));
+    for (ProcedureStatus.Blocker blocker : status.blockers()) {
+      operation
+          .addBlockersBuilder()
+          .setResource(blocker.resource().toString())
+          .setOperationId(blocker.procedure().value())
+          .setHolds(blocker.holds());
+    }
+    return operation.build();
+  }
+
+  private static ServerStatus server(ClusterState state, Server server) {
+    return ServerStatus.newBuilder()
+        .setName(server.name())
+        .setRack(server.rack())
+        .setAddress(server.address().toString())
+        .setIncarnation(server.incarnation().value())
+        .setShards(state.shardsOn(server.incarnation()).size())
+        .setState(
+            switch (server.stage()) {
+              case JOINING -> ServerStatus.State.JOINING;
+              case LIVE -> ServerStatus.State.LIVE;
+              case DEAD -> ServerStatus.State.DEAD;
+            })
+        .build();
+  }
+
+  private static Operation.State stateOf(ProcedureStatus status) {
+    return switch (status.state()) {
+      case QUEUED -> Operation.State.QUEUED;
+      case RUNNING -> Operation.State.RUNNING;
+      case ROLLING_BACK -> Operation.State.ROLLING_BACK;
+      case STUCK -> Operation.State.STUCK;
+      case COMPLETED -> Operation.State.COMPLETED;
+      case ROLLED_BACK -> Operation.State.ROLLED_BACK;
+    };
+  }
+}

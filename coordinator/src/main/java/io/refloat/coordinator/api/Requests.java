@@ -1,0 +1,151 @@
+package io.refloat.coordinator.api;
+
+import com.google.protobuf.ByteString;
+import io.refloat.coordinator.core.Wire;
+import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.MergeShards;
+import io.refloat.coordinator.operations.MoveShard;
+import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.table.FamilySchema;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Turns requests into operations, refusing those that are wrong whatever the cluster's state. */
+final class Requests {
+  private static final Pattern NAME = Pattern.compile("\\w[\\w.-]*+");
+  private static final int MAX_TOKEN_LENGTH = 256;
+  private static final Duration USUAL_DEADLINE = Duration.ofMinutes(10);
+  private static final Duration LONGEST_DEADLINE = Duration.ofDays(365);
+
+  /** A table's creation is one record, which must fit in an entry of the log. */
+  private static final int MAX_SPLIT_KEY_BYTES = 12 << 20;
+
+  private static final int MAX_SPLIT_KEYS = 1 << 20;
+
+  private Requests() {}
+
+  static Operation operation(SubmitRequest request) {
+    String table = name("table", request.getTable());
+    return switch (request.getKindCase()) {
+      case CREATE_TABLE ->
+          create(
+              table,
+              families(request.getCreateTable().getFamiliesList()),
+              request.getCreateTable().getSplitKeysList());
+      case ALTER_TABLE ->
+          alter(
+              table,
+              families(request.getAlterTable().getSetFamiliesList()),
+              request.getAlterTable().getDropFamiliesList());
+      case DROP_TABLE -> new DropTable(table);
+      case HOLD_TABLE -> new HoldTable(table);
+      case SPLIT_SHARD -> new SplitShard(table, key(request.getSplitShard().getKey()));
+      case MERGE_SHARDS -> new MergeShards(table, key(request.getMergeShards().getKey()));
+      case MOVE_SHARD ->
+          new MoveShard(
+              table,
+              key(request.getMoveShard().getKey()),
+              name("server", request.getMoveShard().getServer()));
+      case KIND_NOT_SET -> throw new IllegalArgumentException("the request names no operation");
+    };
+  }
+
+  static String token(SubmitRequest request) {
+    int length = request.getToken().length();
+    require(
+        length >= 1 && length <= MAX_TOKEN_LENGTH,
+        "a token has from 1 to " + MAX_TOKEN_LENGTH + " characters");
+    return request.getToken();
+  }
+
+  static Duration deadline(SubmitRequest request) {
+    long millis = request.getDeadlineMillis();
+    require(millis >= 0 && millis <= LONGEST_DEADLINE.toMillis(), "a deadline is at most a year");
+    return millis == 0 ? USUAL_DEADLINE : Duration.ofMillis(millis);
+  }
+
+  static String name(String of, String name) {
+    if (name.length() > Limits.MAX_NAME_LENGTH || !NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "%s is not a valid %s name: use up to %d letters, digits, '_', and (not first) '-' or '.'"
+              .formatted(
+                  new RowKey(name.getBytes(StandardCharsets.UTF_8)), of, Limits.MAX_NAME_LENGTH));
+    }
+    return name;
+  }
+
+  private static CreateTable create(String table, List<Family> families, List<ByteString> splits) {
+    require(!families.isEmpty(), "a table needs at least one family");
+    require(
+        splits.size() < MAX_SPLIT_KEYS
+            && splits.stream().mapToLong(ByteString::size).sum() <= MAX_SPLIT_KEY_BYTES,
+        "too many split keys: a table starts with at most %d shards and %d MiB of keys"
+            .formatted(MAX_SPLIT_KEYS, MAX_SPLIT_KEY_BYTES >> 20));
+    List<RowKey> keys = splits.stream().map(Requests::key).sorted().toList();
+    RowKey previous = RowKey.UNBOUNDED;
+    for (RowKey key : keys) {
+      if (key.equals(previous)) {
+        throw new IllegalArgumentException(
+            key.isUnbounded()
+                ? "a split key is empty"
+                : "the split key " + key + " is given twice");
+      }
+      previous = key;
+    }
+    return new CreateTable(table, families, keys);
+  }
+
+  private static AlterTable alter(String table, List<Family> set, List<String> dropped) {
+    require(!set.isEmpty() || !dropped.isEmpty(), "the alter changes nothing");
+    dropped.forEach(family -> name("family", family));
+    requireDistinct(Stream.concat(set.stream().map(Family::name), dropped.stream()).toList());
+    return new AlterTable(table, set, List.copyOf(dropped));
+  }
+
+  private static List<Family> families(List<FamilySchema> messages) {
+    require(
+        messages.size() <= Limits.MAX_FAMILIES,
+        "a table has at most " + Limits.MAX_FAMILIES + " families");
+    var families = new ArrayList<Family>();
+    for (FamilySchema message : messages) {
+      String name = name("family", message.getName());
+      require(message.getMaxVersions() >= 1, "family '" + name + "' must keep at least 1 version");
+      require(message.getMaxAgeMicros() >= 0, "the age limit of family '" + name + "' is too long");
+      families.add(Family.wanted(name, message.getMaxVersions(), message.getMaxAgeMicros()));
+    }
+    requireDistinct(families.stream().map(Family::name).toList());
+    return families;
+  }
+
+  private static RowKey key(ByteString bytes) {
+    if (bytes.size() > Limits.MAX_ROW_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "a row key has at most " + Limits.MAX_ROW_KEY_BYTES + " bytes, not " + bytes.size());
+    }
+    return Wire.key(bytes);
+  }
+
+  private static void requireDistinct(List<String> families) {
+    var seen = new HashSet<String>();
+    families.forEach(name -> require(seen.add(name), "family '" + name + "' is named twice"));
+  }
+
+  private static void require(boolean valid, String otherwise) {
+    if (!valid) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

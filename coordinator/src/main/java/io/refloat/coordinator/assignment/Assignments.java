@@ -1,0 +1,180 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.Loads;
+import io.refloat.coordinator.placement.Muster;
+import io.refloat.coordinator.placement.Placement;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.Change.Advance;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Goal;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.environment.Backoff;
+import io.refloat.procedure.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Takes the next step for each shard that has changed: closes it, finds it a server, or waits out a
+ * lease. The step joins the record of the change that called for it.
+ */
+public final class Assignments {
+  /** Between the servers that try a shard which none can open. */
+  private static final Backoff ELSEWHERE =
+      new Backoff(Duration.ofMillis(50), Duration.ofSeconds(10));
+
+  private final Term term;
+  private final FailureDetector detector;
+  private final Muster muster;
+  private final Loads loads;
+  private final Leases leases;
+  private final OrderBook book;
+  private final Commands commands;
+  private final Set<ShardId> resting = new HashSet<>();
+  private Set<ShardId> changed = new LinkedHashSet<>();
+  private Set<ShardId> unplaced = new LinkedHashSet<>();
+
+  public Assignments(
+      Term term, FailureDetector detector, Muster muster, Loads loads, Leases leases) {
+    this.term = term;
+    this.detector = detector;
+    this.muster = muster;
+    this.loads = loads;
+    this.leases = leases;
+    this.book = new OrderBook(loads);
+    this.commands = new Commands(term, book, leases, detector);
+  }
+
+  /** Takes note of a shard, for the next {@link #settle}. */
+  public void changed(ShardId shard) {
+    changed.add(shard);
+  }
+
+  /** Does all that can be done now for the shards that have changed. */
+  public void settle(Transaction<ClusterState, Change, Effect> transaction) {
+    while (!changed.isEmpty()) {
+      Set<ShardId> round = changed;
+      changed = new LinkedHashSet<>();
+      var toClose = new ArrayList<ShardId>();
+      boolean toPlace = false;
+      for (ShardId id : round) {
+        Optional<Shard> shard = transaction.state().findShard(id);
+        if (shard.isEmpty()) {
+          forget(id);
+        } else if (mustClose(shard.get())) {
+          toClose.add(id);
+        } else {
+          toPlace |= follow(transaction, shard.get());
+        }
+      }
+      if (!toClose.isEmpty()) {
+        transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, toClose));
+      }
+      if (toPlace) {
+        place(transaction, muster.candidates(transaction.state(), term.nanos()));
+      }
+    }
+    commands.sendDue(transaction);
+  }
+
+  /** Places the shards that have been waiting for a server, if there is one now. */
+  public void tick(Transaction<ClusterState, Change, Effect> transaction) {
+    place(transaction, muster.candidates(transaction.state(), term.nanos()));
+  }
+
+  private static boolean mustClose(Shard shard) {
+    return (shard.phase() == Phase.OPENING || shard.phase() == Phase.OPEN)
+        && (!shard.goal().isServing() || shard.goal() instanceof Goal.OpenOn);
+  }
+
+  /** Returns whether the shard now waits to be placed. */
+  private boolean follow(Transaction<ClusterState, Change, Effect> transaction, Shard shard) {
+    book.follow(shard, term.nanos());
+    unplaced.remove(shard.id());
+    if (shard.phase() == Phase.OPEN) {
+      commands.forget(shard.id());
+    }
+    if (shard.phase() == Phase.RECOVERING || shard.assignment().formerLease().isZero()) {
+      leases.forget(shard.id());
+    }
+    if (shard.phase() != Phase.CLOSED) {
+      resting.remove(shard.id());
+      return false;
+    }
+    if (!shard.goal().isServing()) {
+      outwaitLease(transaction, shard);
+      return false;
+    }
+    int abandoned = commands.abandonedOpens(shard.id());
+    if (abandoned > 0 && resting.add(shard.id())) {
+      lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
+      return false;
+    }
+    if (shard.goal() instanceof Goal.OpenOn(var server) && isFit(transaction.state(), server)) {
+      transaction.change(new Change.ShardsAssigned(server, List.of(shard.id())));
+      return false;
+    }
+    return unplaced.add(shard.id());
+  }
+
+  private boolean isFit(ClusterState state, Incarnation server) {
+    return state.servers().isLiving(server) && !detector.isSuspect(server);
+  }
+
+  /**
+   * A shard that reopens leaves its new server to wait for the lease, while it replays. One that
+   * stays closed waits here; so no split, merge or drop ever has a lease to pass on.
+   */
+  private void outwaitLease(Transaction<ClusterState, Change, Effect> transaction, Shard shard) {
+    if (shard.isAtRest()) {
+      return;
+    }
+    Duration remaining = leases.remaining(shard);
+    if (remaining.isZero()) {
+      transaction.change(new Change.ShardsAdvanced(Advance.LEASE_ENDED, List.of(shard.id())));
+    } else {
+      lookAgain(transaction, shard.id(), remaining);
+    }
+  }
+
+  private void lookAgain(
+      Transaction<ClusterState, Change, Effect> transaction, ShardId shard, Duration delay) {
+    transaction.after(
+        delay,
+        later -> {
+          changed(shard);
+          settle(later);
+        });
+  }
+
+  private void place(Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {
+    if (servers.isEmpty() || unplaced.isEmpty()) {
+      return;
+    }
+    ClusterState state = transaction.state();
+    List<Shard> shards = unplaced.stream().map(state::shard).toList();
+    unplaced = new LinkedHashSet<>();
+    new Placement(state, loads, servers)
+        .place(shards, shard -> commands.abandonedOpens(shard.id()) > 0)
+        .forEach((server, ids) -> transaction.change(new Change.ShardsAssigned(server, ids)));
+  }
+
+  private void forget(ShardId shard) {
+    book.withdraw(shard);
+    commands.forget(shard);
+    leases.forget(shard);
+    resting.remove(shard);
+    unplaced.remove(shard);
+  }
+}

@@ -1,0 +1,205 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.assignment.Order.Kind;
+import io.refloat.coordinator.core.Answer;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.core.Wire;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.Change.Advance;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.environment.Backoff;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.control.Close;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.Flush;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.ShardCommand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries orders to servers, again and again until they are done, and records what was done. Only
+ * {@code DONE} proves anything: a refusal, an error or silence never counts as a close.
+ */
+final class Commands {
+  private static final Logger log = LoggerFactory.getLogger(Commands.class);
+
+  /** Short at first, so that one slow command does not keep back the news of the others. */
+  private static final Backoff HOLD = new Backoff(Duration.ofMillis(50), Duration.ofMillis(400));
+
+  private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+  private static final Duration BREATH = Duration.ofMillis(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final int OPEN_FAILURES = 3;
+  private static final Duration OPEN_LIMIT = Duration.ofSeconds(30);
+  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(15);
+
+  private final Term term;
+  private final OrderBook book;
+  private final Leases leases;
+  private final FailureDetector detector;
+  private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
+
+  Commands(Term term, OrderBook book, Leases leases, FailureDetector detector) {
+    this.term = term;
+    this.book = book;
+    this.leases = leases;
+    this.detector = detector;
+  }
+
+  /** How many servers in a row have failed to open the shard. */
+  int abandonedOpens(ShardId shard) {
+    return abandonedOpens.getOrDefault(shard, 0);
+  }
+
+  void forget(ShardId shard) {
+    abandonedOpens.remove(shard);
+  }
+
+  /** Sends what is due, once the records that call for it are durable. */
+  void sendDue(Transaction<ClusterState, Change, Effect> transaction) {
+    ClusterState state = transaction.state();
+    for (List<Order> batch : book.takeDue()) {
+      Server server = state.servers().get(batch.getFirst().need.server());
+      CommandRequest request = requestFor(state, server.incarnation(), batch);
+      Answer.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
+      transaction.send(
+          new Effect.Start(
+              () -> term.call(server, HostingGrpc.getCommandMethod(), request, TIMEOUT, handler)));
+    }
+  }
+
+  private CommandRequest requestFor(ClusterState state, Incarnation server, List<Order> batch) {
+    var request =
+        CommandRequest.newBuilder()
+            .setTo(term.addressee(server))
+            .setOpensSettledBelow(
+                book.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
+            .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis());
+    var tables = new LinkedHashSet<TableId>();
+    for (Order order : batch) {
+      order.calls++;
+      Shard shard = state.shard(order.need.shard());
+      tables.add(shard.table());
+      var command =
+          ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
+      request.addCommands(
+          switch (order.need.kind()) {
+            case OPEN -> command.setOpen(Wire.open(shard, leases.remaining(shard)));
+            case FLUSH ->
+                command.setFlush(Flush.newBuilder().setRequest(order.need.flushRequest()));
+            case CLOSE -> command.setClose(Close.getDefaultInstance());
+            case DISCARD -> command.setClose(Close.newBuilder().setDiscard(true));
+          });
+    }
+    tables.forEach(table -> request.addSchemas(Wire.schema(state.table(table).schema())));
+    return request.build();
+  }
+
+  private void answered(
+      Transaction<ClusterState, Change, Effect> transaction,
+      List<Order> batch,
+      Answer<CommandReply> answer) {
+    List<CommandResult> results =
+        answer instanceof Answer.Replied(CommandReply reply) ? reply.getResultsList() : List.of();
+    var done = new ArrayList<ShardId>();
+    var working = new ArrayList<Order>();
+    var failed = new ArrayList<Order>();
+    for (int i = 0; i < batch.size(); i++) {
+      Order order = batch.get(i);
+      if (!book.isCurrent(order)) {
+        continue;
+      }
+      if (results.size() != batch.size()) {
+        failed.add(order);
+        continue;
+      }
+      switch (results.get(i).getState()) {
+        case DONE -> done.add(order.need.shard());
+        case WORKING -> working.add(order);
+        case FAILED, UNRECOGNIZED -> {
+          order.failures++;
+          failed.add(order);
+          log.warn("{} failed: {}", order.need, results.get(i).getMessage());
+        }
+      }
+    }
+    if (!done.isEmpty()) {
+      transaction.change(new Change.ShardsAdvanced(resultOf(batch.getFirst().need.kind()), done));
+    }
+    followUp(transaction, working, BREATH);
+    followUp(transaction, failed, RETRY.after(batch.getFirst().calls));
+  }
+
+  private static Advance resultOf(Kind kind) {
+    return switch (kind) {
+      case OPEN -> Advance.OPENED;
+      case FLUSH -> Advance.FLUSHED;
+      case CLOSE, DISCARD -> Advance.CLOSED;
+    };
+  }
+
+  private void followUp(
+      Transaction<ClusterState, Change, Effect> transaction, List<Order> orders, Duration delay) {
+    if (!orders.isEmpty()) {
+      transaction.after(delay, later -> askAgainOrGiveUp(later, orders));
+    }
+  }
+
+  private void askAgainOrGiveUp(
+      Transaction<ClusterState, Change, Effect> transaction, List<Order> orders) {
+    var again = new ArrayList<Order>();
+    var abandoned = new ArrayList<ShardId>();
+    for (Order order : orders.stream().filter(book::isCurrent).toList()) {
+      if (!isHopeless(order)) {
+        again.add(order);
+      } else if (order.need.kind() == Kind.OPEN) {
+        abandoned.add(order.need.shard());
+        abandonedOpens.merge(order.need.shard(), 1, Integer::sum);
+      } else {
+        // Only a fence can take the place of a confirmed close.
+        String cause = "could not close " + order.need.shard();
+        RecoverServer.declareDead(transaction, order.need.server(), cause);
+        return;
+      }
+    }
+    book.sendAgain(again);
+    sendDue(transaction);
+    if (!abandoned.isEmpty()) {
+      transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, abandoned));
+    }
+  }
+
+  private boolean isHopeless(Order order) {
+    if (!detector.canBlameServers()) {
+      order.sinceNanos = term.nanos();
+      return false;
+    }
+    Duration waited = term.environment().since(order.sinceNanos);
+    return switch (order.need.kind()) {
+      // Each server gets longer than the last, in case the shard simply takes that long.
+      case OPEN ->
+          order.failures >= OPEN_FAILURES
+              || waited.compareTo(OPEN_LIMIT.multipliedBy(abandonedOpens(order.need.shard()) + 1L))
+                  > 0;
+      case FLUSH -> false;
+      case CLOSE, DISCARD -> order.calls > 3 && waited.compareTo(CLOSE_LIMIT) > 0;
+    };
+  }
+}

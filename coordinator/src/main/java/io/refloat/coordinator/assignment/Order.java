@@ -1,0 +1,56 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.state.Epoch;
+import io.refloat.coordinator.state.Goal;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import java.util.Optional;
+
+/**
+ * A command that a shard's server must carry out, until it is done or the shard's state calls for
+ * another. Compared by identity: an answer counts only if its order is still the shard's own.
+ */
+final class Order {
+  enum Kind {
+    OPEN,
+    FLUSH,
+    CLOSE,
+    DISCARD
+  }
+
+  /** What the state calls for. */
+  record Need(Kind kind, ShardId shard, Incarnation server, Epoch epoch, long flushRequest) {
+    static Optional<Need> of(Shard shard) {
+      return switch (shard.phase()) {
+        case OPENING -> of(shard, Kind.OPEN, 0);
+        case OPEN ->
+            shard.goal() instanceof Goal.Flush(long request)
+                ? of(shard, Kind.FLUSH, request)
+                : Optional.empty();
+        case CLOSING ->
+            of(shard, shard.goal() instanceof Goal.Discarded ? Kind.DISCARD : Kind.CLOSE, 0);
+        case CLOSED, RECOVERING -> Optional.empty();
+      };
+    }
+
+    private static Optional<Need> of(Shard shard, Kind kind, long flushRequest) {
+      return Optional.of(new Need(kind, shard.id(), shard.server(), shard.epoch(), flushRequest));
+    }
+  }
+
+  final Need need;
+  final long bytesToReplay;
+
+  /** Since when the server has been to blame for not having finished. */
+  long sinceNanos;
+
+  int calls;
+  int failures;
+
+  Order(Need need, long bytesToReplay, long nowNanos) {
+    this.need = need;
+    this.bytesToReplay = bytesToReplay;
+    this.sinceNanos = nowNanos;
+  }
+}

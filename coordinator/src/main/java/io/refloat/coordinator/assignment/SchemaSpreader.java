@@ -1,0 +1,79 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Answer;
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.core.Wire;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Table;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.environment.Backoff;
+import io.refloat.procedure.Transaction;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.table.TableSchema;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Hands an altered table's schema to its servers. A round counts only if every shard stayed open in
+ * its place throughout: then no other server, even a dead one, answers with the old schema.
+ */
+public final class SchemaSpreader {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+
+  private final Term term;
+  private final TableId table;
+  private int rounds;
+  private int unanswered;
+  private long mapVersion;
+  private boolean counts;
+
+  public SchemaSpreader(Term term, TableId table) {
+    this.term = term;
+    this.table = table;
+  }
+
+  /** Goes round the table's servers until a round has counted. */
+  public void spread(Transaction<ClusterState, Change, Effect> transaction) {
+    ClusterState state = transaction.state();
+    Table altered = state.table(table);
+    List<Incarnation> servers =
+        altered.servers().stream().filter(state.servers()::isLiving).sorted().toList();
+    rounds++;
+    unanswered = servers.size();
+    mapVersion = altered.mapVersion();
+    counts = altered.offlineShards() == 0;
+    if (servers.isEmpty()) {
+      transaction.after(RETRY.after(rounds), this::spread);
+    }
+    TableSchema schema = Wire.schema(altered.schema());
+    for (Incarnation server : servers) {
+      var request =
+          CommandRequest.newBuilder().setTo(term.addressee(server)).addSchemas(schema).build();
+      term.call(
+          state.servers().get(server),
+          HostingGrpc.getCommandMethod(),
+          request,
+          TIMEOUT,
+          this::answered);
+    }
+  }
+
+  private void answered(
+      Transaction<ClusterState, Change, Effect> transaction, Answer<CommandReply> answer) {
+    counts &= answer instanceof Answer.Replied;
+    if (--unanswered > 0) {
+      return;
+    }
+    if (counts && transaction.state().table(table).mapVersion() == mapVersion) {
+      transaction.change(new Change.SchemaSpread(table));
+    } else {
+      transaction.after(RETRY.after(rounds), this::spread);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.refloat.coordinator.core;
+
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.TableId;
+
+/** Something to do in the world, once all that led to it is durable. */
+public sealed interface Effect {
+  /** Fences a dead server's log, until {@link Change.LogFenced} is recorded. */
+  record FenceLog(Incarnation server) implements Effect {}
+
+  /** Splits a fenced log by shard, until {@link Change.LogSplit} is recorded. */
+  record SplitLog(Incarnation server) implements Effect {}
+
+  /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
+  record SpreadSchema(TableId table) implements Effect {}
+
+  /** Starts a call that has been prepared. It must not block. */
+  record Start(Runnable call) implements Effect {}
+}

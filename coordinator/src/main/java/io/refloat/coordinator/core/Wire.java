@@ -1,0 +1,83 @@
+package io.refloat.coordinator.core;
+
+import com.google.protobuf.ByteString;
+import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.KeyRange;
+import io.refloat.coordinator.state.LogPiece;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.Schema;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.SortedFile;
+import io.refloat.protocol.control.Open;
+import io.refloat.protocol.table.TableSchema;
+import java.time.Duration;
+
+/** Turns the state's values into the protocol's messages, and back. */
+public final class Wire {
+  private Wire() {}
+
+  public static RowKey key(ByteString bytes) {
+    return bytes.isEmpty() ? RowKey.UNBOUNDED : new RowKey(bytes.toByteArray());
+  }
+
+  public static KeyRange range(io.refloat.protocol.table.KeyRange range) {
+    return new KeyRange(key(range.getStart()), key(range.getEnd()));
+  }
+
+  public static io.refloat.protocol.table.KeyRange range(KeyRange range) {
+    return io.refloat.protocol.table.KeyRange.newBuilder()
+        .setStart(ByteString.copyFrom(range.start().bytes()))
+        .setEnd(ByteString.copyFrom(range.end().bytes()))
+        .build();
+  }
+
+  public static SortedFile file(io.refloat.protocol.control.SortedFile file) {
+    return new SortedFile(file.getPath(), file.getBytes(), range(file.getRange()));
+  }
+
+  public static TableSchema schema(Schema schema) {
+    var message =
+        TableSchema.newBuilder()
+            .setId(schema.table().value())
+            .setName(schema.name())
+            .setVersion(schema.version());
+    for (Family family : schema.families()) {
+      message
+          .addFamiliesBuilder()
+          .setId(family.id())
+          .setName(family.name())
+          .setMaxVersions(family.maxVersions())
+          .setMaxAgeMicros(family.maxAgeMicros());
+    }
+    return message.build();
+  }
+
+  /** All that a server needs in order to open a shard. */
+  public static Open open(Shard shard, Duration serveAfter) {
+    var whole = range(shard.range());
+    var open =
+        Open.newBuilder()
+            .setTableId(shard.table().value())
+            .setRange(whole)
+            .setServeAfterMillis(Math.toIntExact(Math.ceilDiv(serveAfter.toNanos(), 1_000_000)));
+    for (SortedFile file : shard.contents().files()) {
+      open.addFilesBuilder()
+          .setPath(file.path())
+          .setBytes(file.bytes())
+          .setRange(file.range().equals(shard.range()) ? whole : range(file.range()));
+    }
+    for (LogPiece piece : shard.contents().pieces()) {
+      var message =
+          open.addPiecesBuilder()
+              .setPath(piece.path())
+              .setOffset(piece.offset())
+              .setBytes(piece.bytes())
+              .setEdits(piece.edits())
+              .setEpoch(piece.epoch().value());
+      if (!piece.range().equals(shard.range())) {
+        message.setRange(range(piece.range()));
+      }
+    }
+    return open.build();
+  }
+}

@@ -1,0 +1,184 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.coordinator.state.Incarnation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Judges servers by their signs of life. It does no I/O, and learns the time from {@link #tick}.
+ *
+ * <p>Three things keep it from blaming the innocent. Its clock hardly moves while the coordinator
+ * is paused. Silence is not held against anyone while most servers are silent, since then the
+ * coordinator has more likely been cut off. And a stalled log is not held against anyone while
+ * shared storage as a whole is stalled.
+ */
+public final class FailureDetector {
+  /** How often {@link #tick} should be called. */
+  public static final Duration TICK = Duration.ofMillis(50);
+
+  private static final long LONGEST_TICK = Duration.ofMillis(200).toNanos();
+  private static final long JOINING_LIMIT = Duration.ofSeconds(30).toNanos();
+
+  /**
+   * An append that has waited this long is stalled; after the limit more, the server is evicted.
+   */
+  private static final Duration STALLED = Duration.ofSeconds(1);
+
+  private static final long STALL_LIMIT = Duration.ofSeconds(3).toNanos();
+
+  /** Connections come back slowly after a partition, as TCP's retries have backed off. */
+  private static final long LONGEST_GRACE = Duration.ofSeconds(5).toNanos();
+
+  private final Map<Incarnation, Watch> live = new TreeMap<>();
+  private final Map<Incarnation, Long> joiningSince = new TreeMap<>();
+  private final long silenceLimit;
+  private long lastTickNanos;
+  private long clock;
+
+  private long lastHeardMost;
+  private long lastHeardNobody;
+  private long lastHeardAnybody;
+  private boolean hasHeardMost;
+  private boolean inDoubt;
+  private long pardonedUntil;
+  private boolean storageStalled;
+
+  /** What a tick has found: causes of death, and whether another coordinator would do better. */
+  public record Verdict(Map<Incarnation, String> dead, boolean cutOff) {}
+
+  private static final class Watch {
+    long lastHeard;
+    boolean everHeard;
+    boolean stalled;
+    long stalledFor;
+  }
+
+  public FailureDetector(Duration silenceLimit, long nowNanos) {
+    this.silenceLimit = silenceLimit.toNanos();
+    this.lastTickNanos = nowNanos;
+  }
+
+  /** Expects a first heartbeat from a server that has just joined. */
+  public void expect(Incarnation server) {
+    joiningSince.putIfAbsent(server, clock);
+  }
+
+  /** Begins to watch a live server, and says whether it is new here. */
+  public boolean watch(Incarnation server) {
+    joiningSince.remove(server);
+    var watch = new Watch();
+    watch.lastHeard = clock;
+    return live.putIfAbsent(server, watch) == null;
+  }
+
+  public void forget(Incarnation server) {
+    joiningSince.remove(server);
+    live.remove(server);
+  }
+
+  public void heard(Incarnation server) {
+    Watch watch = live.get(server);
+    if (watch != null) {
+      watch.lastHeard = clock;
+      watch.everHeard = true;
+    }
+  }
+
+  /** A heartbeat, which also says how long the server's oldest append has waited. */
+  public void heard(Incarnation server, Duration logStalled) {
+    heard(server);
+    Watch watch = live.get(server);
+    if (watch != null) {
+      watch.stalled = logStalled.compareTo(STALLED) >= 0;
+    }
+  }
+
+  /** Whether it has been heard from lately, and is able to log. Only such servers get work. */
+  public boolean isResponsive(Incarnation server) {
+    Watch watch = live.get(server);
+    return watch != null && isRecent(watch) && (!watch.stalled || storageStalled);
+  }
+
+  /** Whether it is gone, or half way to being declared dead. */
+  public boolean isSuspect(Incarnation server) {
+    Watch watch = live.get(server);
+    return watch == null || clock - watch.lastHeard > silenceLimit / 2;
+  }
+
+  /** False while any server's failure to do its work is more likely not its own fault. */
+  public boolean canBlameServers() {
+    return !inDoubt && !storageStalled;
+  }
+
+  /** Moves the clock on, given how long the coordinator's own log has kept it waiting. */
+  public Verdict tick(long nowNanos, Duration ownLogStalled) {
+    long passed = Math.min(nowNanos - lastTickNanos, LONGEST_TICK);
+    lastTickNanos = nowNanos;
+    clock += passed;
+    takeStock(ownLogStalled);
+    var dead = new TreeMap<Incarnation, String>();
+    live.forEach(
+        (server, watch) -> {
+          boolean toBlame = watch.stalled && isRecent(watch) && canBlameServers();
+          watch.stalledFor = toBlame ? watch.stalledFor + passed : 0;
+          if (isSilent(watch)) {
+            dead.put(server, "silent for " + (clock - watch.lastHeard) / 1_000_000 + " ms");
+          } else if (watch.stalledFor > STALL_LIMIT) {
+            dead.put(server, "cannot write its log");
+          }
+        });
+    joiningSince.forEach(
+        (server, since) -> {
+          if (clock - since > JOINING_LIMIT && canBlameServers()) {
+            dead.put(server, "never finished joining");
+          }
+        });
+    return new Verdict(dead, isCutOff());
+  }
+
+  private void takeStock(Duration ownLogStalled) {
+    int heard = 0;
+    int stalled = 0;
+    for (Watch watch : live.values()) {
+      heard += isRecent(watch) ? 1 : 0;
+      stalled += isRecent(watch) && watch.stalled ? 1 : 0;
+    }
+    storageStalled = 2 * stalled > heard || ownLogStalled.compareTo(STALLED) >= 0;
+    boolean heardMost = 2 * heard >= live.size();
+    if (heardMost) {
+      if (inDoubt) {
+        pardonedUntil = clock + silenceLimit + Math.min(clock - lastHeardMost, LONGEST_GRACE);
+      }
+      lastHeardMost = clock;
+      hasHeardMost = heard > 0;
+    }
+    inDoubt = !heardMost;
+    lastHeardNobody = heard == 0 && inDoubt ? clock : lastHeardNobody;
+    lastHeardAnybody = heard > 0 || !inDoubt ? clock : lastHeardAnybody;
+  }
+
+  /** If a few can be heard all along while most stay silent, then in the end most are dead. */
+  private boolean isSilent(Watch watch) {
+    long silence = clock - watch.lastHeard;
+    if (inDoubt) {
+      long doubted = clock - Math.max(lastHeardMost, lastHeardNobody);
+      return Math.min(silence, doubted) > 3 * silenceLimit;
+    }
+    return silence > silenceLimit && clock > pardonedUntil;
+  }
+
+  /**
+   * A coordinator that has lost most servers lets another try. One that never heard most of them is
+   * probably that other, and stays for as long as it hears anyone.
+   */
+  private boolean isCutOff() {
+    return hasHeardMost
+        ? clock - lastHeardMost > silenceLimit
+        : clock - lastHeardAnybody > 5 * silenceLimit;
+  }
+
+  private boolean isRecent(Watch watch) {
+    return watch.everHeard && clock - watch.lastHeard <= silenceLimit / 2;
+  }
+}

@@ -1,0 +1,121 @@
+package io.refloat.coordinator.format;
+
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.Change.Advance;
+import io.refloat.coordinator.state.SortedFile;
+import io.refloat.procedure.Codec;
+import io.refloat.protocol.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The stored form of each {@link Change}. */
+final class ChangeCodec implements Codec<Change> {
+  private static final List<Advance> ADVANCES =
+      List.of(
+          Advance.OPENED, Advance.FLUSHED, Advance.CLOSING, Advance.CLOSED, Advance.LEASE_ENDED);
+
+  @Override
+  public byte[] encode(Change change) {
+    return Encoder.toBytes(
+        out -> {
+          switch (change) {
+            case Change.GarbageFound(var paths) -> out.number(1).list(paths, Encoder::text);
+            case Change.GarbageDeleted(var paths) -> out.number(2).list(paths, Encoder::text);
+            case Change.OfServer ofServer -> write(ofServer, out);
+            case Change.OfTable ofTable -> write(ofTable, out);
+            case Change.OfShards ofShards -> write(ofShards, out);
+          }
+        });
+  }
+
+  @Override
+  public Change decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    int tag = in.integer();
+    return switch (tag) {
+      case 1 -> new Change.GarbageFound(in.list(Decoder::text));
+      case 2 -> new Change.GarbageDeleted(in.list(Decoder::text));
+      case 20 ->
+          new Change.ServerJoined(
+              in.text(), in.text(), Address.parse(in.text()), in.number(), in.millis());
+      case 21 -> new Change.ServerReady(in.server());
+      case 22 -> new Change.ServerDied(in.server(), in.text(), in.number());
+      case 23 -> new Change.LogFenced(in.server(), in.number());
+      case 24 -> new Change.LogPartSplit(in.server(), in.part());
+      case 25 -> new Change.LogSplit(in.server(), in.number());
+      case 26 -> new Change.RecoveryEnded(in.server(), in.number());
+      case 40 -> new Change.TableAdded(in.text(), in.list(Decoder::family), in.list(Decoder::key));
+      case 41 -> new Change.TablePublished(in.table());
+      case 42 ->
+          new Change.TableAltered(in.table(), in.list(Decoder::family), in.list(Decoder::text));
+      case 43 -> new Change.SchemaSpread(in.table());
+      case 44 -> new Change.TableRetired(in.table());
+      case 45 -> new Change.TableRemoved(in.table());
+      case 60 -> new Change.ShardWanted(in.shardId(), in.goal());
+      case 61 -> new Change.ShardsAssigned(in.server(), in.list(Decoder::shardId));
+      case 62 -> new Change.ShardsAdvanced(in.choice(ADVANCES), in.list(Decoder::shardId));
+      case 63 -> new Change.ShardSplit(in.shardId(), in.key());
+      case 64 -> new Change.ShardsMerged(in.shardId(), in.shardId());
+      case 65 ->
+          new Change.FilesChanged(in.shardId(), files(in), files(in), in.number(), in.flag());
+      default -> throw Decoder.unknown("change", tag);
+    };
+  }
+
+  private static void write(Change.OfServer change, Encoder out) {
+    switch (change) {
+      case Change.ServerJoined(var name, var rack, var address, long token, var lease) ->
+          out.number(20).text(name).text(rack).text(address.toString()).number(token).millis(lease);
+      case Change.ServerReady(var server) -> out.number(21).server(server);
+      case Change.ServerDied(var server, var cause, long micros) ->
+          out.number(22).server(server).text(cause).number(micros);
+      case Change.LogFenced(var server, long micros) ->
+          out.number(23).server(server).number(micros);
+      case Change.LogPartSplit(var server, var part) -> out.number(24).server(server).part(part);
+      case Change.LogSplit(var server, long micros) -> out.number(25).server(server).number(micros);
+      case Change.RecoveryEnded(var server, long micros) ->
+          out.number(26).server(server).number(micros);
+    }
+  }
+
+  private static void write(Change.OfTable change, Encoder out) {
+    switch (change) {
+      case Change.TableAdded(var name, var families, var keys) ->
+          out.number(40).text(name).list(families, Encoder::family).list(keys, Encoder::key);
+      case Change.TablePublished(var table) -> out.number(41).table(table);
+      case Change.TableAltered(var table, var set, var dropped) ->
+          out.number(42).table(table).list(set, Encoder::family).list(dropped, Encoder::text);
+      case Change.SchemaSpread(var table) -> out.number(43).table(table);
+      case Change.TableRetired(var table) -> out.number(44).table(table);
+      case Change.TableRemoved(var table) -> out.number(45).table(table);
+    }
+  }
+
+  private static void write(Change.OfShards change, Encoder out) {
+    switch (change) {
+      case Change.ShardWanted(var shard, var goal) -> out.number(60).shardId(shard).goal(goal);
+      case Change.ShardsAssigned(var server, var shards) ->
+          out.number(61).server(server).list(shards, Encoder::shardId);
+      case Change.ShardsAdvanced(var advance, var shards) ->
+          out.number(62).choice(advance, ADVANCES).list(shards, Encoder::shardId);
+      case Change.ShardSplit(var parent, var key) -> out.number(63).shardId(parent).key(key);
+      case Change.ShardsMerged(var lower, var upper) ->
+          out.number(64).shardId(lower).shardId(upper);
+      case Change.FilesChanged files ->
+          out.number(65)
+              .shardId(files.shard())
+              .list(files.added(), ChangeCodec::write)
+              .list(files.removed(), ChangeCodec::write)
+              .number(files.flushedThrough())
+              .flag(files.piecesFlushed());
+    }
+  }
+
+  private static void write(Encoder out, SortedFile file) {
+    out.text(file.path()).number(file.bytes()).range(file.range());
+  }
+
+  private static List<SortedFile> files(Decoder in) {
+    return in.list(_ -> new SortedFile(in.text(), in.number(), in.range()));
+  }
+}

@@ -1,0 +1,141 @@
+package io.refloat.coordinator.format;
+
+import com.google.protobuf.CodedInputStream;
+import io.refloat.coordinator.state.Epoch;
+import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.Goal;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.KeyRange;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.SplitPart;
+import io.refloat.coordinator.state.TableId;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what an {@link Encoder} wrote. Java evaluates arguments in order, which this relies on. */
+final class Decoder {
+  private static final int STREAM_BUFFER_BYTES = 64 << 10;
+
+  private final CodedInputStream in;
+
+  Decoder(ByteBuffer bytes) {
+    in = CodedInputStream.newInstance(bytes);
+  }
+
+  Decoder(InputStream stream) {
+    in = CodedInputStream.newInstance(stream, STREAM_BUFFER_BYTES);
+  }
+
+  static IllegalArgumentException unknown(String what, long tag) {
+    return new IllegalArgumentException(
+        "unknown " + what + " " + tag + ": was it written by a later version of Refloat?");
+  }
+
+  long number() {
+    try {
+      return in.readUInt64();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  int integer() {
+    return Math.toIntExact(number());
+  }
+
+  boolean flag() {
+    return number() != 0;
+  }
+
+  String text() {
+    try {
+      return in.readString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  RowKey key() {
+    try {
+      byte[] bytes = in.readByteArray();
+      return bytes.length == 0 ? RowKey.UNBOUNDED : new RowKey(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  <T> T choice(List<T> stored) {
+    int position = integer();
+    if (position < 0 || position >= stored.size()) {
+      throw unknown(stored.getFirst().getClass().getSimpleName(), position);
+    }
+    return stored.get(position);
+  }
+
+  <T> List<T> list(Function<Decoder, T> each) {
+    var values = new ArrayList<T>();
+    for (long left = number(); left > 0; left--) {
+      // Protobuf's limit of 2 GB is meant for one message, not for a whole snapshot.
+      in.resetSizeCounter();
+      values.add(each.apply(this));
+    }
+    return values;
+  }
+
+  ShardId shardId() {
+    return new ShardId(number());
+  }
+
+  TableId table() {
+    return new TableId(number());
+  }
+
+  Incarnation server() {
+    return new Incarnation(number());
+  }
+
+  Epoch epoch() {
+    return new Epoch(number());
+  }
+
+  Duration millis() {
+    return Duration.ofMillis(number());
+  }
+
+  KeyRange range() {
+    return new KeyRange(key(), key());
+  }
+
+  Family family() {
+    return new Family(integer(), text(), integer(), number());
+  }
+
+  Goal goal() {
+    int tag = integer();
+    return switch (tag) {
+      case 0 -> new Goal.Open();
+      case 1 -> new Goal.Flush(number());
+      case 2 -> new Goal.Flushed(number());
+      case 3 -> new Goal.OpenOn(server());
+      case 4 -> new Goal.Closed();
+      case 5 -> new Goal.Discarded();
+      default -> throw unknown("goal", tag);
+    };
+  }
+
+  SplitPart part() {
+    return new SplitPart(
+        number(),
+        number(),
+        number(),
+        text(),
+        list(_ -> new SplitPart.Piece(epoch(), number(), number(), number())));
+  }
+}

@@ -1,0 +1,136 @@
+package io.refloat.coordinator.format;
+
+import com.google.protobuf.CodedOutputStream;
+import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.Goal;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.KeyRange;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.SplitPart;
+import io.refloat.coordinator.state.TableId;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Writes values one after another, for a {@link Decoder} to read in the same order. */
+final class Encoder {
+  private static final int RECORD_BUFFER_BYTES = 64;
+  private static final int STREAM_BUFFER_BYTES = 64 << 10;
+
+  private final CodedOutputStream out;
+
+  private Encoder(CodedOutputStream out) {
+    this.out = out;
+  }
+
+  static byte[] toBytes(Consumer<Encoder> writing) {
+    var bytes = new ByteArrayOutputStream(RECORD_BUFFER_BYTES);
+    new Encoder(CodedOutputStream.newInstance(bytes, RECORD_BUFFER_BYTES)).all(writing);
+    return bytes.toByteArray();
+  }
+
+  static void toStream(OutputStream stream, Consumer<Encoder> writing) {
+    new Encoder(CodedOutputStream.newInstance(stream, STREAM_BUFFER_BYTES)).all(writing);
+  }
+
+  Encoder number(long value) {
+    return write(() -> out.writeUInt64NoTag(value));
+  }
+
+  Encoder flag(boolean value) {
+    return write(() -> out.writeBoolNoTag(value));
+  }
+
+  Encoder text(String value) {
+    return write(() -> out.writeStringNoTag(value));
+  }
+
+  Encoder key(RowKey key) {
+    return write(() -> out.writeByteArrayNoTag(key.bytes()));
+  }
+
+  /** One of {@code stored}, by its position there. */
+  <T> Encoder choice(T value, List<T> stored) {
+    return number(stored.indexOf(value));
+  }
+
+  <T> Encoder list(Collection<T> values, BiConsumer<Encoder, T> each) {
+    number(values.size());
+    values.forEach(value -> each.accept(this, value));
+    return this;
+  }
+
+  Encoder shardId(ShardId id) {
+    return number(id.value());
+  }
+
+  Encoder table(TableId id) {
+    return number(id.value());
+  }
+
+  Encoder server(Incarnation server) {
+    return number(server.value());
+  }
+
+  Encoder millis(Duration duration) {
+    return number(duration.toMillis());
+  }
+
+  Encoder range(KeyRange range) {
+    return key(range.start()).key(range.end());
+  }
+
+  Encoder family(Family family) {
+    return number(family.id())
+        .text(family.name())
+        .number(family.maxVersions())
+        .number(family.maxAgeMicros());
+  }
+
+  Encoder goal(Goal goal) {
+    return switch (goal) {
+      case Goal.Open() -> number(0);
+      case Goal.Flush(long request) -> number(1).number(request);
+      case Goal.Flushed(long request) -> number(2).number(request);
+      case Goal.OpenOn(var server) -> number(3).server(server);
+      case Goal.Closed() -> number(4);
+      case Goal.Discarded() -> number(5);
+    };
+  }
+
+  Encoder part(SplitPart part) {
+    number(part.first()).number(part.end()).number(part.logBytes()).text(part.output());
+    return list(
+        part.pieces(),
+        (_, piece) ->
+            number(piece.epoch().value())
+                .number(piece.offset())
+                .number(piece.bytes())
+                .number(piece.edits()));
+  }
+
+  private void all(Consumer<Encoder> writing) {
+    writing.accept(this);
+    write(out::flush);
+  }
+
+  private Encoder write(Write write) {
+    try {
+      write.run();
+      return this;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private interface Write {
+    void run() throws IOException;
+  }
+}

@@ -1,0 +1,64 @@
+package io.refloat.coordinator.format;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.MergeShards;
+import io.refloat.coordinator.operations.MoveShard;
+import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.procedure.Codec;
+import io.refloat.procedure.Procedure;
+import java.nio.ByteBuffer;
+
+/** The stored form of each procedure. A change to a procedure's steps needs a new tag, too. */
+final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effect>> {
+  @Override
+  public byte[] encode(Procedure<ClusterState, Change, Effect> procedure) {
+    return Encoder.toBytes(
+        out -> {
+          switch (procedure) {
+            case RecoverServer(var server, var name) -> out.number(1).server(server).text(name);
+            case Operation operation -> write(operation, out);
+            default -> throw new IllegalArgumentException("cannot store " + procedure);
+          }
+        });
+  }
+
+  private static void write(Operation operation, Encoder out) {
+    switch (operation) {
+      case CreateTable(var table, var families, var keys) ->
+          out.number(2).text(table).list(families, Encoder::family).list(keys, Encoder::key);
+      case AlterTable(var table, var set, var dropped) ->
+          out.number(3).text(table).list(set, Encoder::family).list(dropped, Encoder::text);
+      case DropTable(var table) -> out.number(4).text(table);
+      case HoldTable(var table) -> out.number(5).text(table);
+      case SplitShard(var table, var key) -> out.number(6).text(table).key(key);
+      case MergeShards(var table, var key) -> out.number(7).text(table).key(key);
+      case MoveShard(var table, var key, var target, var origin) ->
+          out.number(8).text(table).key(key).text(target).server(origin);
+    }
+  }
+
+  @Override
+  public Procedure<ClusterState, Change, Effect> decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    int tag = in.integer();
+    return switch (tag) {
+      case 1 -> new RecoverServer(in.server(), in.text());
+      case 2 -> new CreateTable(in.text(), in.list(Decoder::family), in.list(Decoder::key));
+      case 3 -> new AlterTable(in.text(), in.list(Decoder::family), in.list(Decoder::text));
+      case 4 -> new DropTable(in.text());
+      case 5 -> new HoldTable(in.text());
+      case 6 -> new SplitShard(in.text(), in.key());
+      case 7 -> new MergeShards(in.text(), in.key());
+      case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
+      default -> throw Decoder.unknown("procedure", tag);
+    };
+  }
+}

@@ -1,0 +1,198 @@
+package io.refloat.coordinator.format;
+
+import io.refloat.coordinator.state.Assignment;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.Contents;
+import io.refloat.coordinator.state.Counters;
+import io.refloat.coordinator.state.Image;
+import io.refloat.coordinator.state.KeyRange;
+import io.refloat.coordinator.state.LogPiece;
+import io.refloat.coordinator.state.Recovery;
+import io.refloat.coordinator.state.Schema;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.SortedFile;
+import io.refloat.coordinator.state.Table;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.protocol.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The stored form of an {@link Image}. The same state always gives the same bytes. */
+final class SnapshotFormat {
+  private static final int VERSION = 1;
+  private static final List<Phase> PHASES =
+      List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
+  private static final List<Server.Stage> SERVER_STAGES =
+      List.of(Server.Stage.JOINING, Server.Stage.LIVE, Server.Stage.DEAD);
+  private static final List<Table.Stage> TABLE_STAGES =
+      List.of(Table.Stage.CREATING, Table.Stage.SERVING, Table.Stage.DROPPING);
+  private static final List<Recovery.Stage> RECOVERY_STAGES =
+      List.of(
+          Recovery.Stage.FENCING,
+          Recovery.Stage.SPLITTING,
+          Recovery.Stage.REOPENING,
+          Recovery.Stage.ENDED);
+
+  private SnapshotFormat() {}
+
+  static void write(Encoder out, Image image) {
+    Counters last = image.counters();
+    out.number(VERSION)
+        .number(last.table())
+        .number(last.shard())
+        .number(last.epoch())
+        .number(last.incarnation())
+        .list(image.servers(), SnapshotFormat::writeServer)
+        .list(image.recoveries(), SnapshotFormat::writeRecovery)
+        .list(image.tables(), SnapshotFormat::writeTable)
+        .list(image.shardsByVersion(), SnapshotFormat::writeShard)
+        .list(
+            new TreeMap<>(image.sharedFiles()).entrySet(),
+            (_, file) -> out.text(file.getKey()).number(file.getValue()))
+        .list(image.garbage(), Encoder::text);
+  }
+
+  static Image read(Decoder in) {
+    long version = in.number();
+    if (version != VERSION) {
+      throw Decoder.unknown("snapshot format", version);
+    }
+    return new Image(
+        new Counters(in.number(), in.number(), in.number(), in.number()),
+        in.list(SnapshotFormat::readServer),
+        in.list(SnapshotFormat::readRecovery),
+        in.list(SnapshotFormat::readTable),
+        in.list(SnapshotFormat::readShard),
+        in.list(_ -> Map.entry(in.text(), in.integer())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        in.list(Decoder::text));
+  }
+
+  private static void writeServer(Encoder out, Server server) {
+    out.server(server.incarnation())
+        .text(server.name())
+        .text(server.rack())
+        .text(server.address().toString())
+        .number(server.joinToken())
+        .millis(server.lease())
+        .choice(server.stage(), SERVER_STAGES);
+  }
+
+  private static Server readServer(Decoder in) {
+    return new Server(
+        in.server(),
+        in.text(),
+        in.text(),
+        Address.parse(in.text()),
+        in.number(),
+        in.millis(),
+        in.choice(SERVER_STAGES));
+  }
+
+  private static void writeRecovery(Encoder out, Recovery recovery) {
+    Recovery.Times times = recovery.times();
+    out.server(recovery.incarnation())
+        .text(recovery.server())
+        .text(recovery.cause())
+        .list(recovery.orphans(), Encoder::shardId)
+        .list(recovery.parts(), Encoder::part)
+        .number(recovery.logBytes())
+        .choice(recovery.stage(), RECOVERY_STAGES)
+        .number(times.detected())
+        .number(times.fenced())
+        .number(times.split())
+        .number(times.opened());
+  }
+
+  private static Recovery readRecovery(Decoder in) {
+    return new Recovery(
+        in.server(),
+        in.text(),
+        in.text(),
+        in.list(Decoder::shardId),
+        in.list(Decoder::part),
+        in.number(),
+        in.choice(RECOVERY_STAGES),
+        new Recovery.Times(in.number(), in.number(), in.number(), in.number()));
+  }
+
+  private static void writeTable(Encoder out, Table.Head table) {
+    Schema schema = table.schema();
+    out.table(schema.table())
+        .text(schema.name())
+        .number(schema.version())
+        .list(schema.families(), Encoder::family)
+        .number(schema.lastFamilyId())
+        .number(table.spreadVersion())
+        .choice(table.stage(), TABLE_STAGES)
+        .number(table.mapVersion());
+  }
+
+  private static Table.Head readTable(Decoder in) {
+    var schema =
+        new Schema(in.table(), in.text(), in.number(), in.list(Decoder::family), in.integer());
+    return new Table.Head(schema, in.number(), in.choice(TABLE_STAGES), in.number());
+  }
+
+  private static void writeShard(Encoder out, Shard shard) {
+    out.shardId(shard.id()).table(shard.table()).range(shard.range());
+    out.list(
+        shard.contents().files(),
+        (_, file) -> writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard));
+    out.list(
+        shard.contents().pieces(),
+        (_, piece) -> {
+          out.text(piece.path()).number(piece.offset()).number(piece.bytes()).number(piece.edits());
+          writeRange(out.number(piece.epoch().value()), piece.range(), shard);
+        });
+    Assignment assignment = shard.assignment();
+    out.choice(assignment.phase(), PHASES)
+        .server(assignment.server())
+        .number(assignment.epoch().value())
+        .number(assignment.changesRecorded())
+        .number(assignment.flushedThrough())
+        .millis(assignment.formerLease())
+        .goal(shard.goal())
+        .number(shard.version());
+  }
+
+  private static Shard readShard(Decoder in) {
+    ShardId id = in.shardId();
+    TableId table = in.table();
+    KeyRange range = in.range();
+    List<SortedFile> files =
+        in.list(_ -> new SortedFile(in.text(), in.number(), readRange(in, range)));
+    List<LogPiece> pieces =
+        in.list(
+            _ ->
+                new LogPiece(
+                    in.text(),
+                    in.number(),
+                    in.number(),
+                    in.number(),
+                    in.epoch(),
+                    readRange(in, range)));
+    var assignment =
+        new Assignment(
+            in.choice(PHASES), in.server(), in.epoch(), in.number(), in.number(), in.millis());
+    return new Shard(
+        id, table, range, new Contents(files, pieces), assignment, in.goal(), in.number());
+  }
+
+  /** Nearly every reference has its shard's own range, which is then neither stored nor copied. */
+  private static void writeRange(Encoder out, KeyRange range, Shard shard) {
+    boolean whole = range.equals(shard.range());
+    out.flag(whole);
+    if (!whole) {
+      out.range(range);
+    }
+  }
+
+  private static KeyRange readRange(Decoder in, KeyRange whole) {
+    return in.flag() ? whole : in.range();
+  }
+}

@@ -1,0 +1,58 @@
+package io.refloat.coordinator.garbage;
+
+import io.refloat.coordinator.state.Counters;
+import io.refloat.coordinator.state.Image;
+import io.refloat.coordinator.state.Recovery;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.protocol.StorageLayout;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Tells which files are strays: no record names them, and their writers can no longer report them.
+ * Nothing can ever name a stray, so the answer stays true however old the image is. What was begun
+ * after the image, with an epoch or incarnation that it does not know, is left alone.
+ */
+public final class Strays {
+  private final Counters counters;
+  private final Set<String> named;
+  private final Set<Long> currentEpochs = new HashSet<>();
+  private final Set<Long> neededLogs = new HashSet<>();
+
+  public Strays(Image image) {
+    counters = image.counters();
+    named = image.namedFiles();
+    for (Shard shard : image.shards()) {
+      if (shard.assignment().hasLivingOwner()) {
+        currentEpochs.add(shard.epoch().value());
+      }
+    }
+    image.servers().stream()
+        .filter(server -> !server.isDead())
+        .forEach(server -> neededLogs.add(server.incarnation().value()));
+    image.recoveries().stream()
+        .filter(Recovery::needsLog)
+        .forEach(recovery -> neededLogs.add(recovery.incarnation().value()));
+  }
+
+  public boolean contains(String path) {
+    return !named.contains(path)
+        && (isPast(path, StorageLayout.SORTED_FILES, counters.epoch(), currentEpochs)
+            || isPast(path, StorageLayout.SPLIT_OUTPUTS, counters.incarnation(), neededLogs)
+            || isPast(path, StorageLayout.SERVER_LOGS, counters.incarnation(), neededLogs));
+  }
+
+  /** Whether the path is in the folder, under a number that has been given out and is over. */
+  private static boolean isPast(String path, String folder, long lastGiven, Set<Long> current) {
+    if (!path.startsWith(folder)) {
+      return false;
+    }
+    int slash = path.indexOf('/', folder.length());
+    try {
+      long number = Long.parseLong(path, folder.length(), slash < 0 ? path.length() : slash, 10);
+      return number <= lastGiven && !current.contains(number);
+    } catch (NumberFormatException notOurs) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.Schema;
+import io.refloat.coordinator.state.Table;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import io.refloat.protocol.Limits;
+import java.util.List;
+import java.util.Optional;
+
+/** Adds, changes and drops a table's families, while it serves. */
+public record AlterTable(String table, List<Family> set, List<String> dropped)
+    implements Operation {
+
+  @Override
+  public Plan<ClusterState, Change, Effect> plan() {
+    return Plan.<ClusterState, Change, Effect>begin()
+        .step("check", this::check, Step::done)
+        .commit("change the schema", this::alter)
+        .then("hand it to the table's servers", this::spread);
+  }
+
+  private Next alter(Step<ClusterState, Change, Effect> step) {
+    return step.change(new Change.TableAltered(tableIn(step.state()).id(), set, dropped)).done();
+  }
+
+  private Next spread(Step<ClusterState, Change, Effect> step) {
+    Table altered = tableIn(step.state());
+    return altered.isSchemaSpread()
+        ? step.done()
+        : step.send(new Effect.SpreadSchema(altered.id())).waitFor(table);
+  }
+
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.unlessTableExists(state, table).or(() -> refusal(tableIn(state).schema()));
+  }
+
+  private Optional<Refusal> refusal(Schema schema) {
+    for (String family : dropped) {
+      if (!schema.hasFamily(family)) {
+        String message = "table '" + table + "' has no family '" + family + "'";
+        return Optional.of(new Refusal(Refusal.Kind.NOT_FOUND, message));
+      }
+    }
+    int left = schema.altered(set, dropped).families().size();
+    return Refusal.when(
+        left == 0 || left > Limits.MAX_FAMILIES,
+        Refusal.Kind.INVALID,
+        "a table has from 1 to " + Limits.MAX_FAMILIES + " families, and this would leave " + left);
+  }
+
+  @Override
+  public String kind() {
+    return "alter_table";
+  }
+
+  @Override
+  public String description() {
+    return "alter " + table;
+  }
+}

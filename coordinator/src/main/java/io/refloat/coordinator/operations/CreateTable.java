@@ -1,0 +1,59 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import java.util.List;
+import java.util.Optional;
+
+/** Creates a table, which clients see only once all of its shards serve. */
+public record CreateTable(String table, List<Family> families, List<RowKey> splitKeys)
+    implements Operation {
+
+  @Override
+  public Plan<ClusterState, Change, Effect> plan() {
+    return Plan.<ClusterState, Change, Effect>begin()
+        .step("check", this::check, Step::done)
+        .step("add the table, hidden", this::add, step -> DropTable.remove(step, table))
+        .step("open its shards", this::awaitShards, Step::done)
+        .commit("show it to clients", this::publish);
+  }
+
+  private Next add(Step<ClusterState, Change, Effect> step) {
+    return step.change(new Change.TableAdded(table, families, splitKeys)).done();
+  }
+
+  private Next awaitShards(Step<ClusterState, Change, Effect> step) {
+    return step.until(tableIn(step.state()).offlineShards() == 0, table);
+  }
+
+  private Next publish(Step<ClusterState, Change, Effect> step) {
+    return step.change(new Change.TablePublished(tableIn(step.state()).id())).done();
+  }
+
+  /** A namesake that is being created or dropped may be gone by the time we have its lock. */
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    return Refusal.when(
+        Refusal.unlessTableExists(state, table).isEmpty(),
+        Refusal.Kind.ALREADY_EXISTS,
+        "table '" + table + "' already exists");
+  }
+
+  @Override
+  public String kind() {
+    return "create_table";
+  }
+
+  @Override
+  public String description() {
+    return "create "
+        + table
+        + (splitKeys.isEmpty() ? "" : " in " + (splitKeys.size() + 1) + " shards");
+  }
+}

@@ -1,0 +1,35 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Resource;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The names of locks. A table's is its name, so that a drop and a create take turns. A shard's is
+ * its first key rather than its id, so that a split or merge also holds the children that it makes.
+ */
+final class Locks {
+  private Locks() {}
+
+  static Resource table(String name) {
+    return Resource.named("table " + name);
+  }
+
+  /**
+   * The table shared, and exclusively the shards that start at the keys. An operation that will be
+   * refused has no keys, and just waits its turn at the table.
+   */
+  static List<Lock> shards(Operation operation, ClusterState state, Supplier<List<RowKey>> starts) {
+    Resource table = table(operation.table());
+    if (Refusal.unlessTableExists(state, operation.table()).isPresent()) {
+      return List.of(table.shared());
+    }
+    return starts.get().stream()
+        .distinct()
+        .map(start -> table.child("shard '" + start.escaped() + "'").exclusive())
+        .toList();
+  }
+}

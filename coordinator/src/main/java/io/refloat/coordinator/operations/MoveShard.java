@@ -1,0 +1,112 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Goal;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.procedure.Action;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Moves the shard that holds {@code key} to the server named {@code target}. It commits only once
+ * the shard serves there. A shard that is there already is left alone.
+ *
+ * @param origin where a rollback takes it, once the first step has looked
+ */
+public record MoveShard(String table, RowKey key, String target, Incarnation origin)
+    implements Operation {
+
+  public MoveShard(String table, RowKey key, String target) {
+    this(table, key, target, Incarnation.NONE);
+  }
+
+  @Override
+  public List<Lock> locks(ClusterState state) {
+    return Locks.shards(this, state, () -> List.of(shardAt(state, key).range().start()));
+  }
+
+  @Override
+  public Plan<ClusterState, Change, Effect> plan() {
+    return Plan.<ClusterState, Change, Effect>begin()
+        .step("check", this::check, Step::done)
+        .step("note where it is", this::noteOrigin, Step::done)
+        .step("flush it", unlessArrived(ShardSteps::flush), this::reopenAtOrigin)
+        .step("close it", unlessArrived(ShardSteps::close), this::reopenAtOrigin)
+        .step("open it on the target", this::openOnTarget, this::closeUnlessAtOrigin)
+        .commit("keep it there", step -> hasArrived(step) ? step.done() : targetFailed(step));
+  }
+
+  private Next noteOrigin(Step<ClusterState, Change, Effect> step) {
+    return step.remember(new MoveShard(table, key, target, shard(step).server())).done();
+  }
+
+  private Action<ClusterState, Change, Effect> unlessArrived(
+      BiFunction<Step<ClusterState, Change, Effect>, List<Shard>, Next> action) {
+    return step -> hasArrived(step) ? step.done() : action.apply(step, List.of(shard(step)));
+  }
+
+  private Next openOnTarget(Step<ClusterState, Change, Effect> step) {
+    return ShardSteps.openOn(step, shard(step), targetIn(step.state()));
+  }
+
+  private Next targetFailed(Step<ClusterState, Change, Effect> step) {
+    return step.fail("server '" + target + "' died, or could not open the shard");
+  }
+
+  /** If the origin has died, wherever the shard is now is as good a place as any. */
+  private Next closeUnlessAtOrigin(Step<ClusterState, Change, Effect> step) {
+    boolean stays = shard(step).server().equals(origin) || !step.state().servers().isLiving(origin);
+    return stays && !(shard(step).goal() instanceof Goal.OpenOn)
+        ? step.done()
+        : ShardSteps.close(step, List.of(shard(step)));
+  }
+
+  private Next reopenAtOrigin(Step<ClusterState, Change, Effect> step) {
+    return ShardSteps.openOn(step, shard(step), origin);
+  }
+
+  private boolean hasArrived(Step<ClusterState, Change, Effect> step) {
+    Shard shard = shard(step);
+    return shard.phase() == Assignment.Phase.OPEN && shard.server().equals(targetIn(step.state()));
+  }
+
+  private Shard shard(Step<ClusterState, Change, Effect> step) {
+    return shardAt(step.state(), key);
+  }
+
+  private Incarnation targetIn(ClusterState state) {
+    return state.servers().named(target).orElseThrow().incarnation();
+  }
+
+  @Override
+  public Optional<Refusal> refusal(ClusterState state) {
+    boolean live =
+        state.servers().named(target).filter(it -> it.stage() == Server.Stage.LIVE).isPresent();
+    return Refusal.unlessTableExists(state, table)
+        .or(
+            () ->
+                Refusal.when(
+                    !live, Refusal.Kind.NOT_FOUND, "there is no live server '" + target + "'"));
+  }
+
+  @Override
+  public String kind() {
+    return "move_shard";
+  }
+
+  @Override
+  public String description() {
+    return "move the shard of " + table + " at " + key + " to " + target;
+  }
+}

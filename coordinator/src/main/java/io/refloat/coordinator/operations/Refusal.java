@@ -1,0 +1,25 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Table;
+import java.util.Optional;
+
+/** Why an operation cannot be done, in one line for whoever asked. */
+public record Refusal(Kind kind, String message) {
+  /** What sort of mistake it was. */
+  public enum Kind {
+    INVALID,
+    NOT_FOUND,
+    ALREADY_EXISTS
+  }
+
+  static Optional<Refusal> when(boolean refused, Kind kind, String message) {
+    return refused ? Optional.of(new Refusal(kind, message)) : Optional.empty();
+  }
+
+  static Optional<Refusal> unlessTableExists(ClusterState state, String table) {
+    boolean serves =
+        state.tableNamed(table).filter(found -> found.stage() == Table.Stage.SERVING).isPresent();
+    return when(!serves, Kind.NOT_FOUND, "there is no table '" + table + "'");
+  }
+}

@@ -1,0 +1,58 @@
+package io.refloat.coordinator.placement;
+
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import java.util.HashMap;
+import java.util.Map;
+
+/** How busy shards and servers are, as far as the coordinator has heard. */
+public final class Loads {
+  /** Below this many requests a second to the average shard, differences are noise. */
+  private static final double LEAST_MEAN_RATE = 10;
+
+  private final Map<Incarnation, Report> reports = new HashMap<>();
+  private final Map<Incarnation, Long> replaying = new HashMap<>();
+  private long totalRate;
+
+  private record Report(Map<ShardId, Integer> rates, long total) {}
+
+  /** Replaces what is known of a server by the requests a second to each of its shards. */
+  public void report(Incarnation server, Map<ShardId, Integer> rates) {
+    forget(server);
+    var report = new Report(rates, rates.values().stream().mapToLong(Integer::longValue).sum());
+    reports.put(server, report);
+    totalRate += report.total();
+  }
+
+  public void forget(Incarnation server) {
+    Report old = reports.remove(server);
+    totalRate -= old == null ? 0 : old.total();
+  }
+
+  /** Adds to the bytes of log that a server is replaying or, if negative, takes from them. */
+  public void addReplay(Incarnation server, long bytes) {
+    if (bytes != 0) {
+      replaying.merge(server, bytes, (a, b) -> a + b == 0 ? null : a + b);
+    }
+  }
+
+  long bytesBeingReplayed(Incarnation server) {
+    return replaying.getOrDefault(server, 0L);
+  }
+
+  long rateOf(Incarnation server) {
+    Report report = reports.get(server);
+    return report == null ? 0 : report.total();
+  }
+
+  /** What its last owner reported. */
+  long rateOf(Shard shard) {
+    Report report = reports.get(shard.server());
+    return report == null ? 0 : report.rates().getOrDefault(shard.id(), 0);
+  }
+
+  double meanRate(int shards) {
+    return Math.max(LEAST_MEAN_RATE, (double) totalRate / Math.max(shards, 1));
+  }
+}

@@ -1,0 +1,96 @@
+package io.refloat.coordinator.recovery;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Recovery;
+import io.refloat.coordinator.state.Recovery.Stage;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.procedure.Action;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Procedure;
+import io.refloat.procedure.Resource;
+import io.refloat.procedure.Step;
+import io.refloat.procedure.Transaction;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recovers one dead server. It locks nothing but that server, so no operator's procedure can hold
+ * it up, and it waits for no other dead server. It opens nothing either: once the orphans have
+ * their pieces of the log, each one's assignment does what that shard's goal asks for.
+ */
+public record RecoverServer(Incarnation server, String name)
+    implements Procedure<ClusterState, Change, Effect> {
+  private static final Logger log = LoggerFactory.getLogger(RecoverServer.class);
+
+  /**
+   * The only way for a server to die. The death and its recovery are one record, and a death that
+   * is noticed twice counts once.
+   */
+  public static void declareDead(
+      Transaction<ClusterState, Change, Effect> transaction, Incarnation server, String cause) {
+    if (transaction.state().servers().isLiving(server)) {
+      Server dead = transaction.state().servers().get(server);
+      log.warn("Recovering {}: {}", dead, cause);
+      transaction.change(new Change.ServerDied(server, cause, transaction.wallMicros()));
+      transaction.submit(new RecoverServer(server, dead.name()));
+    }
+  }
+
+  @Override
+  public List<Lock> locks(ClusterState state) {
+    return List.of(Resource.named("server " + server.value()).exclusive());
+  }
+
+  @Override
+  public Plan<ClusterState, Change, Effect> plan() {
+    return Plan.<ClusterState, Change, Effect>forwardOnly()
+        .then("fence its log", during(Stage.FENCING, new Effect.FenceLog(server)))
+        .then("split its log by shard", during(Stage.SPLITTING, new Effect.SplitLog(server)))
+        .then("wait for its shards to reopen", this::awaitOrphans);
+  }
+
+  private Action<ClusterState, Change, Effect> during(Stage stage, Effect work) {
+    return step -> recovery(step).stage() == stage ? step.send(work).waitFor(server) : step.done();
+  }
+
+  private Next awaitOrphans(Step<ClusterState, Change, Effect> step) {
+    for (ShardId id : recovery(step).orphans()) {
+      if (step.state().findShard(id).filter(RecoverServer::isMissed).isPresent()) {
+        return step.waitFor(id);
+      }
+    }
+    return step.change(new Change.RecoveryEnded(server, step.wallMicros())).done();
+  }
+
+  private static boolean isMissed(Shard shard) {
+    return shard.goal().isServing() && shard.phase() != Assignment.Phase.OPEN;
+  }
+
+  private Recovery recovery(Step<ClusterState, Change, Effect> step) {
+    return step.state().servers().recoveryOf(server).orElseThrow();
+  }
+
+  @Override
+  public boolean urgent() {
+    return true;
+  }
+
+  @Override
+  public String kind() {
+    return "recover_server";
+  }
+
+  @Override
+  public String description() {
+    return "recover " + name + " (" + server + ")";
+  }
+}
