@@ -3,6 +3,7 @@ package io.refloat.cli.run;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -28,6 +29,16 @@ final class NodeProcess {
   <T extends AutoCloseable> T own(T part) {
     parts.push(part);
     return part;
+  }
+
+  /** Ends the process if a part that it cannot do without stops with a failure. */
+  void haltIfFails(CompletableFuture<?> stopped) {
+    stopped.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            halt(Thread.currentThread(), failure);
+          }
+        });
   }
 
   /** Never returns: SIGTERM or SIGINT closes the parts and ends the process. */

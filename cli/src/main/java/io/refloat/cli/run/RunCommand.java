@@ -7,5 +7,10 @@ import picocli.CommandLine.Command;
     name = "run",
     description = "Run one node of a cluster in the foreground, until it is signalled.",
     footer = "refloat run --help",
-    subcommands = {CatalogCommand.class, FileNodeCommand.class, ServerCommand.class})
+    subcommands = {
+      CatalogCommand.class,
+      FileNodeCommand.class,
+      CoordinatorCommand.class,
+      ServerCommand.class
+    })
 public final class RunCommand {}

@@ -1,0 +1,46 @@
+package io.refloat.cli.run;
+
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.storage.SharedStorage;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "coordinator",
+    description = "Run a coordinator. One is active at a time, and the others stand by.",
+    footer =
+        "refloat run coordinator --name c1 --rack r1 --listen a:7300"
+            + " --catalog a:7100,b:7100,c:7100")
+final class CoordinatorCommand extends NodeCommand {
+  @Mixin private CatalogOption catalog;
+
+  @Option(
+      names = "--silence-ms",
+      paramLabel = "N",
+      description = "How long a server may be silent before it is recovered (${DEFAULT-VALUE}).")
+  private int silenceMillis = CoordinatorSettings.USUAL_SILENCE_MILLIS;
+
+  @Option(
+      names = "--no-snapshots",
+      description = "Keep the whole procedure log, so that a restart reads all of it.")
+  private boolean noSnapshots;
+
+  @Override
+  void start(GrpcNetwork network, NodeProcess process) {
+    var settings =
+        CoordinatorSettings.of(name, rack, listen)
+            .withAdvertised(advertised())
+            .withSilenceLimit(Duration.ofMillis(silenceMillis))
+            .withSnapshots(!noSnapshots);
+    SharedStorage storage = process.own(FileService.connect(catalog.members));
+    Coordinator coordinator =
+        process.own(Coordinator.start(settings, Environment.system(), network, storage));
+    process.haltIfFails(coordinator.stopped());
+  }
+}
