@@ -1,0 +1,242 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.SimulatedCluster.Member;
+import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.protocol.admin.Recovery;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
+import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who is declared dead, how soon, and who is not. All times are virtual. */
+class FailureDetectionTest {
+  private static final Duration A_WHILE = Duration.ofSeconds(20);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSilentServerIsFoundWithinThreeSeconds(long seed) {
+    SimulatedCluster.run(
+        seed,
+        1,
+        4,
+        cluster -> {
+          cluster.silence(cluster.servers.get(0).node);
+          assertThat(untilFound(cluster, 1)).isLessThan(Duration.ofMillis(2_200));
+        });
+  }
+
+  @Test
+  void aKilledServerIsFoundAtOnce() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.get(0).node.kill();
+          assertThat(untilFound(cluster, 1)).isLessThan(Duration.ofMillis(100));
+        });
+  }
+
+  /** Hazard 22: one death is noticed twice, here by the broken call and by the join. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aServerThatRestartsAtOnceIsRecoveredOnce(long seed) {
+    SimulatedCluster.run(
+        seed,
+        1,
+        4,
+        cluster -> {
+          cluster.restartServer(0);
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).hasSize(1);
+          assertThat(cluster.liveServers()).isEqualTo(4);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void nobodyIsEvictedForAPauseOfOneSecond(int paused) {
+    SimulatedCluster.run(
+        paused,
+        2,
+        4,
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          for (int round = 0; round < 10; round++) {
+            cluster.servers.subList(0, paused).forEach(server -> server.node.pause());
+            cluster.sleep(Duration.ofSeconds(1));
+            cluster.servers.forEach(server -> server.node.resume());
+            cluster.sleep(Duration.ofMillis(1_037));
+          }
+          assertThat(cluster.recoveries()).isEmpty();
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+        });
+  }
+
+  /** Hazard 34: a server heartbeats but cannot write its log. */
+  @Test
+  void aServerThatCannotLogIsEvicted() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.get(0).logStalled = Duration.ofSeconds(1);
+          assertThat(untilFound(cluster, 1)).isLessThan(Duration.ofSeconds(4));
+          cluster.servers.get(0).logStalled = Duration.ZERO;
+          assertThat(cluster.recoveries())
+              .extracting(Recovery::getCause)
+              .containsExactly("cannot write its log");
+        });
+  }
+
+  @Test
+  void nobodyIsEvictedWhenMostLogsStallAndRecoverOneByOne() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.logStalled = Duration.ofSeconds(5));
+          cluster.sleep(A_WHILE);
+          for (SimulatedServer server : cluster.servers) {
+            server.logStalled = Duration.ZERO;
+            cluster.sleep(Duration.ofMillis(500));
+          }
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void aStalledServerIsNotBlamedWhileTheCoordinatorsOwnLogStalls() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          MemoryStorage storage = cluster.active().storage();
+          storage.inject(
+              Faults.on(Call.APPEND, "", new Fate.Succeed(Duration.ofSeconds(8), Duration.ZERO)));
+          cluster.servers.get(0).logStalled = Duration.ofSeconds(1);
+          cluster.sleep(Duration.ofSeconds(7));
+          storage.inject(Faults.NONE);
+          cluster.servers.get(0).logStalled = Duration.ZERO;
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nobodyIsEvictedBecauseTheCoordinatorPaused(int coordinators) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        4,
+        cluster -> {
+          SimulatedNode paused = cluster.active().node();
+          paused.pause();
+          cluster.sleep(Duration.ofSeconds(90));
+          paused.resume();
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  /** Hazard 34: the coordinator alone is cut off, and evicts everyone. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 2_500, 4_000, 9_000, 12_000, 45_000})
+  void nobodyIsEvictedBecauseALoneCoordinatorWasCutOff(int millis) {
+    SimulatedCluster.run(
+        millis,
+        1,
+        8,
+        cluster -> {
+          cluster.simulation.links().isolate("c0");
+          cluster.sleep(Duration.ofMillis(millis));
+          cluster.simulation.links().heal();
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  /** Hazard 34, with a standby, and with the old coordinator still hearing a few servers. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void aCoordinatorThatIsCutOffFromMostServersGivesWay(int lost) {
+    SimulatedCluster.run(
+        lost,
+        2,
+        8,
+        cluster -> {
+          Member old = cluster.active();
+          for (SimulatedServer server : cluster.servers.subList(0, lost)) {
+            cluster.simulation.links().cut(server.name, old.node().host());
+          }
+          Duration took = cluster.await("it gives way", () -> !cluster.active().equals(old));
+          assertThat(took).isLessThan(Duration.ofSeconds(4));
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.active()).isNotEqualTo(old);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void halfOfTheServersGoingSilentAreFoundAsQuicklyAsOne() {
+    SimulatedCluster.run(
+        1,
+        2,
+        8,
+        cluster -> {
+          cluster.servers.subList(0, 4).forEach(server -> cluster.silence(server.node));
+          assertThat(untilFound(cluster, 4)).isLessThan(Duration.ofMillis(2_200));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void mostOfTheServersGoingSilentAreRecoveredInTheEnd(int coordinators) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        8,
+        cluster -> {
+          cluster.servers.subList(0, 6).forEach(server -> cluster.silence(server.node));
+          assertThat(cluster.awaitRecovered(6)).isLessThan(A_WHILE);
+          assertThat(cluster.liveServers()).isEqualTo(2);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aKilledCoordinatorIsReplacedWithoutWaitingForItsHeartbeats(int coordinators) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        4,
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          cluster.active().node().kill();
+          if (coordinators == 1) {
+            cluster.restartCoordinator(0);
+          }
+          Duration start = cluster.simulation.elapsed();
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation + 1);
+          assertThat(cluster.simulation.elapsed().minus(start)).isLessThan(Duration.ofMillis(500));
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  private static Duration untilFound(SimulatedCluster cluster, int dead)
+      throws InterruptedException {
+    return cluster.await("the dead are found", () -> cluster.recoveries().size() >= dead);
+  }
+}

@@ -1,0 +1,256 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.Recovery;
+import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.admin.WatchMapRequest;
+import io.refloat.protocol.control.ShardCommand;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Operations as an operator sees them, also with servers that will not do as they are told. */
+class OperationsTest {
+  @Test
+  void aBadRequestGetsOneClearLineAndChangesNothing() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          WatchMapReply before = cluster.map("t");
+          var refusals = new LinkedHashMap<SubmitRequest.Builder, String>();
+          refusals.put(Ask.create("t", ""), "ALREADY_EXISTS: table 't' already exists");
+          refusals.put(
+              Ask.create("a/b\n", ""), "INVALID_ARGUMENT: 'a/b\\x0a' is not a valid table");
+          refusals.put(Ask.create("u", "aa"), "INVALID_ARGUMENT: the split key 'a' is given twice");
+          refusals.put(Ask.drop("u"), "NOT_FOUND: there is no table 'u'");
+          refusals.put(Ask.dropFamily("t", "g"), "NOT_FOUND: table 't' has no family 'g'");
+          refusals.put(Ask.dropFamily("t", "f"), "INVALID_ARGUMENT: a table has from 1 to 100");
+          refusals.put(
+              Ask.split("t", "b"), "INVALID_ARGUMENT: a shard of 't' already starts at 'b'");
+          refusals.put(
+              Ask.split("t", "k".repeat(5_000)), "INVALID_ARGUMENT: a row key has at most");
+          refusals.put(Ask.merge("t", "z"), "INVALID_ARGUMENT: 'z' is in the last shard");
+          refusals.put(Ask.move("t", "b", "s9"), "NOT_FOUND: there is no live server 's9'");
+          refusals.put(
+              Ask.drop("t").clearKind(), "INVALID_ARGUMENT: the request names no operation");
+          refusals.forEach(
+              (request, line) ->
+                  assertThatThrownBy(() -> cluster.submit(request)).hasMessageStartingWith(line));
+          assertThat(cluster.map("t")).isEqualTo(before);
+          var all = ListOperationsRequest.getDefaultInstance();
+          assertThat(cluster.call(AdminGrpc.getListOperationsMethod(), all).getOperationsList())
+              .hasSize(1);
+        });
+  }
+
+  @Test
+  void aRetryIsNotRefusedBecauseItsFirstTrySucceeded() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          SubmitRequest.Builder request = Ask.split("t", "bb");
+          long id = cluster.awaitEnd(cluster.submit(request)).getId();
+          cluster.restartCoordinator(0);
+          assertThat(cluster.call(AdminGrpc.getSubmitMethod(), request.build()).getId())
+              .isEqualTo(id);
+        });
+  }
+
+  @Test
+  void operationsQueuedOnOneShardTakeEffectOneAfterAnother() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          long hold = cluster.submit(Ask.hold("t"));
+          List<Long> splits =
+              Stream.of("mm", "mc", "mt", "ma", "mm")
+                  .map(key -> cluster.submit(Ask.split("t", key)))
+                  .toList();
+          cluster.call(AdminGrpc.getCancelMethod(), CancelRequest.newBuilder().setId(hold).build());
+          for (long id : splits.subList(0, 4)) {
+            assertThat(cluster.awaitEnd(id).getState()).isEqualTo(Operation.State.COMPLETED);
+          }
+          assertThat(cluster.awaitEnd(splits.getLast()).getReason()).contains("already starts at");
+          assertThat(cluster.status().getShards()).isEqualTo(28);
+        });
+  }
+
+  /** Hazard 8: a table is created again under its old name, and old edits reappear. */
+  @Test
+  void aTableMadeUnderAnOldNameSharesNothingWithIt() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          WatchMapReply old = cluster.map("t");
+          cluster.complete(Ask.drop("t"));
+          cluster.complete(Ask.create("t", "bcd"));
+          WatchMapReply made = cluster.map("t");
+          assertThat(made.getSchema().getId()).isNotEqualTo(old.getSchema().getId());
+          long lastEpoch =
+              old.getShardsList().stream().mapToLong(ShardLocation::getEpoch).max().orElseThrow();
+          assertThat(made.getShardsList()).allMatch(shard -> shard.getEpoch() > lastEpoch);
+          cluster.servers.get(0).node.kill();
+          cluster.awaitRecovered(1);
+        });
+  }
+
+  /** Hazard 6: a dying server's refusal is taken for a clean close. */
+  @Test
+  void aCloseThatCannotFinishEndsInEviction() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer source = cluster.ownerOf("m");
+          source.standIn().failing = ShardCommand::hasClose;
+          long move = cluster.submit(Ask.move("t", "m", cluster.otherThan(source).name));
+          cluster.sleep(Duration.ofSeconds(10));
+          assertThat(cluster.shardAt("m").getState()).isEqualTo(ShardLocation.State.CLOSING);
+          assertThat(cluster.awaitEnd(move).getState()).isEqualTo(Operation.State.COMPLETED);
+          assertThat(cluster.recoveries())
+              .extracting(Recovery::getServer)
+              .containsExactly(source.name);
+        });
+  }
+
+  @Test
+  void aMoveToAServerThatCannotOpenTheShardGoesBack() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer source = cluster.ownerOf("m");
+          SimulatedServer target = cluster.otherThan(source);
+          target.standIn().failing = ShardCommand::hasOpen;
+          Operation move = cluster.awaitEnd(cluster.submit(Ask.move("t", "m", target.name)));
+          assertThat(move.getState()).isEqualTo(Operation.State.ROLLED_BACK);
+          assertThat(move.getReason()).contains("could not open");
+          assertThat(cluster.ownerOf("m")).isSameAs(source);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void anOrphanThatOneServerCannotOpenGoesToAnother() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          cluster.servers.get(1).standIn().failing = ShardCommand::hasOpen;
+          cluster.servers.get(0).node.kill();
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(2));
+          assertThat(cluster.servers.get(2).standIn().shardsServed()).isEqualTo(16);
+        });
+  }
+
+  /** Hazard 29: a merge that rolls back leaves both parents closed. */
+  @Test
+  void aMergeWhoseOtherServerDiesReopensTheHealthyShardAtOnce() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer upper = cluster.ownerOf("n");
+          assertThat(cluster.ownerOf("m")).isNotSameAs(upper);
+          upper.standIn().failing = ShardCommand::hasClose;
+          long merge = cluster.submit(Ask.merge("t", "m"));
+          awaitState(cluster, "m", ShardLocation.State.CLOSED);
+          upper.node.kill();
+          assertThat(awaitState(cluster, "m", ShardLocation.State.OPEN))
+              .isLessThan(Duration.ofMillis(200));
+          assertThat(cluster.awaitEnd(merge).getState()).isEqualTo(Operation.State.ROLLED_BACK);
+          assertThat(cluster.status().getOfflineShards()).isZero();
+        });
+  }
+
+  /** Hazard 9: the parent's server dies during a split, and the children miss its edits. */
+  @Test
+  void theChildrenOfAnOrphanInheritItsPiecesOfLog() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer owner = cluster.ownerOf("m");
+          owner.standIn().failing = ShardCommand::hasClose;
+          long split = cluster.submit(Ask.split("t", "mm"));
+          awaitState(cluster, "m", ShardLocation.State.CLOSING);
+          cluster.sleep(Duration.ofSeconds(2));
+          owner.node.pause();
+          assertThat(cluster.awaitEnd(split).getState()).isEqualTo(Operation.State.COMPLETED);
+          assertThat(cluster.image().shards())
+              .filteredOn(shard -> shard.range().start().escaped().startsWith("m"))
+              .hasSize(2)
+              .allMatch(child -> !child.contents().pieces().isEmpty());
+        });
+  }
+
+  @Test
+  void aTableThatNoServerOpensIsRolledBackAtItsDeadline() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          cluster.servers.forEach(server -> server.standIn().failing = ShardCommand::hasOpen);
+          long create = cluster.submit(Ask.create("u", "m").setDeadlineMillis(5_000));
+          assertThatThrownBy(() -> cluster.map("u")).hasMessageStartingWith("NOT_FOUND");
+          assertThat(cluster.awaitEnd(create).getState()).isEqualTo(Operation.State.ROLLED_BACK);
+          assertThat(cluster.image().tables()).hasSize(1);
+        });
+  }
+
+  @Test
+  void aFollowerOfTheMapGetsOnlyWhatChangedEvenFromAnotherCoordinator() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          WatchMapReply known = cluster.map("t");
+          var follow =
+              WatchMapRequest.newBuilder()
+                  .setTable("t")
+                  .setKnownTableId(known.getSchema().getId())
+                  .setKnownVersion(known.getVersion())
+                  .setWaitMillis(1_000)
+                  .build();
+          assertThat(cluster.call(AdminGrpc.getWatchMapMethod(), follow).getShardsList()).isEmpty();
+          cluster.complete(Ask.split("t", "mm"));
+          cluster.restartCoordinator(0);
+          WatchMapReply news = cluster.call(AdminGrpc.getWatchMapMethod(), follow);
+          assertThat(news.getWhole()).isFalse();
+          assertThat(news.getShardsList())
+              .containsExactly(cluster.shardAt("m"), cluster.shardAt("mm"));
+          assertThat(news.getServersList()).hasSize(1);
+        });
+  }
+
+  private static Duration awaitState(
+      SimulatedCluster cluster, String key, ShardLocation.State state) throws InterruptedException {
+    return cluster.await(key + " is " + state, () -> cluster.shardAt(key).getState() == state);
+  }
+}

@@ -1,0 +1,151 @@
+package io.refloat.coordinator.world;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.control.AttendReply;
+import io.refloat.protocol.control.AttendRequest;
+import io.refloat.protocol.control.CommandReply;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.JoinRequest;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.RecordFilesReply;
+import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.SplitLogReply;
+import io.refloat.protocol.control.SplitLogRequest;
+import io.refloat.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A server's process in the simulation: it joins, heartbeats, writes, and rejoins if dismissed. */
+public final class SimulatedServer {
+  private static final Duration HEARTBEAT = Duration.ofMillis(200);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration POLL = Duration.ofMillis(5);
+
+  public final String name;
+  public final String rack;
+  public final SimulatedNode node;
+
+  /** What its heartbeats say of its log. */
+  public Duration logStalled = Duration.ZERO;
+
+  /** How long it takes over a task of splitting. */
+  public Duration splitTime = Duration.ofMillis(20);
+
+  private final World world;
+  private final Address address;
+  private final ActiveCoordinator coordinator;
+  private @Nullable StandIn current;
+
+  public SimulatedServer(World world, SimulatedNode node, String rack, List<Address> coordinators) {
+    this.world = world;
+    this.node = node;
+    this.name = node.host();
+    this.rack = rack;
+    this.address = new Address(name, 1);
+    this.coordinator = new ActiveCoordinator(coordinators, node.network(), node);
+    node.network()
+        .listen(
+            address,
+            new Routes()
+                .addBlocking(HostingGrpc.getCommandMethod(), node, this::command)
+                .addBlocking(HostingGrpc.getSplitLogMethod(), node, this::splitLog)
+                .addBlocking(HostingGrpc.getAttendMethod(), node, this::attend));
+    node.start("main", this::live);
+  }
+
+  /** Its present incarnation, or a refusal while it has none. */
+  public StandIn standIn() {
+    if (current == null) {
+      throw Status.FAILED_PRECONDITION.asRuntimeException();
+    }
+    return current;
+  }
+
+  private void live() {
+    long former = 0;
+    while (true) {
+      StandIn standIn = world.join(join(former), this::record);
+      current = standIn;
+      var heartbeat = HeartbeatRequest.newBuilder().setIncarnation(standIn.incarnation);
+      while (!ask(
+              MembershipGrpc.getHeartbeatMethod(),
+              () -> heartbeat.setLogStalledMillis((int) logStalled.toMillis()).build())
+          .getDismissed()) {
+        standIn.write();
+        pause(HEARTBEAT);
+      }
+      current = null;
+      former = standIn.incarnation;
+    }
+  }
+
+  private long join(long former) {
+    var request =
+        JoinRequest.newBuilder()
+            .setName(name)
+            .setRack(rack)
+            .setAddress(address.toString())
+            .setToken(node.random().nextLong())
+            .setLeaseMillis((int) StandIn.LEASE.toMillis())
+            .setAfterIncarnation(former)
+            .build();
+    return ask(MembershipGrpc.getJoinMethod(), () -> request).getIncarnation();
+  }
+
+  private CompletableFuture<RecordFilesReply> record(RecordFilesRequest request) {
+    return coordinator.call(MembershipGrpc.getRecordFilesMethod(), request, TIMEOUT);
+  }
+
+  private CommandReply command(CommandRequest request) {
+    StandIn standIn = standIn();
+    long start = node.nanos();
+    CommandReply reply = standIn.command(request);
+    while (node.since(start).toMillis() < request.getWaitMillis()
+        && reply.getResultsList().stream()
+            .anyMatch(result -> result.getState() == CommandResult.State.WORKING)) {
+      pause(POLL.plus(node.since(start).dividedBy(4)));
+      reply = standIn.command(request);
+    }
+    return reply;
+  }
+
+  private SplitLogReply splitLog(SplitLogRequest request) {
+    pause(splitTime);
+    return standIn().splitLog(request);
+  }
+
+  private AttendReply attend(AttendRequest request) {
+    standIn().admit(request.getTo());
+    pause(Duration.ofMillis(request.getWaitMillis()));
+    return AttendReply.getDefaultInstance();
+  }
+
+  private <Q, R> R ask(MethodDescriptor<Q, R> method, Supplier<Q> request) {
+    while (true) {
+      try {
+        return coordinator.call(method, request.get(), TIMEOUT).join();
+      } catch (CompletionException tryAgain) {
+        pause(POLL);
+      }
+    }
+  }
+
+  private void pause(Duration duration) {
+    try {
+      node.sleep(duration);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("nobody interrupts a stand-in", e);
+    }
+  }
+}
