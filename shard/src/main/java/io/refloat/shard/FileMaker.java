@@ -60,7 +60,7 @@ final class FileMaker {
     var cells = new MergedCursor(cursors, StoredCell.beforeRow(range.start()));
     StoragePath path = host.newFilePath();
     try (FileWriter file = context.storage().createFile(path)) {
-      var writer = new SortedFileWriter(file, context.settings().blockBytes());
+      var writer = new SortedFileWriter(file, blockBytes());
       for (StoredCell cell = cells.current();
           cell != null && cell.isBeforeEndOf(range);
           cells.next(), cell = cells.current()) {
@@ -78,6 +78,10 @@ final class FileMaker {
       abandoned.add(path);
       throw e;
     }
+  }
+
+  int blockBytes() {
+    return context.settings().blockBytes();
   }
 
   /** The names given up since the last call. */

@@ -64,7 +64,7 @@ final class Upkeep {
   }
 
   @Nullable CompactionPlan compactionPlan() {
-    return CompactionPlan.of(contents.current().files());
+    return CompactionPlan.of(contents.current().files(), files.blockBytes());
   }
 
   void compact(BooleanSupplier cancelled) throws InterruptedException {

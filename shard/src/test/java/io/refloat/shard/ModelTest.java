@@ -21,6 +21,8 @@ import io.refloat.shard.model.Page;
 import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.memory.Faults;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,8 +106,23 @@ class ModelTest {
         case 4, 5 -> merge(at);
         case 6 -> alter();
         case 7, 8, 9, 10, 11 -> shard.shard().compact(() -> false);
+        case 12 -> failToWrite(shard);
         default -> shard.flush();
       }
+    }
+
+    /** The file is committed, but the shard is told that it was not. */
+    private void failToWrite(HostedShard shard) throws InterruptedException {
+      cluster.storage().inject(Faults.on(Faults.Call.COMMIT_FILE, "", new Faults.Fate.LoseReply()));
+      int reported = shard.changes().size();
+      try {
+        shard.shard().compact(() -> false);
+        shard.flush();
+      } catch (StorageException e) {
+        assertThat(e.reason()).isEqualTo(StorageException.Reason.UNAVAILABLE);
+      }
+      assertThat(shard.changes()).hasSize(reported);
+      cluster.storage().inject(Faults.NONE);
     }
 
     /** The third family is dropped, and another takes its place. */

@@ -1,16 +1,20 @@
 package io.refloat.shard;
 
+import static io.refloat.shard.fixture.Words.EVERYTHING;
 import static io.refloat.shard.fixture.Words.bytes;
+import static io.refloat.shard.fixture.Words.column;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.only;
 import static io.refloat.shard.fixture.Words.put;
 import static io.refloat.shard.fixture.Words.show;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Family;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Page;
@@ -19,6 +23,7 @@ import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +134,31 @@ class ReadCostTest {
     shard.write("next", put("f:a", "v"));
 
     assertThat(pages(shard, 1 << 20)).hasSize(1);
+  }
+
+  @Test
+  void aSmallRowAmongManyDeadColumnsStillComesWhole() {
+    shard.write(
+        "r",
+        IntStream.range(0, 2 * PAGE_WORK)
+            .mapToObj(i -> delete("f:" + number(i)))
+            .toArray(Mutation[]::new));
+    shard.write("r", put("f:0", "first"), put("f:z", "last"));
+
+    assertThat(show(pages(shard, 1 << 20).getFirst().rows().getFirst()))
+        .containsExactly("f:0=first", "f:z=last");
+  }
+
+  @Test
+  void moreVersionsThanAnyReplyCouldHoldAreRefused() {
+    cluster.alter(new Family(1, "f", 100, 0));
+    for (int i = 0; i < 7; i++) {
+      shard.write("r", new Mutation.Put(column("f:a"), new byte[10 << 20], OptionalLong.empty()));
+    }
+
+    assertThatThrownBy(() -> shard.shard().get(bytes("r"), EVERYTHING, 1 << 20))
+        .hasMessageContaining("ask for fewer");
+    assertThat(shard.shard().get(bytes("r"), Selection.NEWEST, 1 << 20).cells()).hasSize(1);
   }
 
   @Test

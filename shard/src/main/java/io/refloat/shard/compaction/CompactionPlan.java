@@ -2,6 +2,7 @@ package io.refloat.shard.compaction;
 
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.file.SortedFile;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,19 +16,23 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
   private static final int MOST_INPUTS = 12;
 
   /** Smaller files count as this large: a trip to storage costs more than their bytes do. */
-  private static final long SMALL_FILE_BYTES = 64 << 10;
+  private static final long SMALL_FILE_BLOCKS = 4;
 
   /** The plan for a shard's files, or null if they are fine as they are. */
-  public static @Nullable CompactionPlan of(List<SortedFile> files) {
+  public static @Nullable CompactionPlan of(List<SortedFile> files, int blockBytes) {
     if (files.size() < FEWEST_INPUTS) {
       return null;
     }
     List<SortedFile> byAge =
         files.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
-    long newerBytes = byAge.stream().mapToLong(CompactionPlan::weight).sum();
+    long[] sizes =
+        byAge.stream()
+            .mapToLong(file -> Math.max(file.ref().bytes(), SMALL_FILE_BLOCKS * blockBytes))
+            .toArray();
+    long newerBytes = Arrays.stream(sizes).sum();
     for (int from = 0; from + FEWEST_INPUTS <= byAge.size(); from++) {
-      newerBytes -= weight(byAge.get(from));
-      if (weight(byAge.get(from)) <= newerBytes) {
+      newerBytes -= sizes[from];
+      if (sizes[from] <= newerBytes) {
         List<SortedFile> inputs = byAge.subList(from, Math.min(byAge.size(), from + MOST_INPUTS));
         return new CompactionPlan(inputs, Reach.of(inputs, files));
       }
@@ -38,9 +43,5 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
   /** A file with no cells must not pass for the oldest, or it would drag all the others in. */
   private static Sequence age(SortedFile file) {
     return file.hasCells() ? file.newest() : file.checkpointAsOf();
-  }
-
-  private static long weight(SortedFile file) {
-    return Math.max(file.ref().bytes(), SMALL_FILE_BYTES);
   }
 }

@@ -20,14 +20,15 @@ public final class Reads {
   public static Row row(
       List<CellCursor> sources, StoredCell beforeRow, ReadPlan plan, long maxBytes) {
     var cursor = new MergedCursor(sources, beforeRow);
-    return new RowReader(cursor, plan, beforeRow, maxBytes, Long.MAX_VALUE).read();
+    return new RowReader(cursor, plan, beforeRow, maxBytes).read();
   }
 
   /**
    * One page of a scan of a shard. Only a row that would fill a page alone is ever cut, so that
    * every other is seen at one instant.
    *
-   * @param maxMoves the page ends after this much work, even if it has found nothing
+   * @param maxMoves the page ends with the row in which it has done this much work, even if it has
+   *     found nothing
    */
   public static Page page(
       List<CellCursor> sources, KeyRange shard, Scan scan, ReadPlan plan, long maxMoves) {
@@ -42,7 +43,7 @@ public final class Reads {
         return new Page(rows, cell.copyRow());
       }
       StoredCell afterRow = cell.afterScopeOf(Kind.DELETE_ROW);
-      var reader = new RowReader(cursor, plan, cell, scan.maxBytes(), maxMoves);
+      var reader = new RowReader(cursor, plan, cell, scan.maxBytes());
       if (scan.afterColumn() != null && cell.hasRowOf(start)) {
         reader.skipThrough(scan.afterColumn());
       }

@@ -6,6 +6,7 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.Cell;
 import io.refloat.shard.model.Column;
+import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,12 +22,14 @@ final class RowReader {
   /** Counted for each cell besides its names and value, so that tiny cells fill a reply too. */
   private static final int CELL_OVERHEAD = 24;
 
+  /** A column cannot be cut, so this is what bounds the memory of a read of many versions. */
+  private static final int MAX_EXCESS_BYTES = 64 << 20;
+
   private final MergedCursor cursor;
   private final ReadPlan plan;
   private final StoredCell row;
   private final long maxBytes;
-  private final long maxMoves;
-  private final long movesBefore;
+
   private final List<Cell> cells = new ArrayList<>();
 
   /** Cells before this key were returned by an earlier page. */
@@ -36,14 +39,13 @@ final class RowReader {
   private int columns;
   private boolean cut;
 
-  /** The row is cut once it has some cells, and has taken {@code maxBytes} or {@code maxMoves}. */
-  RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes, long maxMoves) {
+  /** The row is cut, between two columns, once it holds {@code maxBytes}. */
+  RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes) {
     this.cursor = cursor;
     this.plan = plan;
     this.row = row.beforeFamily(StoredCell.NO_FAMILY);
     this.maxBytes = maxBytes;
-    this.maxMoves = maxMoves;
-    this.movesBefore = cursor.moves();
+
     this.resumeAt = this.row;
   }
 
@@ -149,6 +151,10 @@ final class RowReader {
     Column column = cell.column();
     bytes += CELL_OVERHEAD + column.family().length() + column.qualifier().length;
     bytes += cell.value().length;
+    if (bytes - MAX_EXCESS_BYTES > maxBytes) {
+      throw new InvalidRequestException(
+          "the versions of one column are too large for a reply; ask for fewer");
+    }
   }
 
   private @Nullable StoredCell inRow() {
@@ -158,7 +164,7 @@ final class RowReader {
 
   // A scan resumes after the last cell that it got, so a row cannot be cut before it has one.
   private boolean isFull() {
-    return !cells.isEmpty() && (bytes >= maxBytes || cursor.moves() - movesBefore >= maxMoves);
+    return !cells.isEmpty() && bytes >= maxBytes;
   }
 
   private boolean isDone() {
