@@ -18,33 +18,39 @@ import io.refloat.cli.operations.OpCommand;
 import io.refloat.cli.operations.ShardCommand;
 import io.refloat.cli.operations.TableCommand;
 import io.refloat.cli.run.RunCommand;
+import java.util.List;
 import picocli.CommandLine.Command;
 
 /** The root of all commands. */
 @Command(
     name = "refloat",
     description = "A wide-column store that brings a lost rack's shards back.",
-    footer = "refloat cluster up",
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      StatusCommand.class,
-      TableCommand.class,
-      PutCommand.class,
-      GetCommand.class,
-      DeleteCommand.class,
-      IncrementCommand.class,
-      ImportCommand.class,
-      ScanCommand.class,
-      ShardCommand.class,
-      OpCommand.class,
-      DrillCommand.class,
-      BenchCommand.class,
-      RunCommand.class,
-    })
+    footer = "refloat cluster up")
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          StatusCommand.class,
+          TableCommand.class,
+          PutCommand.class,
+          GetCommand.class,
+          DeleteCommand.class,
+          IncrementCommand.class,
+          ImportCommand.class,
+          ScanCommand.class,
+          ShardCommand.class,
+          OpCommand.class,
+          DrillCommand.class,
+          BenchCommand.class,
+          RunCommand.class);
+
   public static void main(String[] arguments) {
     Logging.forCommand();
-    System.exit(new Commands(new Main(), Output.standard()).execute(arguments));
+    System.exit(commands(Output.standard()).execute(arguments));
+  }
+
+  static Commands commands(Output output) {
+    return new Commands(new Main(), COMMANDS, output);
   }
 }

@@ -1,6 +1,5 @@
 package io.refloat.cli;
 
-import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.environment.Environment;
@@ -47,6 +46,6 @@ final class Rehearsal {
   private static void execute(LocalCluster cluster, List<String> command) {
     var words = new ArrayList<>(command);
     words.add("--cluster=" + cluster.folder());
-    new Commands(new Main(), Output.standard()).execute(words.toArray(String[]::new));
+    Main.commands(Output.standard()).execute(words.toArray(String[]::new));
   }
 }

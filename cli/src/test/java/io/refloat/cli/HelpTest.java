@@ -2,7 +2,6 @@ package io.refloat.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Output;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +45,7 @@ class HelpTest {
   }
 
   private static CommandLine parser() {
-    return new Commands(new Main(), Output.standard()).parser();
+    return Main.commands(Output.standard()).parser();
   }
 
   /** The words after "refloat", up to any redirection or comment. */

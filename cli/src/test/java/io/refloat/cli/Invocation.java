@@ -10,21 +10,27 @@ import io.refloat.cli.frame.Output;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.List;
+import java.util.function.Function;
 
 /** What one use of the command printed, and how it ended. */
 public record Invocation(int exitCode, String out, String err) {
   /** Runs the command in this JVM. The nodes that it starts are real processes all the same. */
   public static Invocation inProcess(String... arguments) {
-    return of(new Main(), arguments);
+    return capture(Main::commands, arguments);
   }
 
   /** The same for a command that is no part of refloat. */
   public static Invocation of(Object rootCommand, String... arguments) {
+    return capture(output -> new Commands(rootCommand, List.of(), output), arguments);
+  }
+
+  private static Invocation capture(Function<Output, Commands> commands, String... arguments) {
     var out = new ByteArrayOutputStream();
     var err = new ByteArrayOutputStream();
     var output =
         new Output(new PrintStream(out, true, UTF_8), new PrintStream(err, true, UTF_8), false);
-    int exitCode = new Commands(rootCommand, output).execute(arguments);
+    int exitCode = commands.apply(output).execute(arguments);
     return new Invocation(exitCode, out.toString(UTF_8), err.toString(UTF_8));
   }
 

@@ -23,7 +23,6 @@ public record Machine(int cores, long memoryMib) {
         "-XX:ActiveProcessorCount=" + processors,
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=50",
-        "-XX:InitialRAMPercentage=0",
         "-Xmx" + heapMib(role, alike) + "m");
   }
 

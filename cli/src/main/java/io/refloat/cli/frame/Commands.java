@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -21,33 +22,46 @@ public final class Commands {
   private static final int FAILED = 1;
   private static final int MISUSED = 2;
 
-  private final CommandLine root;
+  private final Object root;
+  private final List<Class<?>> children;
   private final Output output;
 
-  public Commands(Object rootCommand, Output output) {
+  /** Each of {@code children} is a command, and lists its own in its {@code @Command}. */
+  public Commands(Object root, List<Class<?>> children, Output output) {
+    this.root = root;
+    this.children = children;
     this.output = output;
-    this.root =
-        new CommandLine(rootCommand)
-            .addMixin(SharedOptions.NAME, new SharedOptions(output))
-            .registerConverter(Address.class, converter(Address::parse))
-            .registerConverter(Duration.class, converter(Durations::parse))
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExpandAtFiles(false)
-            .setUsageHelpWidth(100)
-            .setOut(new PrintWriter(output.helpStream(), true, output.helpStream().charset()))
-            .setParameterExceptionHandler(this::misused)
-            .setExecutionExceptionHandler((failure, _, _) -> failed(failure));
-    styleHelp(root);
   }
 
   /** Runs the command that {@code arguments} name, and returns its exit code. */
   public int execute(String... arguments) {
-    return root.execute(arguments);
+    // Describing every command to the parser takes longer than most commands take to run.
+    String first = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        children.stream()
+            .filter(child -> child.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    return parserFor(named.isEmpty() ? children : named).execute(arguments);
   }
 
   /** The parser, for those that look at the commands rather than run them. */
   public CommandLine parser() {
-    return root;
+    return parserFor(children);
+  }
+
+  private CommandLine parserFor(List<Class<?>> commands) {
+    var parser = new CommandLine(root).addMixin(SharedOptions.NAME, new SharedOptions(output));
+    commands.forEach(parser::addSubcommand);
+    styleHelp(parser);
+    return parser
+        .registerConverter(Address.class, converter(Address::parse))
+        .registerConverter(Duration.class, converter(Durations::parse))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setOut(new PrintWriter(output.helpStream(), true, output.helpStream().charset()))
+        .setParameterExceptionHandler(this::misused)
+        .setExecutionExceptionHandler((failure, _, _) -> failed(failure));
   }
 
   private static void styleHelp(CommandLine command) {

@@ -5,7 +5,6 @@ import io.refloat.drill.DrillRun;
 import io.refloat.drill.storage.workload.Workload;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.LocalCluster;
-import io.refloat.localcluster.Tuning;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ public record StorageDrill(StorageShape shape, int rounds) implements Drill {
   @Override
   public Findings run(DrillRun run) throws IOException, InterruptedException {
     var random = new SplittableRandom(run.seed());
-    LocalCluster cluster = run.startCluster(shape.cluster(), Tuning.DEFAULTS);
+    LocalCluster cluster = run.startCluster(shape.cluster(), shape.tuning());
     if (cluster.layout().racks().size() < 3) {
       throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
     }

@@ -4,6 +4,7 @@ import io.refloat.drill.storage.Fault.Harm;
 import io.refloat.drill.storage.Fault.Target;
 import io.refloat.drill.storage.workload.Workload;
 import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,14 @@ public enum StorageShape {
     return switch (this) {
       case SMALL -> ClusterShape.storageOnly(4, 4);
       case STANDARD -> ClusterShape.storageOnly(5, 10);
+    };
+  }
+
+  /** Nodes that are restarted every few seconds spend most of their time being compiled. */
+  Tuning tuning() {
+    return switch (this) {
+      case SMALL -> Tuning.DEFAULTS.withJvmOptions(_ -> true, "-XX:TieredStopAtLevel=1");
+      case STANDARD -> Tuning.DEFAULTS;
     };
   }
 
