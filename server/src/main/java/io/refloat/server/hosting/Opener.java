@@ -59,21 +59,22 @@ public final class Opener {
 
   private void loadWhenThereIsRoom(HostedShard shard) throws InterruptedException {
     long pieceBytes = shard.ledger().pieceBytes();
+    if (pieceBytes == 0) {
+      load(shard, 0);
+      return;
+    }
     while (!shard.isLeaving()) {
-      long promise = pieceBytes == 0 ? 0 : memory.promiseForReplay(pieceBytes);
-      if (promise > 0 || pieceBytes == 0) {
-        try {
-          load(shard, promise);
-        } finally {
-          memory.settle(promise);
-        }
+      long promise = memory.promiseForReplay(pieceBytes);
+      if (promise > 0) {
+        load(shard, promise);
+        memory.settle(promise);
         return;
       }
       environment.sleep(LOOK_FOR_MEMORY_EVERY);
     }
   }
 
-  private void load(HostedShard shard, long replayMemoryBytes) throws InterruptedException {
+  private void load(HostedShard shard, long replayMemoryBytes) {
     Assignment given = shard.assignment();
     var opening =
         new Opening(given.epoch(), given.range(), given.files(), given.pieces(), replayMemoryBytes);

@@ -68,7 +68,6 @@ public final class Upkeep {
   /** Why {@code shard} must take no writes for now, or null if it may. Takes no lock. */
   public @Nullable String overload(HostedShard shard) {
     if (memory.isFull()) {
-      host.flushWanted().raise();
       return "the server's memory is full until it has flushed";
     }
     if (host.log().end().offset() - neededLogOffset >= thresholds.logLimit()) {
