@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 /**
  * The live mix of requests, in an open loop: each is sent when it is due, however many others are
  * waiting. Of 100 writes, 50 are new rows, 20 overwrites, 8 wide, 8 increments, 6 check-and-puts,
- * and 8 on mixed rows, 3 of them deletes. A quarter of the reads are short scans.
+ * and 8 on mixed rows, about 3 of them deletes. A quarter of the reads are short scans.
  */
 final class Traffic {
   private static final int WRITES_PER_SENDER = 25_000;
@@ -147,22 +147,37 @@ final class Traffic {
       putFresh(random, due);
       return;
     }
-    long row = spread.row(RowKind.MIXED, rank);
-    CompletableFuture<Call> write =
-        switch (random.nextInt(8)) {
-          case 0, 1, 2 -> requests.delete(row, due);
-          case 3, 4 -> requests.put(row, Shape.ONE_CELL, due);
-          case 5 -> requests.checkAndPut(row, Call.ABSENT, due);
-          default -> requests.checkAndPut(row, mixedValues.get(rank), due);
-        };
-    write.thenAccept(
-        call -> {
-          if (call.outcome() == Outcome.OK) {
-            mixedValues.set(rank, call.value());
-          }
-          if (call.outcome() != Outcome.UNKNOWN) {
-            mixedWrites.decrementAndGet(rank);
-          }
-        });
+    long known = mixedValues.get(rank);
+    sendMixed(spread.row(RowKind.MIXED, rank), known, random, due)
+        .thenAccept(
+            call -> {
+              if (call.outcome() == Outcome.OK) {
+                mixedValues.set(rank, call.value());
+              } else if (call.outcome() == Outcome.NOT_MET && known == Call.ABSENT) {
+                requests
+                    .get(call.row(), ledger.now())
+                    .thenAccept(got -> mixedValues.set(rank, got.value()));
+              }
+              if (call.outcome() != Outcome.UNKNOWN) {
+                mixedWrites.decrementAndGet(rank);
+              }
+            });
+  }
+
+  /**
+   * A lost delete shows only if it had something to remove and the next request looks. So only a
+   * row that is thought to exist is deleted, and the next write depends on its being gone.
+   */
+  private CompletableFuture<Call> sendMixed(
+      long row, long known, RandomGenerator random, long due) {
+    if (known == Call.ABSENT) {
+      return requests.checkAndPut(row, Call.ABSENT, due);
+    }
+    return switch (random.nextInt(8)) {
+      case 0 -> requests.put(row, Shape.ONE_CELL, due);
+      case 1 -> requests.checkAndPut(row, known, due);
+      case 2 -> requests.checkAndPut(row, Call.ABSENT, due);
+      default -> requests.delete(row, due);
+    };
   }
 }
