@@ -1,0 +1,137 @@
+package io.refloat.coordinator;
+
+import static io.refloat.coordinator.ClusterScenario.FAMILIES;
+import static io.refloat.coordinator.ClusterScenario.key;
+import static io.refloat.coordinator.ClusterScenario.layout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.ClusterScenario.Trouble;
+import io.refloat.coordinator.format.ClusterDomain;
+import io.refloat.coordinator.operations.AlterTable;
+import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.MergeShards;
+import io.refloat.coordinator.operations.MoveShard;
+import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Table;
+import io.refloat.coordinator.world.StandIn;
+import io.refloat.procedure.testing.CrashHarness;
+import io.refloat.procedure.testing.CrashHarness.Report;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Each procedure is crashed before and after every record, and again while it recovers; and all of
+ * that with a cancel, or a server's death, after every record. Hazards 9, 18, 20 and 29 are among
+ * the cases.
+ */
+class CrashAtEveryRecordTest {
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void aCreateEndsWholeOrUndone(Trouble trouble) {
+    Report report =
+        check(
+            new CreateTable("u", FAMILIES, List.of(key("m"))),
+            trouble,
+            (_, state) -> assertThat(layout(state, "u")).containsOnlyKeys("", "m"));
+    assertThat(report.rolledBack() > 0).isEqualTo(trouble == Trouble.CANCEL);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void anAlterReachesEveryServerOfTheTable(Trouble trouble) {
+    check(
+        new AlterTable("t", List.of(Family.wanted("g", 2, 0)), List.of("f")),
+        trouble,
+        (scenario, state) -> {
+          Table table = state.tableNamed("t").orElseThrow();
+          assertThat(table.schema().families()).containsExactly(new Family(2, "g", 2, 0));
+          assertThat(scenario.servers)
+              .filteredOn(StandIn::canLog)
+              .allMatch(server -> server.schemaVersion(table.id()) == 2);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void aDropEndsWholeOrUndone(Trouble trouble) {
+    check(new DropTable("t"), trouble, (_, state) -> assertThat(state.tables()).isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void aSplitEndsWholeOrUndone(Trouble trouble) {
+    Report report =
+        check(
+            new SplitShard("t", key("c")),
+            trouble,
+            (_, state) -> assertThat(layout(state, "t")).containsOnlyKeys("", "c", "g", "p"));
+    assertThat(report.rolledBack() > 0).isEqualTo(trouble == Trouble.CANCEL);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMergeEndsWholeOrUndone(Trouble trouble) {
+    Report report =
+        check(
+            new MergeShards("t", key("c")),
+            trouble,
+            (_, state) -> assertThat(layout(state, "t")).containsOnlyKeys("", "p"));
+    assertThat(report.rolledBack()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMoveEndsWholeOrUndone(Trouble trouble) {
+    Report report =
+        check(
+            new MoveShard("t", key("c"), "s2"),
+            trouble,
+            (_, state) -> {
+              if (state.servers().isLiving(new Incarnation(2))) {
+                assertThat(layout(state, "t")).containsEntry("", "s2");
+              }
+            });
+    assertThat(report.rolledBack() > 0).isEqualTo(trouble != Trouble.S1_DIES);
+  }
+
+  @Test
+  void aHoldIsAlwaysRolledBack() {
+    Report report =
+        CrashHarness.check(
+            new ClusterDomain(),
+            () -> new ClusterScenario(new HoldTable("t"), Trouble.CANCEL, (_, _) -> {}));
+    assertThat(report.completed()).isZero();
+  }
+
+  /** The operation is a move that has nothing to do: what is on trial is the recovery of s3. */
+  @ParameterizedTest
+  @EnumSource(names = {"S1_DIES", "S2_DIES"})
+  void aRecoveryOutlivesItsSplitterAndItsHeir(Trouble trouble) {
+    String survivor = trouble == Trouble.S1_DIES ? "s2" : "s1";
+    var stay = new MoveShard("t", key(trouble == Trouble.S1_DIES ? "g" : "a"), survivor);
+    BiConsumer<ClusterScenario, ClusterState> recovered =
+        (_, state) -> assertThat(layout(state, "t")).hasSize(3).doesNotContainValue("s3");
+    Report report =
+        CrashHarness.check(
+            new ClusterDomain(), () -> new ClusterScenario(stay, trouble, recovered).losingS3());
+    assertThat(report.rolledBack()).isZero();
+  }
+
+  private static Report check(
+      Operation operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
+    Report report =
+        CrashHarness.check(
+            new ClusterDomain(), () -> new ClusterScenario(operation, trouble, completed));
+    assertThat(report.completed()).isPositive();
+    return report;
+  }
+}
