@@ -12,6 +12,7 @@ import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.SplitLogReply;
 import io.refloat.protocol.control.SplitLogRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +25,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * The network and environment of a coordinator under the crash harness. Everything happens on the
- * caller's thread and at once, except that time passes when the test says so. Servers never go
- * silent here: one that is declared dead runs on as a zombie, which is the harder case.
+ * caller's thread, and time passes when the test says so. A log split takes a moment, so that
+ * waiting steps get to see a shard that is being recovered. Servers never go silent here: one that
+ * is declared dead runs on as a zombie, which is the harder case.
  */
 public final class InstantWorld implements Environment, Network {
   public final World world = new World(this::nanos, new Random(1));
@@ -60,7 +62,10 @@ public final class InstantWorld implements Environment, Network {
                 .anyMatch(result -> result.getState() == CommandResult.State.WORKING);
         answer(working, () -> reply.complete((R) results));
       }
-      case SplitLogRequest task -> reply.complete((R) server.splitLog(task));
+      case SplitLogRequest task -> {
+        SplitLogReply pieces = server.splitLog(task);
+        answer(true, () -> reply.complete((R) pieces));
+      }
       case AttendRequest attend ->
           answer(
               attend.getWaitMillis() > 0,
