@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +13,7 @@ import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.LogPiece;
+import io.refloat.shard.model.Mutation;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.memory.Faults;
 import java.util.List;
@@ -86,6 +88,21 @@ class ReplayTest {
     for (int i = 0; i < 1000; i++) {
       assertThat(next.read("row " + i)).containsExactly("f:a=value " + i);
     }
+  }
+
+  @Test
+  void aPieceInheritedByOneSideOfAMergeRevivesNothingOnTheOther() throws InterruptedException {
+    shard.write("a", put("f:a", "kept"));
+    shard.write("z", put("f:a", "deleted"));
+    ShardRecord parent = shard.crash();
+    HostedShard upper = cluster.open(parent.from(bytes("m")));
+    upper.write("z", new Mutation.DeleteRow());
+    upper.compact();
+
+    HostedShard merged = cluster.open(parent.below(bytes("m")).mergeWith(upper.close()));
+
+    assertThat(merged.read("a")).containsExactly("f:a=kept");
+    assertThat(merged.read("z")).isEmpty();
   }
 
   @Test
