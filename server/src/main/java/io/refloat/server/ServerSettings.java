@@ -12,7 +12,7 @@ import java.util.List;
  * @param lease how long reads are answered after an append that succeeded, which is also how long
  *     the next owner of a shard must wait; zero confirms every batch of reads with an append
  * @param heapBytes the memory that the server may plan with; what is not for memory tables is
- *     shared out by the methods below, leaving at least a quarter for the garbage collector
+ *     shared out by the methods below, with room left for the garbage collector
  */
 public record ServerSettings(
     Identity identity,
@@ -69,7 +69,7 @@ public record ServerSettings(
   }
 
   long splitBytes() {
-    return spareBytes() / 4;
+    return spareBytes() / 3;
   }
 
   ShardSettings shardSettings() {

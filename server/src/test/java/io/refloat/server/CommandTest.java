@@ -227,6 +227,24 @@ class CommandTest {
   }
 
   @Test
+  void aCloseThatIsWaitingWhenItsShardIsDroppedFails() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.newShardOn(server);
+          server.put(shard, "r", "v");
+          bed.coordinator.recordsFiles = false;
+          var close =
+              server.send(HostingGrpc.getCommandMethod(), server.request(shard.close()).build());
+          bed.sleep(ofSeconds(1));
+
+          server.obey(shard.discard());
+
+          assertThat(close.join().getResults(0).getState()).isEqualTo(FAILED);
+        });
+  }
+
+  @Test
   void theSameFlushSentAgainIsNotAnotherFlush() {
     Testbed.run(
         bed -> {

@@ -21,8 +21,10 @@ import org.slf4j.LoggerFactory;
 public final class LogSplitter {
   private static final Logger log = LoggerFactory.getLogger(LogSplitter.class);
 
-  private static final int RUNNING_TASKS = 3;
-  private static final int MAX_TASKS = 1024;
+  /** Holds the largest task that a coordinator hands out, so that it is read only once. */
+  private static final long AMPLE_TASK_BYTES = 80 << 20;
+
+  private static final int MAX_TASKS = 256;
 
   /** A repeat of a task that has been forgotten costs only the work of doing it again. */
   private static final int REMEMBERED_TASKS = 64;
@@ -31,7 +33,7 @@ public final class LogSplitter {
   private final long bytesPerTask;
   private final Lifetime lifetime;
   private final Counters counters;
-  private final Semaphore turns = new Semaphore(RUNNING_TASKS, true);
+  private final Semaphore turns;
 
   // Guarded by this.
   private final Map<StoragePath, CompletableFuture<List<Extent>>> tasks = new HashMap<>();
@@ -40,8 +42,10 @@ public final class LogSplitter {
   /** The running tasks together hold at most about {@code memoryBytes} of edits. */
   public LogSplitter(
       SharedStorage storage, long memoryBytes, Lifetime lifetime, Counters counters) {
+    int running = Math.clamp(memoryBytes / AMPLE_TASK_BYTES, 2, 4);
     this.storage = storage;
-    this.bytesPerTask = memoryBytes / RUNNING_TASKS;
+    this.turns = new Semaphore(running, true);
+    this.bytesPerTask = memoryBytes / running;
     this.lifetime = lifetime;
     this.counters = counters;
   }
@@ -61,7 +65,7 @@ public final class LogSplitter {
       }
       tasks.put(task.output(), result);
     }
-    lifetime.start("split-log", () -> run(task, result));
+    lifetime.startDedicated("split-log", () -> run(task, result));
     return result;
   }
 
