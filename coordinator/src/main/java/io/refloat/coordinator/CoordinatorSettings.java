@@ -9,7 +9,8 @@ import java.time.Duration;
  *
  * @param advertised where others reach it
  * @param silenceLimit how long a server may be silent before it is declared dead
- * @param snapshots whether the procedure log is cut short by snapshots, or read from its start
+ * @param snapshotEvery the records of the procedure log between snapshots; with 0 it is always read
+ *     from its start
  */
 public record CoordinatorSettings(
     String name,
@@ -17,7 +18,7 @@ public record CoordinatorSettings(
     Address listen,
     Address advertised,
     Duration silenceLimit,
-    boolean snapshots) {
+    long snapshotEvery) {
 
   /** Long enough for a pause of 1 s, short enough to find a silent server within 3 s. */
   public static final int USUAL_SILENCE_MILLIS = 2_000;
@@ -33,24 +34,28 @@ public record CoordinatorSettings(
   /** The shipped settings. */
   public static CoordinatorSettings of(String name, String rack, Address listen) {
     return new CoordinatorSettings(
-        name, rack, listen, listen, Duration.ofMillis(USUAL_SILENCE_MILLIS), true);
+        name,
+        rack,
+        listen,
+        listen,
+        Duration.ofMillis(USUAL_SILENCE_MILLIS),
+        RunnerSettings.USUAL_SNAPSHOT_EVERY);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
-    return new CoordinatorSettings(name, rack, listen, address, silenceLimit, snapshots);
+    return new CoordinatorSettings(name, rack, listen, address, silenceLimit, snapshotEvery);
   }
 
   public CoordinatorSettings withSilenceLimit(Duration limit) {
-    return new CoordinatorSettings(name, rack, listen, advertised, limit, snapshots);
+    return new CoordinatorSettings(name, rack, listen, advertised, limit, snapshotEvery);
   }
 
-  public CoordinatorSettings withSnapshots(boolean on) {
-    return new CoordinatorSettings(name, rack, listen, advertised, silenceLimit, on);
+  public CoordinatorSettings withSnapshotEvery(long records) {
+    return new CoordinatorSettings(name, rack, listen, advertised, silenceLimit, records);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */
   RunnerSettings log(Address address) {
-    RunnerSettings usual = RunnerSettings.named(address.toString());
-    return snapshots ? usual : usual.withSnapshotEvery(0);
+    return RunnerSettings.named(address.toString()).withSnapshotEvery(snapshotEvery);
   }
 }

@@ -43,8 +43,9 @@ public final class Links {
     isolated.add(host);
   }
 
-  /** Undoes {@link #isolate}. */
+  /** Undoes the isolation of a host, and every cut to or from it. */
   public void reconnect(String host) {
+    cut.removeIf(link -> link.from().equals(host) || link.to().equals(host));
     isolated.remove(host);
   }
 

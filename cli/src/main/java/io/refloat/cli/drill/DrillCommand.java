@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RackLossCommand.class,
       ZombieCommand.class,
+      SimulationCommand.class,
       StuckLockCommand.class,
       SteadyCommand.class,
       StorageDrillCommand.class

@@ -31,7 +31,7 @@ public abstract class DrillSubcommand extends Subcommand {
   private Path scratch = Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"));
 
   /** The drill, set up as its own options say. One with shapes offers them as {@code --shape}. */
-  protected abstract Drill drill();
+  protected abstract Drill drill() throws IOException;
 
   /** The result for people to read. */
   protected String text(Verdict verdict) {

@@ -4,6 +4,7 @@ import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
+import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
@@ -37,7 +38,7 @@ final class CoordinatorCommand extends NodeCommand {
         CoordinatorSettings.of(name, rack, listen)
             .withAdvertised(advertised())
             .withSilenceLimit(Duration.ofMillis(silenceMillis))
-            .withSnapshots(!noSnapshots);
+            .withSnapshotEvery(noSnapshots ? 0 : RunnerSettings.USUAL_SNAPSHOT_EVERY);
     SharedStorage storage = process.own(FileService.connect(catalog.members));
     Coordinator coordinator =
         process.own(Coordinator.start(settings, Environment.system(), network, storage));

@@ -26,6 +26,8 @@ public record RunnerSettings(
     long snapshotEvery,
     boolean truncate,
     Retention retention) {
+  public static final long USUAL_SNAPSHOT_EVERY = 250_000;
+
   private static final int HEARTBEATS_MISSED = 10;
 
   public RunnerSettings {
@@ -44,7 +46,7 @@ public record RunnerSettings(
   public static RunnerSettings named(String name) {
     var layout = new Layout(new StoragePath("procedures"));
     return new RunnerSettings(
-        name, layout, Duration.ofMillis(1500), 250_000, true, Retention.DEFAULT);
+        name, layout, Duration.ofMillis(1500), USUAL_SNAPSHOT_EVERY, true, Retention.DEFAULT);
   }
 
   public RunnerSettings withDirectory(StoragePath directory) {

@@ -1,0 +1,36 @@
+package io.refloat.cli.drill;
+
+import io.refloat.cli.frame.Logging;
+import io.refloat.drill.Drill;
+import io.refloat.drill.simulated.SimulationDrill;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "simulation",
+    description = {
+      "Run the real coordinators, servers and client under faults, in virtual time.",
+      "One seed repeats a run exactly. It uses one core, so start several with different seeds."
+    },
+    footer = {
+      "refloat drill simulation --seeds 100",
+      "refloat drill simulation --seed 4711 --seeds 1 --log seed.log"
+    })
+final class SimulationCommand extends DrillSubcommand {
+  @Option(names = "--seeds", paramLabel = "N", description = "From --seed on. Default: 20.")
+  private int seeds = 20;
+
+  @Option(names = "--log", paramLabel = "FILE", description = "Write what every node logs here.")
+  private @Nullable Path log;
+
+  @Override
+  protected Drill drill() throws IOException {
+    if (log != null) {
+      Logging.toFile(log);
+    }
+    return new SimulationDrill(seeds);
+  }
+}

@@ -1,0 +1,46 @@
+package io.refloat.drill.simulated;
+
+import io.refloat.server.upkeep.FlushThresholds;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * The settings of one run. Each seed has its own, mostly far smaller than anyone would ship, so
+ * that half a minute of light load flushes, compacts, trims, snapshots and overloads.
+ */
+record Knobs(
+    int servers,
+    int coordinators,
+    int shards,
+    int writesPerSecond,
+    Duration lease,
+    FlushThresholds flush,
+    long snapshotEvery,
+    Duration storageLatency,
+    Duration clientTimeout,
+    Duration betweenOperations,
+    Duration betweenFaults) {
+
+  static Knobs draw(RandomGenerator random) {
+    return new Knobs(
+        random.nextInt(2, 7),
+        random.nextInt(1, 4),
+        oneOf(random, 1, 4, 12),
+        oneOf(random, 40, 100, 250),
+        Duration.ofMillis(oneOf(random, 0, 200, 200, 3_000)),
+        new FlushThresholds(
+            oneOf(random, 256, 16_384) << 10,
+            oneOf(random, 32, 16_384) << 10,
+            oneOf(random, 4, 32, 4_096) << 10,
+            Duration.ofSeconds(oneOf(random, 3, 1_800))),
+        oneOf(random, 40, 300, 250_000),
+        Duration.ofMillis(oneOf(random, 1, 3, 20)),
+        Duration.ofSeconds(oneOf(random, 5, 70, 70)),
+        Duration.ofMillis(oneOf(random, 100, 500, 2_000)),
+        Duration.ofMillis(oneOf(random, 500, 1_500, 4_000)));
+  }
+
+  private static int oneOf(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

@@ -1,0 +1,112 @@
+package io.refloat.drill.simulated;
+
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A server or coordinator through all its restarts, with its own way to shared storage. */
+final class Member<T> {
+  private static final Duration STALL_POLL = Duration.ofMillis(50);
+  private static final Duration AN_INSTANT = Duration.ofNanos(1);
+
+  final String host;
+  private final Simulation simulation;
+  private final MemoryStorage storage;
+  private final Duration latency;
+  private final BiFunction<SimulatedNode, SharedStorage, T> launcher;
+
+  private SimulatedNode process;
+  private CompletableFuture<T> started = new CompletableFuture<>();
+  private boolean dead = true;
+
+  /** The share of its calls to storage that fail. */
+  double storageFailures;
+
+  /** Whether its calls to storage hang. */
+  boolean storageStalled;
+
+  @Nullable Trap trap;
+
+  /** Goes off at the next call to storage of one kind, just before or just after its effect. */
+  record Trap(Faults.Call call, boolean afterEffect, Runnable fault) {}
+
+  Member(
+      String host,
+      Simulation simulation,
+      MemoryStorage storage,
+      Duration latency,
+      BiFunction<SimulatedNode, SharedStorage, T> launcher) {
+    this.host = host;
+    this.simulation = simulation;
+    this.storage = storage;
+    this.latency = latency;
+    this.launcher = launcher;
+    this.process = simulation.node(host);
+  }
+
+  SimulatedNode process() {
+    return process;
+  }
+
+  /** The node's code, unless it is dead or still starting. */
+  Optional<T> running() {
+    return dead || !started.isDone() ? Optional.empty() : Optional.of(started.join());
+  }
+
+  void kill() {
+    dead = true;
+    process.kill();
+  }
+
+  /** Starts it if it is dead, and otherwise resumes it. */
+  void revive() {
+    if (!dead) {
+      process.resume();
+      return;
+    }
+    dead = false;
+    SimulatedNode next = simulation.node(host);
+    MemoryStorage client = storage.connect(next);
+    client.inject((call, name) -> fateOf(next, call, name));
+    var result = new CompletableFuture<T>();
+    process = next;
+    started = result;
+    next.start("main", () -> result.complete(launcher.apply(next, client)));
+  }
+
+  void heal() {
+    storageFailures = 0;
+    storageStalled = false;
+    trap = null;
+    revive();
+  }
+
+  private Faults.Fate fateOf(SimulatedNode caller, Faults.Call call, String name)
+      throws InterruptedException {
+    while (storageStalled) {
+      caller.sleep(STALL_POLL);
+    }
+    Trap armed = trap;
+    if (armed == null || armed.call() != call) {
+      return Faults.random(caller, latency, storageFailures).fateOf(call, name);
+    }
+    // The fault takes hold when this thread next waits, which the fate makes it do.
+    trap = null;
+    armed.fault().run();
+    return armed.afterEffect()
+        ? new Faults.Fate.Succeed(Duration.ZERO, AN_INSTANT)
+        : new Faults.Fate.Succeed(AN_INSTANT, Duration.ZERO);
+  }
+
+  @Override
+  public String toString() {
+    return host;
+  }
+}

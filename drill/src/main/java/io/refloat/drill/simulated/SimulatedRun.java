@@ -1,0 +1,171 @@
+package io.refloat.drill.simulated;
+
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
+import io.refloat.client.ShardInfo;
+import io.refloat.client.TableInfo;
+import io.refloat.drill.history.TableCall;
+import io.refloat.drill.history.Window;
+import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.load.LoadReport;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed: load, operations and faults; healing, after which everything must come to rest by
+ * itself; a full scan; a restart of everything; another scan; and the check of the whole record.
+ */
+public final class SimulatedRun {
+  private static final Logger log = LoggerFactory.getLogger(SimulatedRun.class);
+
+  private static final Duration FAULTS_FOR = Duration.ofSeconds(20);
+  private static final Duration PROGRESS_WITHIN = Duration.ofSeconds(60);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /** Waiting for the coordinator's slow sweep costs as much as the rest, so few seeds do it. */
+  private static final int SEEDS_PER_SWEEP = 16;
+
+  private static final Duration SWEPT_WITHIN = Duration.ofMinutes(11);
+
+  private final long seed;
+  private final SimulatedNode driver;
+  private final Knobs knobs;
+  private final SimulatedStore store;
+  private final RefloatClient client;
+  private final Watchdog watchdog;
+
+  /** How much a run did. */
+  public record Tally(long acknowledgedWrites, long faults, long operations) {
+    public static final Tally NOTHING = new Tally(0, 0, 0);
+
+    public Tally plus(Tally other) {
+      return new Tally(
+          acknowledgedWrites + other.acknowledgedWrites,
+          faults + other.faults,
+          operations + other.operations);
+    }
+  }
+
+  /** A run that broke no promise, with a digest of every switch between its threads. */
+  public record Result(Tally tally, long digest) {}
+
+  private SimulatedRun(long seed, Simulation simulation) {
+    this.seed = seed;
+    driver = simulation.driver();
+    knobs = Knobs.draw(simulation.random());
+    log.info("Seed {} has {}", seed, knobs);
+    store = new SimulatedStore(simulation, knobs);
+    client = store.connect();
+    watchdog = new Watchdog(store);
+  }
+
+  /** Throws an {@link AssertionError} that names the seed and the first broken promise. */
+  public static Result of(long seed) {
+    var tally = new AtomicReference<Tally>();
+    long digest = Simulation.run(seed, world -> tally.set(new SimulatedRun(seed, world).perform()));
+    return new Result(Objects.requireNonNull(tally.get()), digest);
+  }
+
+  private Tally perform() throws InterruptedException {
+    Thread watching = watchdog.start();
+    awaitStatus("the cluster has started", this::serves);
+    LoadPlan plan = LoadPlan.of(seed, knobs.shards(), knobs.writesPerSecond()).withWritesPerRead(2);
+    try (Load load = Load.create(driver, client, plan)) {
+      startLoad(load);
+      long from = load.now();
+      int faults = new Mischief(store).run(FAULTS_FOR, knobs.betweenFaults());
+      load.excuseOutages(new Window(from, load.now()));
+      awaitStatus("every server and shard is back after healing", this::serves);
+      load.stop();
+      comeToRest();
+      load.scanAll();
+
+      store.all().forEach(Member::kill);
+      store.all().forEach(Member::revive);
+      comeToRest();
+      LoadReport report = load.verify();
+      if (!report.violations().isEmpty()) {
+        throw new AssertionError(report.violations().getFirst());
+      }
+      watching.interrupt();
+      if (seed % SEEDS_PER_SWEEP == 0) {
+        dropEverythingAndAwaitTheSweep();
+      }
+      long operations = report.operationsThat(TableCall.Ending.COMPLETED);
+      return new Tally(report.acknowledgedWrites(), faults, operations);
+    }
+  }
+
+  private void startLoad(Load load) {
+    load.shards().stream()
+        .map(ShardInfo::server)
+        .filter(Objects::nonNull)
+        .map(server -> server.getName())
+        .distinct()
+        .limit(2)
+        .forEach(server -> load.sendStraightTo(server, driver.network()));
+    load.startTraffic();
+    load.startOperations(knobs.betweenOperations());
+  }
+
+  /** With no operation left there is no lock left either, or the drops would wait for ever. */
+  private void comeToRest() throws InterruptedException {
+    awaitStatus(
+        "every shard serves and every procedure has ended",
+        status ->
+            serves(status) && status.getRunningOperations() + status.getQueuedOperations() == 0);
+    watchdog.checkAtRest();
+  }
+
+  private void dropEverythingAndAwaitTheSweep() throws InterruptedException {
+    Admin admin = client.admin();
+    for (TableInfo table : admin.tables()) {
+      admin.run(OperationRequest.dropTable(table.name()).withDeadline(PROGRESS_WITHIN));
+    }
+    long start = driver.nanos();
+    for (Set<String> left = watchdog.strays(); !left.isEmpty(); left = watchdog.strays()) {
+      if (driver.since(start).compareTo(SWEPT_WITHIN) > 0) {
+        throw new AssertionError("kept for ever, though no record names them: " + left);
+      }
+      driver.sleep(Duration.ofSeconds(5));
+    }
+  }
+
+  private boolean serves(ClusterStatus status) {
+    long live =
+        status.getServersList().stream()
+            .filter(server -> server.getState() == ServerStatus.State.LIVE)
+            .count();
+    return live == knobs.servers() && status.getOfflineShards() == 0;
+  }
+
+  private void awaitStatus(String what, Predicate<ClusterStatus> wanted)
+      throws InterruptedException {
+    Object last = "nothing";
+    for (long start = driver.nanos(); driver.since(start).compareTo(PROGRESS_WITHIN) < 0; ) {
+      try {
+        ClusterStatus status = client.admin().status();
+        if (wanted.test(status)) {
+          return;
+        }
+        last = status;
+      } catch (RefloatException e) {
+        last = e;
+      }
+      driver.sleep(LOOK_EVERY);
+    }
+    throw new AssertionError("waited in vain until " + what + "; last saw " + last);
+  }
+}

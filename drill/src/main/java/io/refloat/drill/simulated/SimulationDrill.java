@@ -1,0 +1,39 @@
+package io.refloat.drill.simulated;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.simulated.SimulatedRun.Tally;
+
+/** Simulates consecutive seeds, from the run's own on, one after another. */
+public record SimulationDrill(int seeds) implements Drill {
+  private static final int ENOUGH_FAILURES = 10;
+
+  /**
+   * What the seeds did between them.
+   *
+   * @param operations the splits, merges, moves, alters, creates and drops that completed
+   * @param digest of every switch between threads: the same seeds give the same digest
+   */
+  public record Figures(int seeds, long faults, long operations, String digest) {}
+
+  @Override
+  public Findings run(DrillRun run) {
+    Tally total = Tally.NOTHING;
+    long digest = 0;
+    int done = 0;
+    for (int failures = 0; done < seeds && failures < ENOUGH_FAILURES; done++) {
+      run.progress("seed %d, %d of %d".formatted(run.seed() + done, done + 1, seeds));
+      try {
+        SimulatedRun.Result result = SimulatedRun.of(run.seed() + done);
+        total = total.plus(result.tally());
+        digest = 31 * digest + result.digest();
+      } catch (AssertionError broken) {
+        run.violations().add("the simulation failed", broken);
+        failures++;
+      }
+    }
+    return new Findings(
+        total.acknowledgedWrites(),
+        new Figures(done, total.faults(), total.operations(), Long.toHexString(digest)));
+  }
+}

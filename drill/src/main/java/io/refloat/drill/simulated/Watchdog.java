@@ -1,0 +1,109 @@
+package io.refloat.drill.simulated;
+
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.state.Image;
+import io.refloat.coordinator.state.Invariants;
+import io.refloat.coordinator.state.Server;
+import io.refloat.procedure.NotActiveException;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/** Checks the invariants at the end of docs/hazards.md, while a run goes on and when it is over. */
+final class Watchdog {
+  private static final Duration EVERY = Duration.ofMillis(100);
+  private static final Duration ANSWER_WITHIN = Duration.ofMillis(300);
+
+  private final SimulatedStore store;
+  private final SimulatedNode driver;
+
+  Watchdog(SimulatedStore store) {
+    this.store = store;
+    this.driver = store.simulation.driver();
+  }
+
+  /** Starts a thread that ends the run at the first broken invariant. */
+  Thread start() {
+    return driver.start("watchdog", this::watch);
+  }
+
+  /** Once no procedure is live, nothing may be left half done. */
+  void checkAtRest() throws InterruptedException {
+    require(Invariants.leftovers(requireImage()));
+  }
+
+  /** Files and logs of servers that no record names. In the end there must be none. */
+  Set<String> strays() throws InterruptedException {
+    Set<String> strays = stored();
+    Image image = requireImage();
+    strays.removeAll(image.namedFiles());
+    for (Server server : image.servers()) {
+      if (server.stage() == Server.Stage.LIVE) {
+        strays.remove(StorageLayout.serverLog(server.incarnation().value()));
+      }
+    }
+    return strays;
+  }
+
+  /** A file that was named both before and after a listing should have been in it. */
+  private void watch() {
+    Set<String> missing = Set.of();
+    try {
+      while (true) {
+        Optional<Image> image = image();
+        if (image.isPresent()) {
+          require(Invariants.violations(image.get()));
+          Set<String> named = image.get().namedFiles();
+          require(missing.stream().filter(named::contains).map(it -> it + " is missing").toList());
+          missing = new TreeSet<>(named);
+          missing.removeAll(stored());
+        }
+        driver.sleep(EVERY);
+      }
+    } catch (InterruptedException _) {
+      // That is how it is stopped.
+    }
+  }
+
+  private Image requireImage() throws InterruptedException {
+    return image().orElseThrow(() -> new AssertionError("no coordinator is active"));
+  }
+
+  private Optional<Image> image() throws InterruptedException {
+    for (Member<Coordinator> member : store.active()) {
+      try {
+        if (member.running().isPresent()) {
+          return Optional.of(driver.await(member.running().get().image(), ANSWER_WITHIN));
+        }
+      } catch (ExecutionException | TimeoutException | NotActiveException _) {
+        // It is paused, cut off or deposed.
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Set<String> stored() {
+    var names = new TreeSet<String>();
+    for (String folder :
+        List.of(
+            StorageLayout.SERVER_LOGS, StorageLayout.SORTED_FILES, StorageLayout.SPLIT_OUTPUTS)) {
+      store.storage.list(folder, "", Integer.MAX_VALUE).stream()
+          .map(StoragePath::name)
+          .forEach(names::add);
+    }
+    return names;
+  }
+
+  private static void require(List<String> violations) {
+    if (!violations.isEmpty()) {
+      throw new AssertionError("broken invariant: " + String.join("; ", violations));
+    }
+  }
+}

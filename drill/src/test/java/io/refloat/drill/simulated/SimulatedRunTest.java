@@ -1,0 +1,28 @@
+package io.refloat.drill.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A fixed stretch of seeds. {@code refloat drill simulation} runs as many fresh ones as wanted. */
+class SimulatedRunTest {
+  static LongStream seeds() {
+    return LongStream.range(0, 60);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noPromiseIsBrokenAndEverythingComesBack(long seed) {
+    assertThat(SimulatedRun.of(seed).tally().faults()).isPositive();
+  }
+
+  @Test
+  void oneSeedRepeatsARunExactly() {
+    for (long seed = 101; seed <= 104; seed++) {
+      assertThat(SimulatedRun.of(seed)).isEqualTo(SimulatedRun.of(seed));
+    }
+  }
+}
