@@ -28,14 +28,13 @@ final class HedgedRead {
   static final int MAX_BYTES = 2 << 20;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration HEDGE_AFTER = Duration.ofMillis(30);
-  private static final long HEDGE_NANOS_PER_BYTE = 40;
 
   private final NodeDirectory nodes;
   private final SegmentId segment;
   private final Part part;
   private final Deque<Node> unasked;
   private final Answers<Node, ReadReply> answers = new Answers<>();
+  private final List<CompletableFuture<ReadReply>> calls = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private int copiesNotKnownBad;
 
@@ -55,12 +54,12 @@ final class HedgedRead {
 
   /** At least one frame. Fails with {@code CORRUPT} only if every copy is missing or damaged. */
   Frames await() {
-    Duration hedge =
-        HEDGE_AFTER.plusNanos(HEDGE_NANOS_PER_BYTE * Math.min(part.limit - part.offset, MAX_BYTES));
+    Duration hedge = nodes.readPace().hedgeAfter(Math.min(part.limit - part.offset, MAX_BYTES));
     while (!answers.isExhausted()) {
       Optional<Answer<Node, ReadReply>> answer = answers.next(unasked.isEmpty() ? TIMEOUT : hedge);
       Optional<Frames> frames = answer.flatMap(this::verify);
       if (frames.isPresent()) {
+        calls.forEach(call -> call.cancel(false));
         return frames.get();
       }
       if (answer.isEmpty()) {
@@ -107,8 +106,11 @@ final class HedgedRead {
             .setOffset(part.offset)
             .setLimit(part.limit)
             .setMaxBytes(MAX_BYTES);
+    long start = nodes.environment().nanos();
     CompletableFuture<ReadReply> call =
         nodes.call(node, CopiesGrpc.getReadMethod(), request.build(), TIMEOUT);
+    call.thenRun(() -> nodes.readPace().record(nodes.environment().since(start)));
+    calls.add(call);
     answers.expect(node, call);
   }
 

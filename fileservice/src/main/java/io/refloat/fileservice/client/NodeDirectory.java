@@ -38,6 +38,7 @@ final class NodeDirectory implements AutoCloseable {
   private final RandomGenerator ids = new SecureRandom();
   private final Suspects slowWriters;
   private final Suspects slowReaders;
+  private final ReadPace readPace = new ReadPace();
   private final Signal outdated;
   private final Thread refresher;
   private volatile @Nullable View view;
@@ -72,6 +73,10 @@ final class NodeDirectory implements AutoCloseable {
   /** Kept apart, because reads give up on a node so readily that writers should not mind. */
   Suspects slowReaders() {
     return slowReaders;
+  }
+
+  ReadPace readPace() {
+    return readPace;
   }
 
   SegmentId newId() {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class ReplicatedLogWriter implements LogWriter {
   private final SegmentKeeper keeper;
   private final AtomicReference<@Nullable StorageException> failure = new AtomicReference<>();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+  private final AtomicBoolean ticking = new AtomicBoolean();
   private final Thread sender;
 
   // The sender's own.
@@ -149,9 +151,20 @@ final class ReplicatedLogWriter implements LogWriter {
     boolean busy = queue.bytes() > 0;
     checkProgress(busy);
     if (busy || (current != null && current.hasNewsForFollowers())) {
-      news.await(TICK);
-    } else {
-      news.await();
+      keepTicking();
+    }
+    news.await();
+  }
+
+  /** One alarm a tick. A timed wait would set one, and wake its thread, for every batch. */
+  private void keepTicking() {
+    if (!ticking.getAndSet(true)) {
+      environment.after(
+          TICK,
+          () -> {
+            ticking.set(false);
+            news.raise();
+          });
     }
   }
 

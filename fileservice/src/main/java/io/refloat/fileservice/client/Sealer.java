@@ -87,12 +87,16 @@ final class Sealer {
   }
 
   private SealChoice hearCopies(Segment segment) {
+    long start = nodes.environment().nanos();
     Answers<Node, RevokeReply> answers = revoke(segment);
     var heard = new ArrayList<Testimony>();
     Optional<SealChoice> choice = Optional.empty();
     while (true) {
       Optional<Answer<Node, RevokeReply>> answer =
-          answers.next(choice.map(Sealer::worthWaiting).orElse(REVOKE_TIMEOUT));
+          answers.next(
+              choice
+                  .map(made -> worthWaiting(made, nodes.environment().since(start)))
+                  .orElse(REVOKE_TIMEOUT));
       if (answer.isEmpty()) {
         break;
       }
@@ -133,10 +137,11 @@ final class Sealer {
     return answers;
   }
 
-  private static Duration worthWaiting(SealChoice choice) {
+  /** On a busy machine, where the others took long, the last copy gets longer too. */
+  private static Duration worthWaiting(SealChoice choice, Duration soFar) {
     if (!choice.witnessed() || choice.needsCopying()) {
-      return WAIT_FOR_SLACK;
+      return WAIT_FOR_SLACK.plus(soFar.dividedBy(2));
     }
-    return choice.frames().isEmpty() ? Duration.ZERO : WAIT_TO_SAVE_REPAIR;
+    return choice.frames().isEmpty() ? Duration.ZERO : WAIT_TO_SAVE_REPAIR.plus(soFar.dividedBy(2));
   }
 }

@@ -1,13 +1,12 @@
 package io.refloat.fileservice.node;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.stub.ServerCalls;
 import io.refloat.fileservice.segment.FrameRange;
-import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AppendReply;
@@ -23,8 +22,6 @@ import io.refloat.protocol.files.FollowReply;
 import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.InventoryReply;
 import io.refloat.protocol.files.InventoryRequest;
-import io.refloat.protocol.files.ReadReply;
-import io.refloat.protocol.files.ReadRequest;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeReply.Standing;
 import io.refloat.protocol.files.RevokeRequest;
@@ -46,17 +43,16 @@ final class CopiesService implements AutoCloseable {
   /** Also the bound on files held open. */
   private static final int MAX_STREAMS = 2048;
 
-  private static final int MAX_READ_BYTES = 4 << 20;
   private static final int MAX_FOLLOW_MILLIS = 5_000;
 
   private final String name;
   private final CopyStore store;
   private final CopyFolder folder;
   private final Fetcher fetcher;
-  private final Scrubber scrubber;
+  private final ReadCalls reads;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
   private final DiskThreads writes = new DiskThreads("write", 64);
-  private final DiskThreads reads = new DiskThreads("read", 16);
+
   private final DiskThreads urgentFetches = new DiskThreads("fetch", 16);
   private final DiskThreads repairs = new DiskThreads("repair", 4);
   private final DiskThreads chores = new DiskThreads("chore", 2);
@@ -67,7 +63,7 @@ final class CopiesService implements AutoCloseable {
     this.store = store;
     this.folder = folder;
     this.fetcher = fetcher;
-    this.scrubber = scrubber;
+    this.reads = new ReadCalls(name, folder, scrubber);
   }
 
   Routes routes() {
@@ -78,11 +74,7 @@ final class CopiesService implements AutoCloseable {
         CreateRequest::getNode,
         request -> writes.answer(() -> create(request)));
     add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
-    add(
-        routes,
-        CopiesGrpc.getReadMethod(),
-        ReadRequest::getNode,
-        request -> reads.answer(() -> read(request)));
+
     add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
     add(
         routes,
@@ -102,15 +94,18 @@ final class CopiesService implements AutoCloseable {
     return routes;
   }
 
-  ServerServiceDefinition appends() {
+  /** The calls that need gRPC's flow control. */
+  ServerServiceDefinition bulkCalls() {
     return ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
         .addMethod(CopiesGrpc.getAppendMethod(), (call, headers) -> append(call))
+        .addMethod(CopiesGrpc.getReadMethod(), ServerCalls.asyncUnaryCall(reads))
         .build();
   }
 
   @Override
   public void close() {
-    List.of(writes, reads, urgentFetches, repairs, chores).forEach(DiskThreads::close);
+    reads.close();
+    List.of(writes, urgentFetches, repairs, chores).forEach(DiskThreads::close);
   }
 
   private <Q, R> void add(
@@ -164,28 +159,6 @@ final class CopiesService implements AutoCloseable {
 
   private static RevokeReply revokeReply(Standing standing, FrameRange frames) {
     return RevokeReply.newBuilder().setStanding(standing).setExtent(frames.toProto()).build();
-  }
-
-  private ReadReply read(ReadRequest request) throws IOException {
-    if (request.getOffset() < 0 || request.getLimit() <= request.getOffset()) {
-      throw new IllegalArgumentException("a read needs an offset below its limit");
-    }
-    SegmentId segment = SegmentId.of(request.getSegment());
-    int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_READ_BYTES);
-    try (CopyFile file = folder.open(segment)) {
-      Frames frames =
-          file.read(request.getOffset(), request.getLimit(), maxBytes, Frames.ANY_NUMBER);
-      if (!frames.range().isEmpty()) {
-        return ReadReply.newBuilder()
-            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
-            .build();
-      }
-    } catch (IOException e) {
-      scrubber.suspect(segment);
-      throw e;
-    }
-    scrubber.suspect(segment);
-    throw Refusals.damaged(segment, request.getOffset());
   }
 
   private CompletableFuture<FollowReply> follow(FollowRequest request) {

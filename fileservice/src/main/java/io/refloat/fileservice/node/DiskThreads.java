@@ -51,7 +51,8 @@ final class DiskThreads implements Executor, AutoCloseable {
   /** Answers a request; or refuses it, if too many are waiting. */
   <R> CompletableFuture<R> answer(Work<R> work) {
     if (pool.isShutdown() || !callPermits.tryAcquire()) {
-      throw Refusals.unavailable("the node is overloaded or shutting down");
+      return CompletableFuture.failedFuture(
+          Refusals.unavailable("the node is overloaded or shutting down"));
     }
     var reply = new CompletableFuture<R>();
     pool.execute(

@@ -32,7 +32,7 @@ public final class FileNode implements AutoCloseable {
         new Scrubber(environment, store, settings.scrubBytesPerSecond(), heartbeats::reportDamage);
     service = new CopiesService(settings.name(), store, folder, fetcher, scrubber);
     try {
-      listener = network.listen(settings.listen(), service.routes(), List.of(service.appends()));
+      listener = network.listen(settings.listen(), service.routes(), List.of(service.bulkCalls()));
     } catch (RuntimeException e) {
       release();
       throw e;

@@ -1,0 +1,96 @@
+package io.refloat.fileservice.node;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import io.refloat.fileservice.segment.Frames;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Serves reads. The disk is often quicker than the network, so the replies that have yet to leave
+ * are counted, and past a bound readers are sent to another copy.
+ */
+final class ReadCalls implements ServerCalls.UnaryMethod<ReadRequest, ReadReply>, AutoCloseable {
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+
+  /** They wait in native memory, which the JVM limits to the size of the heap. */
+  private static final long MAX_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  private final String name;
+  private final CopyFolder folder;
+  private final Scrubber scrubber;
+  private final DiskThreads threads = new DiskThreads("read", 16);
+  private final AtomicLong unsentBytes = new AtomicLong();
+
+  ReadCalls(String name, CopyFolder folder, Scrubber scrubber) {
+    this.name = name;
+    this.folder = folder;
+    this.scrubber = scrubber;
+  }
+
+  @Override
+  public void invoke(ReadRequest request, StreamObserver<ReadReply> observer) {
+    var caller = (ServerCallStreamObserver<ReadReply>) observer;
+    var over = new CompletableFuture<Boolean>();
+    caller.setOnCloseHandler(() -> over.complete(true));
+    caller.setOnCancelHandler(() -> over.complete(false));
+    threads
+        .answer(() -> serve(request, over))
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null) {
+                caller.onError(Status.fromThrowable(failure).asRuntimeException());
+              } else {
+                caller.onNext(reply);
+                caller.onCompleted();
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+  }
+
+  private ReadReply serve(ReadRequest request, CompletableFuture<Boolean> over) throws IOException {
+    Refusals.checkAddressee(name, request.getNode());
+    if (request.getOffset() < 0 || request.getLimit() <= request.getOffset()) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("a read needs an offset below its limit")
+          .asRuntimeException();
+    }
+    if (over.isDone() || unsentBytes.get() > MAX_UNSENT_BYTES) {
+      throw Refusals.unavailable("too many replies are waiting to be sent");
+    }
+    Frames frames = read(SegmentId.of(request.getSegment()), request);
+    long size = frames.range().length();
+    unsentBytes.addAndGet(size);
+    over.thenRun(() -> unsentBytes.addAndGet(-size));
+    return ReadReply.newBuilder()
+        .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
+        .build();
+  }
+
+  private Frames read(SegmentId segment, ReadRequest request) throws IOException {
+    int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_REPLY_BYTES);
+    try (CopyFile file = folder.open(segment)) {
+      Frames frames =
+          file.read(request.getOffset(), request.getLimit(), maxBytes, Frames.ANY_NUMBER);
+      if (!frames.range().isEmpty()) {
+        return frames;
+      }
+    } catch (IOException e) {
+      scrubber.suspect(segment);
+      throw e;
+    }
+    scrubber.suspect(segment);
+    throw Refusals.damaged(segment, request.getOffset());
+  }
+}
