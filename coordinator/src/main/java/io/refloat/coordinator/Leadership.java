@@ -114,7 +114,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
 
   private void tick(Transaction<ClusterState, Change, Effect> transaction) {
     assignments.tick(transaction);
-    splitters.dispatch(transaction.state());
+    splitters.tick(transaction.state());
     vigil.tick(transaction);
     transaction.after(FailureDetector.TICK, this::tick);
   }

@@ -39,9 +39,10 @@ public record RecoverServer(Incarnation server, String name)
       Transaction<ClusterState, Change, Effect> transaction, Incarnation server, String cause) {
     if (transaction.state().servers().isLiving(server)) {
       Server dead = transaction.state().servers().get(server);
-      log.warn("Recovering {}: {}", dead, cause);
       transaction.change(new Change.ServerDied(server, cause, transaction.wallMicros()));
       transaction.submit(new RecoverServer(server, dead.name()));
+      // Not before it is durable: a deposed coordinator's verdicts come to nothing.
+      transaction.send(new Effect.Start(() -> log.warn("Recovering {}: {}", dead, cause)));
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,23 +89,25 @@ public final class Splitters {
         .build();
   }
 
-  /** Gives idle survivors the tasks that nobody is doing, and then those that have stalled. */
-  public void dispatch(ClusterState state) {
-    if (unfinished.isEmpty()) {
-      return;
-    }
-    List<Server> present = muster.present(state);
-    var idle = new ArrayList<>(present);
-    idle.removeIf(server -> tasksOn(server) >= TASKS_PER_SERVER);
-    for (SplitTask task : unfinished) {
-      if (task.running.isEmpty()) {
-        start(task, idle, present);
-      }
-    }
-    for (SplitTask task : unfinished) {
-      if (!idle.isEmpty() && hasStalled(task)) {
-        start(task, idle, present);
-      }
+  /**
+   * Hands out the tasks that were backing off or had no taker, and then those that have stalled.
+   */
+  public void tick(ClusterState state) {
+    dispatch(state);
+    dispatch(state, this::hasStalled);
+  }
+
+  private void dispatch(ClusterState state) {
+    dispatch(state, task -> task.running.isEmpty());
+  }
+
+  private void dispatch(ClusterState state, Predicate<SplitTask> needsSplitter) {
+    List<SplitTask> needy = unfinished.stream().filter(needsSplitter).toList();
+    if (!needy.isEmpty()) {
+      List<Server> present = muster.present(state);
+      var idle = new ArrayList<>(present);
+      idle.removeIf(server -> tasksOn(server) >= TASKS_PER_SERVER);
+      needy.forEach(task -> start(task, idle, present));
     }
   }
 
