@@ -42,6 +42,9 @@ public final class SimulatedServer {
   /** How long it takes over a task of splitting. */
   public Duration splitTime = Duration.ofMillis(20);
 
+  /** How long the answer to a command is held back, once the command has been carried out. */
+  public Duration replyTime = Duration.ZERO;
+
   private final World world;
   private final Address address;
   private final ActiveCoordinator coordinator;
@@ -116,6 +119,9 @@ public final class SimulatedServer {
             .anyMatch(result -> result.getState() == CommandResult.State.WORKING)) {
       pause(POLL.plus(node.since(start).dividedBy(4)));
       reply = standIn.command(request);
+    }
+    if (!replyTime.isZero()) {
+      pause(replyTime);
     }
     return reply;
   }

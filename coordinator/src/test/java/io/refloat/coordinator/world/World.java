@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.RowKey;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import java.util.ArrayList;
@@ -61,6 +62,12 @@ public final class World {
   /** Leaves a file that no record names, as a writer does that dies before reporting it. */
   public void litter(String path) {
     stored.put(path, List.of());
+  }
+
+  /** Gives a server's log entries that no shard wants. */
+  public void fillLog(long incarnation, int entries) {
+    var filler = new Edit(0, RowKey.UNBOUNDED, 0, 0);
+    stored.put(StorageLayout.serverLog(incarnation), Collections.nCopies(entries, filler));
   }
 
   public int acknowledgedWrites() {

@@ -1,0 +1,60 @@
+package io.refloat.coordinator.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.TableId;
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private final ClusterState state = new ClusterState();
+  private final Loads loads = new Loads();
+
+  /** Servers 1 and 2 are in one rack, 3 and 4 in another; eight shards wait to be placed. */
+  PlacementTest() {
+    for (int i = 1; i <= 4; i++) {
+      var address = new Address("s" + i, 1);
+      apply(new Change.ServerJoined("s" + i, "r" + (i - 1) / 2, address, i, Duration.ZERO));
+    }
+    var keys = IntStream.range(1, 8).mapToObj(i -> new RowKey(new byte[] {(byte) i})).toList();
+    apply(new Change.TableAdded("t", List.of(), keys));
+  }
+
+  @Test
+  void neighboursGoToDifferentRacks() {
+    assertThat(place()).containsExactly(1L, 3L, 2L, 4L, 1L, 3L, 2L, 4L);
+  }
+
+  @Test
+  void aServerThatIsReplayingOrBusyIsSpared() {
+    loads.addReplay(new Incarnation(1), 100 << 20);
+    loads.report(new Incarnation(2), Map.of(new ShardId(99), 50_000));
+    assertThat(place()).containsOnly(3L, 4L);
+  }
+
+  /** The server of each shard, in order of key. */
+  private Collection<Long> place() {
+    List<Shard> shards = state.table(new TableId(1)).shards().stream().map(state::shard).toList();
+    var servers = new TreeMap<ShardId, Long>();
+    new Placement(state, loads, List.copyOf(state.servers().latest()))
+        .place(shards, _ -> false)
+        .forEach((server, ids) -> ids.forEach(id -> servers.put(id, server.value())));
+    return servers.values();
+  }
+
+  private void apply(Change change) {
+    state.apply(change, _ -> {});
+  }
+}

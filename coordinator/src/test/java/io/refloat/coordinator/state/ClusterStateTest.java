@@ -1,0 +1,104 @@
+package io.refloat.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.coordinator.state.Change.Advance;
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterStateTest {
+  private static final Incarnation SERVER = new Incarnation(1);
+  private static final ShardId FIRST = new ShardId(1);
+  private static final SortedFile FILE = new SortedFile("sorted/1/1", 10, KeyRange.ALL);
+
+  private final ClusterState state = new ClusterState();
+
+  /** One table of one shard, which is open and has one file. */
+  ClusterStateTest() {
+    apply(new Change.ServerJoined("s", "r", new Address("s", 1), 1, Duration.ofSeconds(1)));
+    apply(new Change.ServerReady(SERVER));
+    apply(new Change.TableAdded("t", List.of(Family.wanted("f", 1, 0)), List.of()));
+    apply(new Change.ShardsAssigned(SERVER, List.of(FIRST)));
+    apply(new Change.ShardsAdvanced(Advance.OPENED, List.of(FIRST)));
+    apply(new Change.FilesChanged(FIRST, List.of(FILE), List.of(), 1, false));
+  }
+
+  @Test
+  void aSharedFileIsGarbageOnlyWhenTheLastChildHasLetGo() {
+    splitAtM();
+    for (ShardId child : List.of(new ShardId(2), new ShardId(3))) {
+      assertThat(state.files().garbage()).isEmpty();
+      apply(new Change.ShardsAssigned(SERVER, List.of(child)));
+      apply(
+          new Change.FilesChanged(
+              child, List.of(), state.shard(child).contents().files(), 0, false));
+    }
+    assertThat(state.files().garbage()).containsExactly(FILE.path());
+  }
+
+  @Test
+  void aMergeJoinsTheHalvesOfAFileAgain() {
+    splitAtM();
+    apply(new Change.ShardsMerged(new ShardId(2), new ShardId(3)));
+    assertThat(state.shard(new ShardId(4)).contents().files()).containsExactly(FILE);
+    assertThat(state.image().sharedFiles()).isEmpty();
+  }
+
+  @Test
+  void aShardThatAServerMayStillAnswerForIsNeitherReassignedNorSplit() {
+    assertThatThrownBy(() -> apply(new Change.ShardsAssigned(SERVER, List.of(FIRST))))
+        .hasMessageContaining("cannot be opened");
+    apply(new Change.ServerDied(SERVER, "test", 1));
+    apply(new Change.LogFenced(SERVER, 2));
+    apply(new Change.LogSplit(SERVER, 3));
+    assertThatThrownBy(() -> apply(new Change.ShardSplit(FIRST, new RowKey(new byte[] {'m'}))))
+        .hasMessageContaining("may answer");
+  }
+
+  @Test
+  void theInvariantsNoticeEachKindOfDamage() {
+    splitAtM();
+    apply(new Change.ShardsAssigned(SERVER, List.of(new ShardId(2), new ShardId(3))));
+    Image sound = state.image();
+    Shard lower = state.shard(new ShardId(2));
+    Shard upper = state.shard(new ShardId(3));
+    Assignment orphaned = upper.assignment().orphaned(Duration.ZERO);
+    Assignment astray = Assignment.NEW.opening(new Incarnation(9), upper.epoch());
+
+    assertViolates("no shard after", sound, List.of(lower));
+    assertViolates("gap or overlap", sound, List.of(upper));
+    assertViolates("not its own", sound, List.of(lower, upper.with(lower.assignment())));
+    assertViolates("waits for a recovery", sound, List.of(lower, upper.with(orphaned)));
+    assertViolates("not live", sound, List.of(lower, upper.with(astray)));
+    assertViolates("2 are counted", sound, List.of(lower, upper.with(Contents.EMPTY)));
+    state.apply(new Change.GarbageFound(List.of(FILE.path())), _ -> {});
+    assertViolates("still needed", state.image(), sound.shards());
+  }
+
+  private static void assertViolates(String violation, Image image, List<Shard> shards) {
+    var damaged =
+        new Image(
+            image.counters(),
+            image.servers(),
+            image.recoveries(),
+            image.tables(),
+            shards,
+            image.sharedFiles(),
+            image.garbage());
+    assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
+  }
+
+  private void splitAtM() {
+    apply(new Change.ShardsAdvanced(Advance.CLOSING, List.of(FIRST)));
+    apply(new Change.ShardsAdvanced(Advance.CLOSED, List.of(FIRST)));
+    apply(new Change.ShardSplit(FIRST, new RowKey(new byte[] {'m'})));
+  }
+
+  private void apply(Change change) {
+    state.apply(change, _ -> {});
+    assertThat(Invariants.violations(state.image())).isEmpty();
+  }
+}
