@@ -37,6 +37,7 @@ public sealed interface ClusterLocation {
     @Override
     public void requireRunning() {
       LocalCluster local = LocalCluster.open(folder);
+      local.refresh();
       if (local.layout().nodes().stream().allMatch(node -> local.process(node).isEmpty())) {
         throw new CommandFailure("the cluster in " + folder + " is down; run 'refloat cluster up'");
       }
