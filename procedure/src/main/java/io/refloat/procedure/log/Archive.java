@@ -1,5 +1,6 @@
 package io.refloat.procedure.log;
 
+import io.refloat.environment.Environment;
 import io.refloat.procedure.Domain;
 import io.refloat.procedure.ledger.Ledger;
 import io.refloat.procedure.ledger.Retention;
@@ -20,7 +21,11 @@ import org.slf4j.LoggerFactory;
 
 /** One ledger's logs, snapshots and counter. Safe to use from any thread; calls block. */
 public record Archive<S, C, E>(
-    SharedStorage storage, Layout layout, Domain<S, C, E> domain, Retention retention) {
+    Environment environment,
+    SharedStorage storage,
+    Layout layout,
+    Domain<S, C, E> domain,
+    Retention retention) {
   private static final Logger log = LoggerFactory.getLogger(Archive.class);
   private static final int SNAPSHOT_VERSION = 1;
 
@@ -90,7 +95,7 @@ public record Archive<S, C, E>(
   }
 
   private Snapshot<S, C, E> readSnapshot(long index) throws IOException {
-    var blocks = new Blocks.Input(storage.openFile(layout.snapshot(index)));
+    var blocks = new Blocks.Input(storage.openFile(layout.snapshot(index)), environment);
     var header = new DataInputStream(blocks);
     int version = header.readInt();
     if (version != SNAPSHOT_VERSION) {

@@ -1,11 +1,17 @@
 package io.refloat.procedure.log;
 
+import io.refloat.environment.Environment;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
-import java.io.IOException;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.zip.CRC32C;
 
 /**
@@ -13,7 +19,8 @@ import java.util.zip.CRC32C;
  * also covers the block's offset and whether it is the last, so a file cut short is noticed.
  */
 final class Blocks {
-  private static final int BLOCK_BYTES = 1 << 20;
+  private static final int BLOCK_BYTES = 256 << 10;
+  private static final int BLOCKS_AHEAD = 16;
 
   private Blocks() {}
 
@@ -69,20 +76,23 @@ final class Blocks {
 
   static final class Input extends InputStream {
     private final FileReader file;
+    private final Environment environment;
+    private final Deque<CompletableFuture<ByteBuffer>> ahead = new ArrayDeque<>();
     private ByteBuffer block = ByteBuffer.allocate(0);
-    private long offset;
+    private long nextOffset;
 
-    Input(FileReader file) {
+    Input(FileReader file, Environment environment) {
       this.file = file;
+      this.environment = environment;
     }
 
     @Override
-    public int read() throws IOException {
+    public int read() {
       return fill() ? Byte.toUnsignedInt(block.get()) : -1;
     }
 
     @Override
-    public int read(byte[] bytes, int from, int length) throws IOException {
+    public int read(byte[] bytes, int from, int length) {
       if (length > 0 && !fill()) {
         return -1;
       }
@@ -91,20 +101,34 @@ final class Blocks {
       return part;
     }
 
-    private boolean fill() throws IOException {
-      if (!block.hasRemaining() && offset < file.length()) {
-        int length = (int) Math.min(BLOCK_BYTES, file.length() - offset);
-        ByteBuffer whole = file.read(offset, length).slice();
-        int payload = length - Integer.BYTES;
-        boolean last = offset + length == file.length();
-        if (payload < 0
-            || whole.getInt(payload) != checksum(whole.slice(0, payload), offset, last)) {
-          throw new IOException("the block at byte " + offset + " has a wrong checksum");
-        }
-        block = whole.limit(payload);
-        offset += length;
+    private boolean fill() {
+      if (block.hasRemaining()) {
+        return true;
+      }
+      for (; ahead.size() < BLOCKS_AHEAD && nextOffset < file.length(); nextOffset += BLOCK_BYTES) {
+        long offset = nextOffset;
+        ahead.addLast(
+            CompletableFuture.supplyAsync(
+                () -> fetch(offset), work -> environment.start("procedure-snapshot-read", work)));
+      }
+      try {
+        block = ahead.isEmpty() ? block : ahead.removeFirst().join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
       return block.hasRemaining();
+    }
+
+    private ByteBuffer fetch(long offset) {
+      int length = (int) Math.min(BLOCK_BYTES, file.length() - offset);
+      ByteBuffer whole = file.read(offset, length).slice();
+      int payload = length - Integer.BYTES;
+      boolean last = offset + length == file.length();
+      if (payload < 0 || whole.getInt(payload) != checksum(whole.slice(0, payload), offset, last)) {
+        throw new StorageException(
+            Reason.CORRUPT, "the block at byte " + offset + " has a wrong checksum");
+      }
+      return whole.limit(payload);
     }
   }
 }

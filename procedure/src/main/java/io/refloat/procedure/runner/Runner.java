@@ -49,7 +49,8 @@ public final class Runner<S, C, E> implements AutoCloseable {
       Domain<S, C, E> domain,
       Function<Engine<S, C, E>, Leader<S, C, E>> leaders,
       RunnerSettings settings) {
-    var archive = new Archive<>(storage, settings.layout(), domain, settings.retention());
+    var archive =
+        new Archive<>(environment, storage, settings.layout(), domain, settings.retention());
     return new Runner<>(new Context<>(environment, archive, settings, new Counters()), leaders);
   }
 

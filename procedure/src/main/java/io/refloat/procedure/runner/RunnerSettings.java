@@ -26,7 +26,7 @@ public record RunnerSettings(
     long snapshotEvery,
     boolean truncate,
     Retention retention) {
-  public static final long USUAL_SNAPSHOT_EVERY = 250_000;
+  public static final long USUAL_SNAPSHOT_EVERY = 100_000;
 
   private static final int HEARTBEATS_MISSED = 10;
 

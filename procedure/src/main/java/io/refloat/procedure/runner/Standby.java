@@ -96,6 +96,10 @@ final class Standby<S, C, E> {
         long first = archive.latestGeneration();
         var replica = new Replica<>(archive, context.counters().recordsRead::addAndGet);
         latest = first;
+        log.info(
+            "Following the log from index {}, {} ms after starting",
+            replica.position().index(),
+            environment.since(createdAt).toMillis());
         if (deadBeforeKnown) {
           knownDead.set(first);
         }

@@ -54,7 +54,6 @@ final class Tenure<S, C, E> {
     try (var snapshotter = new Snapshotter<>(context, claim)) {
       var core =
           new Core<>(claim.ledger(), leader, (where, bug) -> log.error("A bug in {}", where, bug));
-      commits.append(core.takeBatch());
       ending = serve(core, snapshotter, onActive);
       handOver(core, snapshotter);
       log.info("Generation {} has resigned: {}", claim.generation(), ending);
@@ -75,6 +74,8 @@ final class Tenure<S, C, E> {
     try {
       core.setTime(clock(), environment.wallMicros());
       core.begin();
+      // Not before: while a log is empty, standbys grow more patient with each claim that fails.
+      commits.append(core.takeBatch());
       log.info("Active as generation {}", claim.generation());
       onActive.accept(inbox);
       while (inbox.resignation().isEmpty()) {
