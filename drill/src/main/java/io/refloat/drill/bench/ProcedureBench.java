@@ -32,7 +32,8 @@ import java.util.stream.IntStream;
  */
 public record ProcedureBench(Duration each, int tallies, long replayRecords) implements Drill {
   private static final int CLIENTS = 4_000;
-  private static final int BLOCKED = 10_000;
+  private static final int FEW_CLIENTS = 64;
+private static final int BLOCKED = 10_000;
   private static final int ROUNDS = 3;
   private static final int STUCK_TABLE = Submitters.TABLES;
 
@@ -83,7 +84,13 @@ public record ProcedureBench(Duration each, int tallies, long replayRecords) imp
         Submitters.perform(engine, new Count(STUCK_TABLE, BLOCKED - 1), "last-" + round).get();
       }
       submitters.stop();
-      return tallies + submitters.steps() + ROUNDS * (BLOCKED + 1L) * Count.STEPS;
+      run.step("measuring what snapshots cost a core that has time to spare");
+      var few = new Submitters(engine, FEW_CLIENTS, tallies);
+      for (int round = 1; round <= ROUNDS; round++) {
+        rates.add(measure(runner, few, 0));
+      }
+      few.stop();
+      return tallies + submitters.steps() + few.steps() + ROUNDS * (BLOCKED + 1L) * Count.STEPS;
     }
   }
 
@@ -111,7 +118,7 @@ public record ProcedureBench(Duration each, int tallies, long replayRecords) imp
       runner.engine().transact(View::running).get();
       queries.record(sent, System.nanoTime());
     }
-    return new Rate(
+    return new Rate(submitters.clients(),
         blocked,
         Math.round((submitters.steps() - steps) * 1e9 / (System.nanoTime() - start)),
         runner.status().snapshotsWritten() - snapshots,
@@ -157,7 +164,7 @@ public record ProcedureBench(Duration each, int tallies, long replayRecords) imp
   private record Figures(List<Rate> rates, List<Restart> restarts) {}
 
   /** Queries wait behind the clients' work, and for an append. */
-  private record Rate(
+  private record Rate(int clients,
       int blocked, long stepsPerS, long snapshots, double queryP50Ms, double queryLongestMs) {}
 
   private record Restart(boolean withSnapshots, long recordsRead, double seconds) {}

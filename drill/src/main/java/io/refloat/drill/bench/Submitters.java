@@ -18,6 +18,7 @@ final class Submitters {
   private static final Duration DEADLINE = Duration.ofHours(1);
 
   private final Engine<Tallies, Integer, Void> engine;
+  private final int clients;
   private final int tallies;
   private final AtomicLong submitted = new AtomicLong();
   private final AtomicLong ended = new AtomicLong();
@@ -26,7 +27,8 @@ final class Submitters {
 
   Submitters(Engine<Tallies, Integer, Void> engine, int clients, int tallies) {
     this.engine = engine;
-    this.tallies = tallies;
+    this.clients = clients;
+this.tallies = tallies;
     CompletableFuture<?>[] stopped =
         IntStream.range(0, clients).mapToObj(_ -> startClient()).toArray(CompletableFuture[]::new);
     this.allStopped = CompletableFuture.allOf(stopped);
@@ -40,7 +42,11 @@ final class Submitters {
         .thenCompose(id -> engine.watch(id, DEADLINE, view -> hasEnded(view, id), _ -> true));
   }
 
-  /** The steps of procedures whose end has been acknowledged, so all of them are durable. */
+  int clients() {
+ return clients;
+}
+
+/** The steps of procedures whose end has been acknowledged, so all of them are durable. */
   long steps() {
     return ended.get() * Count.STEPS;
   }
@@ -63,7 +69,7 @@ final class Submitters {
       return;
     }
     int tally = ThreadLocalRandom.current().nextInt(tallies);
-    perform(engine, new Count(tally % TABLES, tally), "count-" + submitted.incrementAndGet())
+    perform(engine, new Count(tally % TABLES, tally), clients + "-" + submitted.incrementAndGet())
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
