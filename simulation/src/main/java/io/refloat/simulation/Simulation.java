@@ -43,8 +43,12 @@ public final class Simulation {
     var simulation = new Simulation(seed);
     var ended = new CompletableFuture<Boolean>();
     simulation.driver.start("script", () -> simulation.perform(script, ended));
-    try {
-      return simulation.scheduler.runUntil(ended::isDone);
+    try (var output = new HeldOutput()) {
+      return simulation.scheduler.runUntil(
+          () -> {
+            output.passOn();
+            return ended.isDone();
+          });
     } catch (Scheduler.Halt halt) {
       Throwable cause = halt.getCause() == null ? halt : halt.getCause();
       throw new AssertionError(
