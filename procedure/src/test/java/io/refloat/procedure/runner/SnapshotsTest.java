@@ -218,6 +218,49 @@ class SnapshotsTest {
         });
   }
 
+  /** The empty log stands for the one that a taker which woke late would leave under that name. */
+  @Test
+  void aStandbyDoesNotStepOverADroppedLogWhoseNameHasBeenUsedAgain() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, NEVER);
+          Member first = fleet.startActive("a");
+          Member standby = fleet.startStandby("b");
+          standby.node().pause();
+          first.node().kill();
+          fleet.startActive("a").node().kill();
+          fleet.startActive("a");
+          fleet.storage.delete(LAYOUT.log(2));
+          fleet.storage.fenceLog(LAYOUT.log(2));
+          standby.node().resume();
+          fleet.pass(ofSeconds(1));
+
+          assertThat(standby.runner().stopped()).isCompletedExceptionally();
+        });
+  }
+
+  @Test
+  void aLogThatGoesMissingDuringATakeoverIsNotReplacedByAnEmptyOne() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, NEVER);
+          fleet.startActive("a").node().kill();
+          Faults vanish =
+              (call, _) -> {
+                if (call == Call.ADVANCE_GENERATION) {
+                  fleet.storage.delete(LAYOUT.log(1));
+                }
+                return Fate.PROMPT;
+              };
+
+          assertThatThrownBy(fleet.start("a", _ -> vanish).runner().stopped()::get)
+              .hasMessageContaining("it is missing");
+          assertThat(LAYOUT.logs(fleet.storage)).containsExactly(2L);
+        });
+  }
+
   private static void assertRefusesToStart(Fleet fleet, String explanation) {
     List<StoragePath> before = fleet.storage.list("", "", 1000);
     long generation = fleet.storage.generation(LAYOUT.counter());
