@@ -28,6 +28,8 @@ final class SimulationCommand extends DrillSubcommand {
 
   @Override
   protected Drill drill() throws IOException {
+    // Otherwise the JDK keeps the threads of every killed node, and their memory, for ever.
+    System.setProperty("jdk.trackAllThreads", "false");
     if (log != null) {
       Logging.toFile(log);
     }

@@ -1,0 +1,201 @@
+package io.refloat.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.refloat.cli.Invocation;
+import io.refloat.localcluster.LocalCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands for data and operations, on one real cluster. Each test has a table of its own. */
+class StoreCommandsTest {
+  @TempDir static Path folder;
+
+  @BeforeAll
+  static void up() {
+    succeed("cluster up --racks 3 --servers 3 --file-nodes 3 --coordinators 1");
+  }
+
+  @AfterAll
+  static void down() throws InterruptedException {
+    LocalCluster.killStrays(folder);
+  }
+
+  @Test
+  void cellsArePutReadCountedAndDeleted() throws IOException {
+    succeed("table create cells --family m,versions=2 --family t");
+    for (String value : List.of("one", "two", "three")) {
+      succeed("put cells row m:q " + value);
+    }
+    assertThat(succeed("get cells row --versions 9 --json").json().findValuesAsText("value"))
+        .containsExactly("three", "two");
+    fail("put cells row m:q four --if-value two", "condition was not met");
+    succeed("put cells row m:q four --if-value three");
+    assertThat(succeed("increment cells row t:n 5").out()).isEqualToIgnoringNewLines("5");
+    assertThat(succeed("increment cells row t:n -7").out()).isEqualToIgnoringNewLines("-2");
+
+    succeed("delete cells row t");
+    assertThat(succeed("get cells row --tsv").out()).isEqualTo("row\tm:q\tfour\n");
+    succeed("delete cells row");
+    assertThat(succeed("get cells row --json").json()).isEmpty();
+  }
+
+  @Test
+  void whatWasImportedIsScannedBackThroughOperationsAndARestartOfEverything() throws IOException {
+    succeed("table create bulk --family m --shards 4");
+    String cells =
+        IntStream.range(0, 30_000)
+            .mapToObj(i -> "%08x\tm:é\\t\t%d\\\\\n".formatted(i * 143_165L, i))
+            .collect(joining());
+    assertThat(importInto("bulk", "00000000\tm:é\\t\tolder\n" + cells).exitCode()).isZero();
+
+    succeed("shard split bulk 2");
+    succeed("shard merge bulk 9");
+    String owner = shards("bulk").get(0).get("server").asText();
+    succeed("shard move bulk 0 " + (owner.equals("server-1") ? "server-2" : "server-1"));
+    assertThat(shards("bulk").findValuesAsText("start"))
+        .containsExactly("", "2", "40000000", "80000000");
+    assertThat(shards("bulk").get(0).get("server").asText()).isNotEqualTo(owner);
+
+    succeed("cluster down");
+    fail("scan bulk", "is down");
+    succeed("cluster up");
+    assertThat(succeed("scan bulk --tsv").out()).isEqualTo(cells);
+    assertThat(succeed("scan bulk --tsv --prefix 2 --limit 3").out())
+        .hasLineCount(3)
+        .startsWith("2");
+  }
+
+  @Test
+  void aRowFarLargerThanOneReplyIsScannedWhole() {
+    succeed("table create wide --family m");
+    String cells =
+        IntStream.range(0, 80_000)
+            .mapToObj(i -> "row\tm:%08d\t%s\n".formatted(i, "v".repeat(1_000)))
+            .collect(joining());
+    assertThat(importInto("wide", cells).exitCode()).isZero();
+    assertThat(succeed("scan wide --tsv").out().equals(cells)).isTrue();
+    assertThat(succeed("get wide row --column m:00054321").out()).hasLineCount(1);
+  }
+
+  @Test
+  void aBadRequestGetsOneClearLineAndChangesNothing() throws IOException {
+    succeed("table create strict --family m --shards 2");
+    succeed("put strict row m:text hello");
+    JsonNode before = shards("strict");
+
+    fail("put nowhere row m:q v", "no table 'nowhere'");
+    fail("put strict row x:q v", "family");
+    fail("put strict row m v", "FAMILY:QUALIFIER");
+    fail("put strict " + "k".repeat(5_000) + " m:q v", "at most 4096 bytes");
+    fail("increment strict row m:text 1", "counter");
+    fail("table create strict --family m", "already exists");
+    fail("table create ../up --family m", "name");
+    fail("table drop strict", "--yes");
+    fail("shard split strict 80000000", "already starts");
+    fail("shard merge strict ff", "last");
+    fail("shard move strict 0 server-9", "server-9");
+    fail("op show 987654321", "987654321");
+    for (String bad : List.of("b\tm:q", "b\tx:q\tv", "b\tm\tv", "\tm:q\tv", "b\tm:q\t\\z")) {
+      assertThat(importInto("strict", "a\tm:q\tv\n" + bad + "\n").err())
+          .hasLineCount(1)
+          .contains("line 2", "nothing was imported");
+    }
+
+    assertThat(succeed("scan strict --tsv").out()).isEqualTo("row\tm:text\thello\n");
+    assertThat(shards("strict")).isEqualTo(before);
+  }
+
+  /** Hazard 8: a table or family is created again under its old name. */
+  @Test
+  void whatWasDroppedDoesNotComeBackWithItsName() {
+    succeed("table create again --family a --family b");
+    succeed("put again row a:q kept");
+    succeed("put again row b:q dropped");
+    succeed("table alter again --drop-family b --yes");
+    succeed("table alter again --family b,age=7d");
+    assertThat(succeed("table list").out()).contains("a b,age=7d");
+    assertThat(succeed("scan again --tsv").out()).isEqualTo("row\ta:q\tkept\n");
+
+    succeed("table drop again --yes");
+    succeed("table create again --family a");
+    assertThat(succeed("scan again --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void aQueuedOperationSaysWhatItWaitsForAndGoesOnWhenThatIsCancelled() throws IOException {
+    succeed("table create held --family m");
+    String hold = succeed("table hold held --no-wait").out().strip();
+    String split = succeed("shard split held k --no-wait --token once").out().strip();
+    assertThat(succeed("shard split held k --no-wait --token once").out().strip()).isEqualTo(split);
+    assertThat(succeed("op show " + split).out()).contains("queued", "held by operation " + hold);
+    fail("shard split held z --deadline 100ms", "rolled back");
+
+    succeed("op cancel " + hold);
+    succeed("op wait " + split);
+    fail("op wait " + hold, "rolled back");
+    fail("op cancel " + split, "past the point");
+    assertThat(succeed("op list --json").json().findValuesAsText("state"))
+        .contains("completed", "rolled_back");
+  }
+
+  @Test
+  void theExampleInTheReadmeRuns() throws Exception {
+    Path example = Path.of("../examples/Hello.java");
+    assertThat(Files.readString(Path.of("../README.md"))).contains(Files.readString(example));
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String address = LocalCluster.open(folder).layout().coordinators().getFirst().toString();
+    Process hello =
+        new ProcessBuilder(
+                java, "-cp", System.getProperty("java.class.path"), example.toString(), address)
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(hello.getInputStream().readAllBytes(), UTF_8))
+        .contains("host-1 0.93", "host-2 0.12", "run number 1");
+  }
+
+  private static JsonNode shards(String table) throws IOException {
+    return succeed("shard list " + table + " --json").json();
+  }
+
+  private static Invocation importInto(String table, String lines) {
+    InputStream before = System.in;
+    System.setIn(new ByteArrayInputStream(lines.getBytes(UTF_8)));
+    try {
+      return refloat("import " + table);
+    } finally {
+      System.setIn(before);
+    }
+  }
+
+  private static Invocation succeed(String command) {
+    Invocation invocation = refloat(command);
+    assertThat(invocation.exitCode()).as("%s: %s", command, invocation.err()).isZero();
+    return invocation;
+  }
+
+  private static void fail(String command, String saying) {
+    Invocation invocation = refloat(command);
+    assertThat(invocation.exitCode()).as(command).isNotZero();
+    assertThat(invocation.err()).as(command).hasLineCount(1).contains(saying);
+  }
+
+  private static Invocation refloat(String command) {
+    return Invocation.inProcess(
+        Stream.concat(Stream.of(command.split(" ")), Stream.of("--cluster", folder.toString()))
+            .toArray(String[]::new));
+  }
+}

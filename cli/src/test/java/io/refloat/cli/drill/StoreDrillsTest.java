@@ -1,0 +1,56 @@
+package io.refloat.cli.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.refloat.cli.ChildJvm;
+import io.refloat.cli.Invocation;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The brief's three failures in small form, on real processes and a new seed each time. */
+class StoreDrillsTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path scratch;
+
+  @Test
+  void aSilentRackComesBackThoughTheCoordinatorIsKilledInMidRecovery() throws IOException {
+    JsonNode result = pass("demo");
+    assertThat(result.get("orphaned_shards").asInt()).isPositive();
+    assertThat(result.get("unsplit_bytes").asLong()).isPositive();
+  }
+
+  @Test
+  void aRackThatHeldTheCoordinatorComesBack() throws IOException {
+    JsonNode result = pass("drill rack-loss --shape tiny --with-coordinator");
+    assertThat(result.get("lost_nodes").asText()).contains("coordinator", "catalog", "file-node");
+  }
+
+  @Test
+  void aServerThatWakesWhileItsLogIsBeingSplitDoesNoHarm() throws IOException {
+    assertThat(pass("drill zombie --pause 0s").get("requests_to_zombie").asInt()).isPositive();
+  }
+
+  @Test
+  void aStuckLockStarvesNeitherOtherTablesNorRecovery() throws IOException {
+    assertThat(pass("drill stuck-lock --shape tiny --queued 300").get("queued").asInt())
+        .isEqualTo(300);
+  }
+
+  @Test
+  void steadyLoadIsAllAccountedFor() throws IOException {
+    assertThat(pass("drill steady --shape tiny --measure 1s").get("writes_per_s").asLong())
+        .isPositive();
+  }
+
+  private JsonNode pass(String command) throws IOException {
+    Invocation drill = Invocation.inProcess((command + " --json --scratch " + scratch).split(" "));
+    assertThat(drill.exitCode()).as(drill.out() + drill.err()).isZero();
+    assertThat(drill.json().get("acknowledged_writes").asLong()).isPositive();
+    assertThat(ChildJvm.mentioning(scratch)).isEmpty();
+    return drill.json();
+  }
+}
