@@ -38,3 +38,13 @@ One thing surprised us while writing it. A refusal of a write tells the client t
 false if the network may deliver the request a second time afterwards. TCP does not do that: a request comes twice only
 when the caller sends it again after a broken connection. So the simulated network duplicates any request, but when
 it duplicates a write the caller sees a broken connection.
+
+## Logging let time slip
+
+A server test failed once, on a machine with a load average of 180, with a seed that had always passed: a step that takes
+5 ms of virtual time had taken 3 s. Repeating that seed some 20,000 times outside Maven showed nothing, with or without
+pressure on the collector, and neither did a loop that only printed. Under Maven, 5 of 236,810 runs differed, all at the
+one place where the server logs. The likely cause is that the test runner's standard output has a lock which one of its own
+threads takes: a simulated thread that waits for it looks idle, so the scheduler moves on to the next timer. Output is now
+held in memory and passed on between turns, and 219,466 runs were all the same. Any other lock shared with a thread
+outside the simulation would do the same harm.
