@@ -36,7 +36,7 @@ Bugs were planted one at a time, and the module's tests run.
 | an open after its close is obeyed | 3 |
 | a failed read ends the log | 2 |
 | a split drops the first unflushed edit | 13 |
-| an abandoned shard's close is called done | **0**: a second check hid it. A test was added |
+| an abandoned shard's close is called done | **0**: a second check hid it. A test was added, and catches it |
 
 The first test of the lease's start was wrong. The server's next append met the fence, so it gave up before the read
 arrived and the lease was never asked. The test now holds that append back.

@@ -28,11 +28,8 @@ class CommandTest {
   /** Hazard 20: an open or close that is sent again long after it was done changes nothing. */
   @Test
   void oldCommandsDoNotDisturbALaterEpoch() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           ShardCommand oldOpen = shard.open();
           ShardCommand oldClose = shard.close();
           server.put(shard, "r", "1");
@@ -70,10 +67,8 @@ class CommandTest {
   /** Hazard 13: a shard takes no request until it has all of its history. */
   @Test
   void aCloseDuringAnOpenEndsItAndLeavesThePiecesToTheNextOwner() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
           server.put(shard, "r", "v");
           server.node().kill();
@@ -100,10 +95,8 @@ class CommandTest {
 
   @Test
   void aFailedOpenIsReportedAndMayBeSentAgain() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
           server.put(shard, "r", "v");
           server.node().kill();
@@ -142,11 +135,8 @@ class CommandTest {
 
   @Test
   void aCloseIsDoneOnlyOnceItsFlushIsRecordedAndReadsGoOnUntilThen() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           bed.coordinator.recordsFiles = false;
 
@@ -164,10 +154,8 @@ class CommandTest {
 
   @Test
   void aCloseWaitsForEditsThatMayYetReachTheLog() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           var log = new Gate(Call.APPEND, "");
@@ -187,11 +175,8 @@ class CommandTest {
   /** Hazard 6: a server that gives up while closing never calls the close done. */
   @Test
   void aCloseThatTheLossOfTheLogInterruptsIsNeverDone() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           server.storage().inject(Faults.on(Call.COMMIT_FILE, "", new Fate.Refuse()));
           long first = server.incarnation();
@@ -209,11 +194,8 @@ class CommandTest {
 
   @Test
   void aDiscardEndsACloseThatCannotFlushWithoutCallingItClean() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           server.storage().inject(Faults.on(Call.COMMIT_FILE, "", new Fate.Refuse()));
           server.begin(shard.close());
@@ -228,10 +210,8 @@ class CommandTest {
 
   @Test
   void aCloseThatIsWaitingWhenItsShardIsDroppedFails() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           bed.coordinator.recordsFiles = false;
           var close =
@@ -246,11 +226,8 @@ class CommandTest {
 
   @Test
   void theSameFlushSentAgainIsNotAnotherFlush() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "1");
           server.obey(shard.flush(1));
           server.put(shard, "r", "2");
@@ -266,11 +243,8 @@ class CommandTest {
 
   @Test
   void aDeposedCoordinatorIsTurnedAway() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.command(server.request().setTo(server.addressee().toBuilder().setGeneration(2)));
 
           assertThat(
@@ -283,12 +257,9 @@ class CommandTest {
 
   @Test
   void aNewerSchemaTakesEffectAtOnceAndAnOlderOneNever() {
-    Testbed.run(
+    Testbed.runWithShard(
         1,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+        (bed, server, shard) -> {
           TableSchema.Builder altered = Testbed.TABLE.toBuilder().setVersion(2);
           altered.addFamiliesBuilder().setId(3).setName("h").setMaxVersions(1);
           assertThat(server.write(bed.changes.put(shard, "r", "h", "v")).getRefusal().getReason())
@@ -305,11 +276,9 @@ class CommandTest {
 
   @Test
   void aQuietShardOpensWhileLongReplaysTakeEveryTurnOfTheirs() {
-    Testbed.run(
+    Testbed.runWithShard(
         1,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           heir.storage().inject(new Gate(Call.OPEN_FILE, "split/0/"));

@@ -16,11 +16,8 @@ import org.junit.jupiter.api.Test;
 class LifeCycleTest {
   @Test
   void aFencedIdleServerFindsOutAndJoinsAgainWithNoShards() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           long first = server.incarnation();
           CompletableFuture<AttendReply> held = attend(server, first);
 
@@ -38,11 +35,8 @@ class LifeCycleTest {
 
   @Test
   void aDismissedServerDropsItsMemoryAndLeavesItsLogForTheRecovery() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           long first = server.incarnation();
 
@@ -76,11 +70,8 @@ class LifeCycleTest {
 
   @Test
   void servingNeedsNoCoordinator() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           bed.simulation.links().isolate("coordinator");
           bed.sleep(ofSeconds(60));
           server.put(shard, "r", "v");
@@ -107,11 +98,8 @@ class LifeCycleTest {
 
   @Test
   void someHeartbeatsCarryTheLoadOfEachShard() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           bed.sleep(ofSeconds(6));
           assertThat(
@@ -127,11 +115,8 @@ class LifeCycleTest {
 
   @Test
   void aServerWhoseFilesAreNoLongerWantedGivesUp() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           long first = server.incarnation();
           shard.owner = 0;

@@ -34,11 +34,9 @@ class ReadLeaseTest {
   /** Hazard 12, and the brief's server that wakes after 90 s in the middle of a flush. */
   @Test
   void aZombieAcknowledgesNothingAnswersNoReadAndHarmsNoFile() {
-    Testbed.run(
+    Testbed.runWithShard(
         30,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           server.put(shard, "r", "old");
@@ -74,10 +72,8 @@ class ReadLeaseTest {
 
   @Test
   void theLeaseRunsFromWhenTheAppendWasSentNotFromItsAnswer() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           server.put(shard, "r", "old");
@@ -107,10 +103,8 @@ class ReadLeaseTest {
 
   @Test
   void aReadThatOutlastsTheLeaseIsNotAnswered() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "old");
           server.obey(shard.flush(1));
           bed.move(shard, server, server);
@@ -130,11 +124,8 @@ class ReadLeaseTest {
 
   @Test
   void steadyReadsRenewTheLeaseAheadAndNeverWaitForTheLog() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server
               .storage()
               .inject(Faults.on(Call.APPEND, "", new Fate.Succeed(ofMillis(20), ofMillis(20))));
@@ -186,12 +177,9 @@ class ReadLeaseTest {
 
   @Test
   void repliesAreBounded() {
-    Testbed.run(
+    Testbed.runWithShard(
         1,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+        (bed, server, shard) -> {
           var request = ReadRequest.newBuilder();
           for (int i = 0; i < 10; i++) {
             server.put(shard, "r" + i, "x".repeat(400_000));

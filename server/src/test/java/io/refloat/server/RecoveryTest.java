@@ -51,11 +51,9 @@ class RecoveryTest {
 
   @Test
   void theSmallPiecesOfAShardAreFetchedSideBySide() {
-    Testbed.run(
+    Testbed.runWithShard(
         1,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
           for (String row : rows(1_000)) {
             server.put(shard, row, "x".repeat(1_000));
@@ -73,10 +71,8 @@ class RecoveryTest {
 
   @Test
   void aSecondDeathBeforeAnyFlushIsTheSameCaseAgain() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           server.write(bed.changes.increment(shard, "n", 1));
@@ -98,10 +94,8 @@ class RecoveryTest {
   /** Hazard 8: edits of an epoch that the task does not name, as a dropped table's, stay out. */
   @Test
   void aSplitThatKeepsNothingWritesNothing() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           server.put(shard, "r", "v");
@@ -120,11 +114,9 @@ class RecoveryTest {
   /** Hazard 7: a read that fails in mid-log fails the split, which may be sent again. */
   @Test
   void aFailedReadIsNeverTakenForTheEndOfTheLog() {
-    Testbed.run(
+    Testbed.runWithShard(
         2,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           SplitLogRequest task = wholeLog(bed, server, shard, heir);
@@ -147,11 +139,9 @@ class RecoveryTest {
 
   @Test
   void aLogThatEndsEarlyOrIsDamagedFailsTheSplitButNotTheSplitter() {
-    Testbed.run(
+    Testbed.runWithShard(
         1,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           SplitLogRequest task = wholeLog(bed, server, shard, heir);
@@ -175,11 +165,9 @@ class RecoveryTest {
   /** Hazard 11: a splitter that dies in mid-write leaves nothing to be taken for whole. */
   @Test
   void anotherSplitterFinishesWhatADeadOneBegan() {
-    Testbed.run(
+    Testbed.runWithShard(
         2,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           TestServer splitter = bed.server("splitter");
@@ -201,11 +189,9 @@ class RecoveryTest {
 
   @Test
   void theSameOutputIsTheSameTaskEvenIfItsCommitWentUnanswered() {
-    Testbed.run(
+    Testbed.runWithShard(
         2,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           SplitLogRequest task = wholeLog(bed, server, shard, heir);

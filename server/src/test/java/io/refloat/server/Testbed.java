@@ -66,6 +66,20 @@ final class Testbed {
     }
   }
 
+  /** The same, starting from a server named "a" that hosts one empty shard. */
+  static void runWithShard(ShardScript script) {
+    runWithShard(SEEDS, script);
+  }
+
+  static void runWithShard(int seeds, ShardScript script) {
+    run(
+        seeds,
+        bed -> {
+          TestServer server = bed.server("a");
+          script.run(bed, server, bed.newShardOn(server));
+        });
+  }
+
   static UnaryOperator<ServerSettings> flushingAt(long memory, long log, long shard, Duration age) {
     return settings -> settings.withFlush(new FlushThresholds(memory, log, shard, age));
   }
@@ -209,6 +223,10 @@ final class Testbed {
     void open() {
       opened.countDown();
     }
+  }
+
+  interface ShardScript {
+    void run(Testbed bed, TestServer server, ShardRecord shard) throws Exception;
   }
 
   interface Script {

@@ -59,11 +59,8 @@ class UpkeepTest {
   /** Hazard 5: a flush that fails keeps its edits served and logged, and is made again. */
   @Test
   void aFailedFlushIsTriedAgainAndItsFileReportedAsAbandoned() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           server.storage().inject(Faults.on(Call.COMMIT_FILE, "", new Fate.LoseReply()));
 
@@ -83,11 +80,8 @@ class UpkeepTest {
 
   @Test
   void theLogIsTrimmedOnlyAfterTheFlushIsRecorded() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "v");
           bed.coordinator.recordsFiles = false;
           server.command(shard.flush(1));

@@ -28,11 +28,8 @@ import org.junit.jupiter.api.Test;
 class WriteTest {
   @Test
   void aWriteIsNeitherAcknowledgedNorSeenBeforeItIsDurable() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           server.put(shard, "r", "old");
           var log = new Gate(Call.APPEND, "");
           server.storage().inject(log);
@@ -73,11 +70,8 @@ class WriteTest {
   /** Hazard 3: when storage rejects an append, no writer that waits for it hears of success. */
   @Test
   void writesInFlightWhenTheLogFailsAreUncertain() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           var stall = new Gate(Call.APPEND, "");
           server
               .storage()
@@ -102,11 +96,8 @@ class WriteTest {
 
   @Test
   void aDuplicateInFlightWaitsForTheOriginal() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           var log = new Gate(Call.APPEND, "");
           server.storage().inject(log);
           Change increment = bed.changes.increment(shard, "n", 5);
@@ -125,11 +116,8 @@ class WriteTest {
   /** Hazard 14: a retry is not applied again after a flush, a move or a recovery. */
   @Test
   void anIncrementCountsOnceWhereverItsRetryFindsTheShard() {
-    Testbed.run(
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
           TestServer second = bed.server("b");
           Change increment = bed.changes.increment(shard, "n", 5);
           server.write(increment);
@@ -152,12 +140,9 @@ class WriteTest {
 
   @Test
   void aBadChangeIsRefusedWithItsReasonAndTheRestOfTheBatchIsApplied() {
-    Testbed.run(
+    Testbed.runWithShard(
         1,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
-
+        (bed, server, shard) -> {
           List<Change> batch = new ArrayList<>(badChanges(bed.changes, shard));
           batch.add(bed.changes.put(shard, "good", "v"));
 
@@ -199,11 +184,9 @@ class WriteTest {
 
   @Test
   void aValueOfTheLargestSizeSurvivesARecovery() {
-    Testbed.run(
+    Testbed.runWithShard(
         1,
-        bed -> {
-          TestServer server = bed.server("a");
-          ShardRecord shard = bed.newShardOn(server);
+        (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
           String value = "x".repeat(Limits.MAX_VALUE_BYTES);
