@@ -39,3 +39,10 @@ few entries of a writer that dies are seen only after the fence.
 
 `SealChoice` is stricter than one bad disk requires: a missing or damaged copy counts as an answer only when no copy is
 left to ask. It costs a wait while a third node is down, and lets some double faults end in a wait rather than a loss.
+
+## First figures, on a machine far too busy to judge by
+
+`./refloat drill storage --seed 35236292`, at a load average of 90 to 170 on 32 cores: no violation in 298,550 writes,
+3,061 fences and 23 faults. The longest stall was 175 ms for a paused rack, but 1,239 ms for a paused node and 1,541 ms
+for a wiped rack, and fence p99 was 967 ms. Those miss the targets of 500 and 100 ms, and we did not separate the
+machine's share from ours. Before repair existed the same seed lost data, as bad disks added up.
