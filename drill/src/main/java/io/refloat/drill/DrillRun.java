@@ -1,11 +1,14 @@
 package io.refloat.drill;
 
+import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadReport;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.ThrowawayCluster;
 import io.refloat.localcluster.Tuning;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +70,23 @@ public final class DrillRun {
     observer.progress(line);
   }
 
+  /** Lets {@code time} pass, and shows how much of it is left. */
+  public void pass(Duration time, String doing) throws InterruptedException {
+    step(doing);
+    for (Duration left = time; left.isPositive(); left = left.minusSeconds(1)) {
+      progress(doing + ": " + left.toSeconds() + " s to go");
+      Thread.sleep(Math.min(left.toMillis(), 1_000));
+    }
+  }
+
+  /** Checks the whole record of {@code load}, and adds what is wrong with it to the violations. */
+  public LoadReport verify(Load load) throws InterruptedException {
+    step("checking %,d acknowledged writes".formatted(load.acknowledgedWrites()));
+    LoadReport report = load.verify();
+    report.violations().forEach(violation -> violations.add(violation.toString()));
+    return report;
+  }
+
   /** The shape of the user's cluster if they gave one, and otherwise the drill's own. */
   public ClusterShape shapeOr(Supplier<ClusterShape> own) {
     return venue instanceof Given(LocalCluster given) ? given.layout().shape() : own.get();
@@ -78,6 +98,8 @@ public final class DrillRun {
     LocalCluster cluster =
         switch (venue) {
           case Given(LocalCluster given) -> given;
+          case Elsewhere _ ->
+              throw new IllegalStateException("it needs a local cluster's folder, not addresses");
           case Scratch(Path folder) -> {
             throwaways.add(new ThrowawayCluster(folder, shape));
             yield throwaways.getLast().cluster();
@@ -111,6 +133,9 @@ public final class DrillRun {
 
   /** On the user's cluster, which stays. */
   public record Given(LocalCluster cluster) implements Venue {}
+
+  /** On a cluster whose processes are out of reach. */
+  public record Elsewhere() implements Venue {}
 
   /** Whoever watches a drill. */
   public interface Observer {

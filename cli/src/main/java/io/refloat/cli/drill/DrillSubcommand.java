@@ -2,6 +2,7 @@ package io.refloat.cli.drill;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
@@ -41,10 +42,7 @@ public abstract class DrillSubcommand extends Subcommand {
   @Override
   protected final void run() throws IOException {
     Drill drill = drill();
-    DrillRun.Venue venue =
-        clusterIsOnCommandLine()
-            ? new DrillRun.Given(LocalCluster.open(cluster().folder()))
-            : new DrillRun.Scratch(scratch);
+    DrillRun.Venue venue = venue();
     output().note("Seed " + seed);
     Verdict verdict = new DrillRun(seed, venue, new Terminal(output())).judge(drill);
     output().result(resultOf(verdict), () -> text(verdict));
@@ -53,6 +51,16 @@ public abstract class DrillSubcommand extends Subcommand {
       throw new CommandFailure(
           "failed with seed " + seed + ": " + verdict.violations().getFirst() + logs);
     }
+  }
+
+  private DrillRun.Venue venue() {
+    if (!clusterIsOnCommandLine()) {
+      return new DrillRun.Scratch(scratch);
+    }
+    return switch (cluster()) {
+      case ClusterLocation.Local(Path folder) -> new DrillRun.Given(LocalCluster.open(folder));
+      case ClusterLocation.Remote _ -> new DrillRun.Elsewhere();
+    };
   }
 
   private static ObjectNode resultOf(Verdict verdict) {

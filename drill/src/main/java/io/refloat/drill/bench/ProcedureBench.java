@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 public record ProcedureBench(Duration each, int tallies, long replayRecords) implements Drill {
   private static final int CLIENTS = 4_000;
   private static final int FEW_CLIENTS = 64;
-private static final int BLOCKED = 10_000;
+  private static final int BLOCKED = 10_000;
   private static final int ROUNDS = 3;
   private static final int STUCK_TABLE = Submitters.TABLES;
 
@@ -118,7 +118,8 @@ private static final int BLOCKED = 10_000;
       runner.engine().transact(View::running).get();
       queries.record(sent, System.nanoTime());
     }
-    return new Rate(submitters.clients(),
+    return new Rate(
+        submitters.clients(),
         blocked,
         Math.round((submitters.steps() - steps) * 1e9 / (System.nanoTime() - start)),
         runner.status().snapshotsWritten() - snapshots,
@@ -164,8 +165,13 @@ private static final int BLOCKED = 10_000;
   private record Figures(List<Rate> rates, List<Restart> restarts) {}
 
   /** Queries wait behind the clients' work, and for an append. */
-  private record Rate(int clients,
-      int blocked, long stepsPerS, long snapshots, double queryP50Ms, double queryLongestMs) {}
+  private record Rate(
+      int clients,
+      int blocked,
+      long stepsPerS,
+      long snapshots,
+      double queryP50Ms,
+      double queryLongestMs) {}
 
   private record Restart(boolean withSnapshots, long recordsRead, double seconds) {}
 }

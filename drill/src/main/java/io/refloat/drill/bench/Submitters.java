@@ -28,7 +28,7 @@ final class Submitters {
   Submitters(Engine<Tallies, Integer, Void> engine, int clients, int tallies) {
     this.engine = engine;
     this.clients = clients;
-this.tallies = tallies;
+    this.tallies = tallies;
     CompletableFuture<?>[] stopped =
         IntStream.range(0, clients).mapToObj(_ -> startClient()).toArray(CompletableFuture[]::new);
     this.allStopped = CompletableFuture.allOf(stopped);
@@ -43,10 +43,10 @@ this.tallies = tallies;
   }
 
   int clients() {
- return clients;
-}
+    return clients;
+  }
 
-/** The steps of procedures whose end has been acknowledged, so all of them are durable. */
+  /** The steps of procedures whose end has been acknowledged, so all of them are durable. */
   long steps() {
     return ended.get() * Count.STEPS;
   }

@@ -32,6 +32,11 @@ public record LoadPlan(
     return new LoadPlan(seed, name, shards, writesPerSecond, writesPerRead, rowBytes, historyFile);
   }
 
+  /** For a cluster that may have seen this plan before. */
+  public LoadPlan withNewTableName() {
+    return withTable("drill-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
+  }
+
   /** More reads catch more stale answers, so a drill that hunts bugs wants 2 or 3. */
   public LoadPlan withWritesPerRead(int writes) {
     return new LoadPlan(seed, table, shards, writesPerSecond, writes, rowBytes, historyFile);

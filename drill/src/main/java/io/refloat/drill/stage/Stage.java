@@ -52,9 +52,9 @@ public final class Stage implements AutoCloseable {
     client = RefloatClient.connect(cluster.layout().coordinators(), CLIENT);
     history = Files.createTempFile(cluster.folder(), "history", ".bin");
     run.step("creating a table of %,d shards".formatted(plan.shards()));
-    table = "drill-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-    load =
-        Load.create(Environment.system(), client, plan.withTable(table).withHistoryFile(history));
+    LoadPlan named = plan.withNewTableName();
+    table = named.table();
+    load = Load.create(Environment.system(), client, named.withHistoryFile(history));
   }
 
   public LocalCluster cluster() {
@@ -108,19 +108,12 @@ public final class Stage implements AutoCloseable {
 
   /** Checks the whole record, and adds what is wrong with it to the drill's violations. */
   public LoadReport verify() throws InterruptedException {
-    run.step("checking %,d acknowledged writes".formatted(load.acknowledgedWrites()));
-    LoadReport report = load.verify();
-    report.violations().forEach(violation -> run.violations().add(violation.toString()));
-    return report;
+    return run.verify(load);
   }
 
   /** Lets {@code time} pass, and shows how much of it is left. */
   public void pass(Duration time, String doing) throws InterruptedException {
-    run.step(doing);
-    for (Duration left = time; left.isPositive(); left = left.minusSeconds(1)) {
-      run.progress(doing + ": " + left.toSeconds() + " s to go");
-      Thread.sleep(Math.min(left.toMillis(), 1_000));
-    }
+    run.pass(time, doing);
   }
 
   public static void await(String what, BooleanSupplier condition) throws InterruptedException {
