@@ -119,7 +119,7 @@ final class LeaderFinder {
     if (reply == null || (reply.getTerm() < term && leader != null)) {
       return;
     }
-    if (reply.getTerm() >= term) {
+    if (reply.getLeading() || (leader == null && reply.getTerm() >= term)) {
       learned = reply.getMembersList().stream().map(Address::parse).toList();
     }
     if (reply.getLeading()) {

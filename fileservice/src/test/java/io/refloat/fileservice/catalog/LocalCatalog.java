@@ -153,7 +153,7 @@ public final class LocalCatalog implements AutoCloseable {
 
   /** Calls one member, once. */
   public <Q, R> CompletableFuture<R> callAt(Address to, MethodDescriptor<Q, R> method, Q request) {
-    return network.call(to, method, request, Duration.ofSeconds(5));
+    return network.call(to, method, request, PATIENCE);
   }
 
   public Id newId() {

@@ -59,9 +59,13 @@ public final class MemberDisk implements AutoCloseable {
       }
       condition = number > 0 ? Disk.USED : Disk.EMPTY;
     } catch (IOException e) {
+      String found =
+          e instanceof NoSuchFileException ? e.getMessage() + " is missing" : e.getMessage();
+      if (found != null && !found.equals(damage)) {
+        damage = found;
+        log.warn("The catalog's files in {} cannot be used: {}", directory, damage);
+      }
       condition = Disk.DAMAGED;
-      damage = e instanceof NoSuchFileException ? e.getMessage() + " is missing" : e.toString();
-      log.warn("The catalog's files in {} cannot be used: {}", directory, damage);
     }
   }
 

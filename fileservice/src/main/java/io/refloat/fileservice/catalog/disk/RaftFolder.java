@@ -84,6 +84,7 @@ public record RaftFolder(Path root) {
       // The log may stop short of the snapshot, and Ratis could not append to such a one.
       delete(logFiles());
     }
+    recordMembers(snapshot);
     Durably.sync(files());
     return new Contents(
         snapshot,
@@ -116,17 +117,24 @@ public record RaftFolder(Path root) {
     return files().resolve("raft-meta");
   }
 
+  /** Ratis's own record of the members has no checksum, so it is made anew from ours. */
+  private void recordMembers(@Nullable SnapshotFile snapshot) throws IOException {
+    Path members = files().resolve("raft-meta.conf");
+    if (snapshot == null) {
+      Files.deleteIfExists(members);
+    } else {
+      Durably.replace(members, snapshot.configuration().toByteArray());
+    }
+  }
+
   private @Nullable SnapshotFile recoverSnapshot() throws IOException {
     List<String> names = names().stream().filter(RaftFolder::isSnapshot).toList();
-    // Ratis's own record of the members has no checksum, so it is made anew from ours.
-    Path members = files().resolve("raft-meta.conf");
     if (names.isEmpty()) {
-      Files.deleteIfExists(members);
       return null;
     }
     SnapshotFile snapshot = SnapshotFile.check(file(names.getLast()));
     Durably.sync(snapshot.path());
-    Durably.replace(members, snapshot.configuration().toByteArray());
+
     for (String older : names.subList(0, names.size() - 1)) {
       Files.delete(file(older));
     }

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class Member implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Member.class);
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(25), Duration.ofMillis(400));
+  private static final Backoff RESTARTS =
+      new Backoff(Duration.ofMillis(100), Duration.ofSeconds(15));
+  private static final Duration LONG_ENOUGH = Duration.ofMinutes(1);
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
   private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
 
@@ -136,26 +139,46 @@ public final class Member implements AutoCloseable {
   }
 
   private void run(Function<Leadership, Duties> lead) {
+    try {
+      for (int failures = 0; join(); ) {
+        long joinedNanos = environment.nanos();
+        try {
+          while (!closed) {
+            runRatis(lead);
+          }
+        } catch (IOException | RuntimeException e) {
+          log.error("Catalog member {} has failed, and will rejoin", peers.self(), e);
+          failures = environment.since(joinedNanos).compareTo(LONG_ENOUGH) < 0 ? failures + 1 : 1;
+          rest(RESTARTS.after(failures));
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Tries until it succeeds, or until the member is closed, which gives false. */
+  private boolean join() throws InterruptedException {
     long complainedNanos = environment.nanos();
     for (int failures = 1; !closed; failures++) {
       try {
-        try {
-          rejoin.attempt();
-          while (!closed) {
-            runRatis(lead);
-            failures = 1;
-          }
-        } catch (IOException | RuntimeException e) {
-          if (!closed && environment.since(complainedNanos).compareTo(COMPLAIN_EVERY) > 0) {
-            complainedNanos = environment.nanos();
-            log.warn("Catalog member {} cannot join: {}", peers.self(), e.getMessage());
-          }
-          log.debug("Catalog member {} will try again", peers.self(), e);
-          news.await(RETRIES.after(failures, environment.random()));
+        rejoin.attempt();
+        return true;
+      } catch (IOException | RuntimeException e) {
+        if (!closed && environment.since(complainedNanos).compareTo(COMPLAIN_EVERY) > 0) {
+          complainedNanos = environment.nanos();
+          log.warn("Catalog member {} cannot join: {}", peers.self(), e.getMessage());
         }
-      } catch (InterruptedException e) {
-        return;
+        rest(RETRIES.after(failures, environment.random()));
       }
+    }
+    return false;
+  }
+
+  private void rest(Duration duration) throws InterruptedException {
+    long start = environment.nanos();
+    while (!closed && environment.since(start).compareTo(duration) < 0) {
+      news.await(duration.minus(environment.since(start)));
     }
   }
 
@@ -165,9 +188,6 @@ public final class Member implements AutoCloseable {
     Position last;
     try {
       last = serve(startRatis(), lead);
-    } catch (IOException | RuntimeException e) {
-      log.error("Catalog member {} has failed, and will rejoin", peers.self(), e);
-      throw e;
     } finally {
       stopRatis();
     }

@@ -70,6 +70,9 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
 
   private Description describe(DescribeRequest request) throws IOException {
     peers.requireSameGroup(request.getGroupList());
+    if (request.getRaiseTermTo() < 0 || request.getRaiseTermTo() > Long.MAX_VALUE / 2) {
+      throw new IllegalArgumentException("the term is out of range");
+    }
     return member.standingAfterRaisingTo(request.getRaiseTermTo()).toMessage();
   }
 

@@ -32,6 +32,9 @@ final class Rejoin {
   private final Peers peers;
   private final BooleanSupplier cancelled;
 
+  /** Kept from one attempt to the next, so that a member that cannot join forces one election. */
+  private long newTerm;
+
   Rejoin(MemberDisk disk, Peers peers, BooleanSupplier cancelled) {
     this.disk = disk;
     this.peers = peers;
@@ -40,11 +43,16 @@ final class Rejoin {
 
   /** One attempt. Its failure says what the member is waiting for. */
   void attempt() throws IOException, InterruptedException {
-    Census census = takeCensus(0);
-    if (census.verdict() == Verdict.OVERLAPS_EVERY_MAJORITY) {
+    if (disk.damage().isPresent()) {
+      // It may only have been full, or slow to mount.
+      disk.inspect();
+    }
+    Census census = takeCensus(newTerm);
+    if (newTerm == 0 && census.verdict() == Verdict.OVERLAPS_EVERY_MAJORITY) {
       // Those heard move to a new term, and only then say where their logs end. After that the
       // silent member can no longer complete a majority with anything that we have forgotten.
-      census = takeCensus(census.highestTerm() + TERM_MARGIN);
+      newTerm = census.highestTerm() + TERM_MARGIN;
+      census = takeCensus(newTerm);
     }
     requireEnough(census);
     Standing own = disk.standing();
@@ -56,6 +64,7 @@ final class Rejoin {
       RaftFolder empty = disk.newDraft();
       disk.adopt(empty, empty.recover(false), census.highestTerm());
     }
+    newTerm = 0;
   }
 
   /** Replaces our files by those of the first source whose log reaches {@code needed}. */

@@ -33,12 +33,15 @@ final class Replicator extends LogAppenderBase {
   private static final Logger log = LoggerFactory.getLogger(Replicator.class);
   private static final Duration RETRY_AFTER = Duration.ofMillis(50);
   private static final Duration SLOW_REPLY = Duration.ofMillis(100);
+  private static final Duration STUCK_DISK = Duration.ofSeconds(3);
 
   private final Peers peers;
   private final Consumer<Exception> onLogFailure;
   private final Address follower;
   private final Signal work;
   private boolean reachable = true;
+  private long lastFlushed = Long.MIN_VALUE;
+  private long lastProgressNanos;
 
   Replicator(
       RaftServer.Division server,
@@ -58,14 +61,15 @@ final class Replicator extends LogAppenderBase {
   public void run() throws InterruptedException {
     while (isRunning()) {
       try {
-        if (shouldSendAppendEntries()) {
+        if (ownDiskIsStuck()) {
+          peers.environment().sleep(RETRY_AFTER);
+        } else if (shouldSendAppendEntries()) {
           sendBatch();
         } else {
           work.await(Duration.ofMillis(getHeartbeatWaitTimeMs()));
         }
       } catch (IOException | RuntimeException e) {
-        // Stepping down pulls the rug from under a batch, and stops us before it lets go of the
-        // lock.
+        // A batch may also fail because the leader is stepping down, which it does under this lock.
         if (stillRunsOnceSettled()) {
           onLogFailure.accept(e);
         }
@@ -87,6 +91,18 @@ final class Replicator extends LogAppenderBase {
   @Override
   public Comparator<Long> getCallIdComparator() {
     return CallId.getComparator();
+  }
+
+  /**
+   * Ratis commits nothing that the leader has not synced, so such a one must let itself be deposed.
+   */
+  private boolean ownDiskIsStuck() {
+    long flushed = getRaftLog().getFlushIndex();
+    if (flushed != lastFlushed || flushed + 1 >= getRaftLog().getNextIndex()) {
+      lastFlushed = flushed;
+      lastProgressNanos = peers.environment().nanos();
+    }
+    return peers.environment().since(lastProgressNanos).compareTo(STUCK_DISK) > 0;
   }
 
   private boolean stillRunsOnceSettled() {
