@@ -1,5 +1,6 @@
 package io.refloat.cli;
 
+import io.refloat.cli.catalog.CatalogGroupCommand;
 import io.refloat.cli.cluster.ClusterCommand;
 import io.refloat.cli.cluster.StatusCommand;
 import io.refloat.cli.data.DeleteCommand;
@@ -41,6 +42,7 @@ public final class Main {
           ScanCommand.class,
           ShardCommand.class,
           OpCommand.class,
+          CatalogGroupCommand.class,
           DrillCommand.class,
           BenchCommand.class,
           RunCommand.class);

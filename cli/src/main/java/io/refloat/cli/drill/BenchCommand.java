@@ -7,5 +7,9 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Measure one part of Refloat.",
     footer = "refloat bench storage",
-    subcommands = {StorageBenchCommand.class, ProcedureBenchCommand.class})
+    subcommands = {
+      StorageBenchCommand.class,
+      CatalogBenchCommand.class,
+      ProcedureBenchCommand.class
+    })
 public final class BenchCommand {}

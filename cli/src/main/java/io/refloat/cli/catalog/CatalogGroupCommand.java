@@ -1,0 +1,112 @@
+package io.refloat.cli.catalog;
+
+import io.refloat.cli.frame.ClusterLocation;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Subcommand;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.files.CatalogStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code refloat catalog}. */
+@Command(
+    name = "catalog",
+    description = "Look at or change the members of the file service's catalog.",
+    footer = "refloat catalog status",
+    subcommands = {CatalogGroupCommand.Status.class, CatalogGroupCommand.Replace.class})
+public final class CatalogGroupCommand {
+  /** Does something with the catalog, and then shows its status. */
+  abstract static class WithCatalog extends Subcommand {
+    @Option(
+        names = "--catalog",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "Some members of the catalog. Default: the local cluster's.")
+    private List<Address> members = List.of();
+
+    void change(CatalogClient catalog) {}
+
+    @Override
+    protected final void run() {
+      try (var network = new GrpcNetwork()) {
+        var catalog = new CatalogClient(network, Environment.system(), members());
+        change(catalog);
+        Report report = Report.of(catalog.status(Duration.ofSeconds(10)));
+        output().result(report, report::text);
+      }
+    }
+
+    private List<Address> members() {
+      if (!members.isEmpty()) {
+        return members;
+      }
+      if (!(cluster() instanceof ClusterLocation.Local local)) {
+        throw new CommandFailure("name the catalog's members with --catalog");
+      }
+      local.requireRunning();
+      return LocalCluster.open(local.folder()).layout().catalog();
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Show the members, and how much is left to repair.",
+      footer = "refloat catalog status --catalog a:7100,b:7100,c:7100")
+  static final class Status extends WithCatalog {}
+
+  @Command(
+      name = "replace",
+      description = {
+        "Put a new member in the place of one that is gone for good.",
+        "First start the new one with an empty disk, and with itself in place of the old one in"
+            + " --catalog. Running nodes learn of it by themselves; give it to those started later.",
+        "A new machine at the old address needs no command: just start it."
+      },
+      footer = "refloat catalog replace c:7100 d:7100 --catalog a:7100,b:7100")
+  static final class Replace extends WithCatalog {
+    @Parameters(index = "0", paramLabel = "OLD", description = "HOST:PORT of the one that leaves.")
+    private Address leaving;
+
+    @Parameters(index = "1", paramLabel = "NEW", description = "HOST:PORT of the one that joins.")
+    private Address joining;
+
+    @Override
+    void change(CatalogClient catalog) {
+      output().progress("waiting for " + joining + " to catch up");
+      catalog.replaceMember(leaving, joining, Duration.ofSeconds(30));
+    }
+  }
+
+  private record Member(String address, String state) {
+    static Member of(CatalogStatus.Member member) {
+      String state = member.getAlive() ? "follower" : "down";
+      return new Member(member.getAddress(), member.getLeader() ? "leader" : state);
+    }
+  }
+
+  private record Report(List<Member> members, long names, long underReplicated, boolean surveying) {
+    static Report of(CatalogStatus status) {
+      return new Report(
+          status.getMembersList().stream().map(Member::of).toList(),
+          status.getNames(),
+          status.getUnderReplicated(),
+          status.getSurveying());
+    }
+
+    String text() {
+      return members.stream()
+              .map(member -> member.address() + "  " + member.state() + "\n")
+              .collect(Collectors.joining())
+          + "%d files and logs; %s%d files or log segments lack a copy."
+              .formatted(names, surveying ? "at least " : "", underReplicated);
+    }
+  }
+}
