@@ -39,6 +39,11 @@ public record RaftFolder(Path root) {
     return LogFile.at(Path.of(name)).filter(LogFile::isOpen).isPresent();
   }
 
+  /** Whether a file of this name is a part of the log that begins at or before {@code index}. */
+  public static boolean isLogFrom(String name, long index) {
+    return LogFile.at(Path.of(name)).filter(file -> file.firstIndex() <= index).isPresent();
+  }
+
   public Path files() {
     return root.resolve(GROUP.toString()).resolve("current");
   }

@@ -74,9 +74,8 @@ public record SnapshotFile(Path path, Position last, LogEntryProto configuration
       blocks.next();
       return FrozenState.restore(
           Stream.generate(() -> blocks.hasNext() ? blocks.next() : null)
-              .takeWhile(Objects::nonNull)
-              .map(SnapshotFile::parse)
-              .iterator());
+              .takeWhile(Objects::nonNull),
+          SnapshotFile::parse);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog.group;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.fileservice.catalog.disk.SnapshotFile;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.group.ReadFileReply;
 import io.refloat.protocol.files.group.ReadFileRequest;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the snapshot and log of a member that may be running. The caller verifies the result: a
@@ -37,10 +39,16 @@ record FolderCopy(Peers peers, Address source, RaftFolder into, BooleanSupplier 
     }
   }
 
-  void run() throws IOException {
-    List<String> snapshots =
-        peers.listFiles(source).stream().filter(RaftFolder::isSnapshot).toList();
-    if (!snapshots.isEmpty()) {
+  /**
+   * Keeps {@code ours}, a snapshot that has been verified, if the source's log reaches back to it.
+   */
+  void run(@Nullable SnapshotFile ours) throws IOException {
+    List<String> names = peers.listFiles(source);
+    List<String> snapshots = names.stream().filter(RaftFolder::isSnapshot).toList();
+    if (ours != null
+        && names.stream().anyMatch(name -> RaftFolder.isLogFrom(name, ours.last().index()))) {
+      Files.createLink(into.files().resolve(ours.path().getFileName()), ours.path());
+    } else if (!snapshots.isEmpty()) {
       copy(snapshots.getLast());
     }
     for (int tries = 1; ; tries++) {

@@ -35,6 +35,8 @@ final class Rejoin {
   /** Kept from one attempt to the next, so that a member that cannot join forces one election. */
   private long newTerm;
 
+  private boolean lastCopyFailed;
+
   Rejoin(MemberDisk disk, Peers peers, BooleanSupplier cancelled) {
     this.disk = disk;
     this.peers = peers;
@@ -73,16 +75,20 @@ final class Rejoin {
     for (Address source : sources) {
       try {
         RaftFolder draft = disk.newDraft();
-        new FolderCopy(peers, source, draft, cancelled).run();
+        // Our own snapshot, which may have gone bad since it was inspected, could be what failed.
+        new FolderCopy(peers, source, draft, cancelled)
+            .run(lastCopyFailed ? null : disk.snapshot());
         Contents copied = draft.recover(false);
         if (!copied.last().isBehind(needed)) {
           disk.adopt(draft, copied, term);
+          lastCopyFailed = false;
           log.info("{} has copied the catalog from {}", peers.self(), source);
           return;
         }
         failures.add(source + " is behind");
       } catch (IOException e) {
         failures.add(source + ": " + e.getMessage());
+        lastCopyFailed = true;
       }
     }
     throw new IOException("cannot copy the catalog: " + String.join("; ", failures));

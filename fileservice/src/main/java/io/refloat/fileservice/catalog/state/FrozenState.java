@@ -13,10 +13,12 @@ import io.refloat.protocol.files.group.SnapshotBlock.Name;
 import io.refloat.protocol.files.group.SnapshotBlock.Totals;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,18 +56,30 @@ public final class FrozenState implements AutoCloseable {
     namespace.thaw();
   }
 
-  /** Builds the catalog again from the blocks, which must be in their order. */
-  public static CatalogState restore(Iterator<SnapshotBlock> blocks) {
-    SnapshotBlock first = blocks.next();
-    CatalogState state = stateOf(first.getTotals());
-    restore(first, state.namespace());
-    blocks.forEachRemaining(block -> restore(block, state.namespace()));
+  /** Builds the catalog again from its blocks, which are parsed on all processors. */
+  public static <B> CatalogState restore(Stream<B> blocks, Function<B, SnapshotBlock> parser) {
+    int processors = Runtime.getRuntime().availableProcessors();
+    List<Part> parts =
+        blocks.gather(Gatherers.mapConcurrent(processors, parser.andThen(Part::of))).toList();
+    CatalogState state = stateOf(parts.getFirst().totals());
+    state
+        .namespace()
+        .restore(
+            parts.stream().flatMap(part -> part.entries().stream()).toList(),
+            parts.stream().flatMap(part -> part.dropped().stream()).toList());
     return state;
   }
 
-  private static void restore(SnapshotBlock block, Namespace namespace) {
-    block.getNamesList().forEach(name -> namespace.restore(name.getPath(), entryOf(name)));
-    block.getDroppedList().forEach(id -> namespace.restoreDropped(SegmentId.of(id)));
+  private record Part(
+      Totals totals, List<Map.Entry<String, Entry>> entries, List<SegmentId> dropped) {
+    static Part of(SnapshotBlock block) {
+      return new Part(
+          block.getTotals(),
+          block.getNamesList().stream()
+              .map(name -> Map.entry(name.getPath(), entryOf(name)))
+              .toList(),
+          block.getDroppedList().stream().map(SegmentId::of).toList());
+    }
   }
 
   private static Totals totalsOf(CatalogState state) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,22 +208,13 @@ public final class Namespace {
     }
   }
 
-  /** Adds an entry from a snapshot. */
-  synchronized void restore(String path, Entry entry) {
-    entries.put(path, entry);
-    ids.register(entry.id(), path);
-    if (entry instanceof StoredLog log) {
-      log.segments().forEach(segment -> ids.register(segment.id(), path));
-      if (log.openSegments().isEmpty()) {
-        logsWithOpenSegments.remove(path);
-      } else {
-        logsWithOpenSegments.add(path);
-      }
-    }
-  }
-
-  synchronized void restoreDropped(SegmentId id) {
-    ids.dropped().put(id, true);
+  /** Fills an empty namespace from a snapshot, building the two indexes side by side. */
+  synchronized void restore(List<Map.Entry<String, Entry>> all, List<SegmentId> dropped) {
+    var byId =
+        CompletableFuture.runAsync(() -> all.forEach(e -> indexIds(e.getKey(), e.getValue())));
+    all.forEach(entry -> indexName(entry.getKey(), entry.getValue()));
+    byId.join();
+    dropped.forEach(id -> ids.dropped().put(id, true));
   }
 
   synchronized int firstEra() {
@@ -258,7 +250,8 @@ public final class Namespace {
     if (old != null) {
       old.segments().forEach(segment -> before.put(segment.id(), segment));
     }
-    restore(path, entry);
+    indexName(path, entry);
+    indexIds(path, entry);
     for (StoredSegment segment : entry.segments()) {
       StoredSegment earlier = before.remove(segment.id());
       if (watcher != null && segment instanceof Sealed sealed && !sealed.equals(earlier)) {
@@ -266,6 +259,22 @@ public final class Namespace {
       }
     }
     before.values().forEach(this::drop);
+  }
+
+  private void indexName(String path, Entry entry) {
+    entries.put(path, entry);
+    if (entry instanceof StoredLog log && !log.openSegments().isEmpty()) {
+      logsWithOpenSegments.add(path);
+    } else {
+      logsWithOpenSegments.remove(path);
+    }
+  }
+
+  private void indexIds(String path, Entry entry) {
+    ids.register(entry.id(), path);
+    if (entry instanceof StoredLog log) {
+      log.segments().forEach(segment -> ids.register(segment.id(), path));
+    }
   }
 
   private void refuse(StoredSegment segment) {

@@ -36,7 +36,7 @@ class FrozenStateTest {
         later.addAll(some);
       } while (Stream.ofNullable(frozen.nextBlock()).anyMatch(blocks::add));
     }
-    CatalogState restored = FrozenState.restore(blocks.iterator());
+    CatalogState restored = FrozenState.restore(blocks.stream(), block -> block);
 
     assertThat(blocks).hasSizeGreaterThan(2);
     assertSame(restored, still);
@@ -63,7 +63,7 @@ class FrozenStateTest {
     }
 
     assertThat(refused).isBetween(10_000, 90_000);
-    assertSame(FrozenState.restore(blocksOf(state).iterator()), state);
+    assertSame(FrozenState.restore(blocksOf(state).stream(), block -> block), state);
   }
 
   private static Command beginEra() {
