@@ -3,11 +3,9 @@ package io.refloat.cli;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
-import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +19,19 @@ import java.util.List;
 final class Rehearsal {
   private static final Duration LONGEST = Duration.ofMinutes(1);
 
+  private static final List<String> COMMANDS =
+      List.of(
+          "table create t --family f --shards 2",
+          "put t 10 f:q value",
+          "increment t 20 f:n 1",
+          "shard split t 18",
+          "get t 10",
+          "scan t --tsv",
+          "shard list t --json",
+          "op list",
+          "status --json",
+          "--help");
+
   private Rehearsal() {}
 
   /** Takes a folder, which the caller deletes afterwards. */
@@ -29,15 +40,11 @@ final class Rehearsal {
     environment.after(LONGEST, () -> Runtime.getRuntime().halt(1));
     Logging.forCommand();
     LocalCluster cluster =
-        LocalCluster.openOrCreate(Path.of(arguments[0]), ClusterShape.storageOnly(3, 3));
+        LocalCluster.openOrCreate(Path.of(arguments[0]), new ClusterShape(3, 1, 3, 1));
     for (Node node : cluster.layout().nodes()) {
       environment.startDedicated(node.name(), () -> execute(cluster, cluster.commandOf(node)));
     }
-    try (var storage = FileService.connect(cluster.layout().catalog())) {
-      storage.createLog(new StoragePath("log")).append(new byte[1]).join();
-      storage.fenceLog(new StoragePath("log"));
-    }
-    for (String command : List.of("--help", "status", "status --json")) {
+    for (String command : COMMANDS) {
       execute(cluster, List.of(command.split(" ", -1)));
     }
     Runtime.getRuntime().halt(0);

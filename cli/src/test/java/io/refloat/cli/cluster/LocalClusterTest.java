@@ -3,13 +3,12 @@ package io.refloat.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Joiner;
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
-import io.refloat.storage.SharedStorage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** With a real process for each node. */
 class LocalClusterTest {
-  private static final String SMALLEST = "--racks 3 --file-nodes 3 --servers 0 --coordinators 0";
+  private static final String SMALLEST = "--racks 3 --file-nodes 3 --servers 2 --coordinators 2";
 
   @TempDir Path folder;
 
@@ -39,9 +38,9 @@ class LocalClusterTest {
     Map<String, JsonNode> first = nodes();
     assertThat(first.values()).allSatisfy(LocalClusterTest::assertLive);
     LocalCluster cluster = LocalCluster.open(folder);
-    try (SharedStorage storage = FileService.connect(cluster.layout().catalog())) {
-      storage.advanceGeneration("kept", 0);
-    }
+    succeed("table create t --family f --shards 4");
+    succeed("put t row f:q kept");
+    assertThatAddressesTellTheSame(cluster);
 
     cluster.refresh();
     cluster.kill(named(cluster, "file-node-1", "file-node-2"));
@@ -53,18 +52,16 @@ class LocalClusterTest {
     assertThat(stateOf("file-node-2")).isEqualTo("dead");
     succeed("cluster up");
     assertThat(nodes().values()).allSatisfy(LocalClusterTest::assertLive);
-    assertThat(nodes()).as("left alone").containsEntry("file-node-3", first.get("file-node-3"));
+    assertThat(nodes()).as("left alone").containsEntry("server-1", first.get("server-1"));
     assertThat(refloat("cluster up --racks 7").err()).hasLineCount(1).contains("has 3 racks");
 
-    cluster.pause(named(cluster, "catalog-2", "file-node-3"));
+    cluster.pause(named(cluster, "catalog-2", "server-2"));
     succeed("cluster down");
     assertThat(ChildJvm.mentioning(folder)).isEmpty();
     assertThat(nodes().values()).allMatch(node -> node.get("pid").isNull());
 
     succeed("cluster up");
-    try (SharedStorage storage = FileService.connect(cluster.layout().catalog())) {
-      assertThat(storage.generation("kept")).isEqualTo(1);
-    }
+    assertThat(succeed("get t row").out()).contains("kept");
   }
 
   @Test
@@ -77,6 +74,19 @@ class LocalClusterTest {
 
       assertThat(start.exitCode()).isEqualTo(1);
       assertThat(start.err()).hasLineCount(1).contains("file-node-1", "port " + node.port());
+    }
+  }
+
+  private void assertThatAddressesTellTheSame(LocalCluster cluster) throws IOException {
+    String addresses = Joiner.on(',').join(cluster.layout().coordinators());
+    JsonNode remote = Invocation.inProcess("status", "--json", "--cluster", addresses).json();
+
+    for (JsonNode status : List.of(remote, succeed("status --json").json())) {
+      assertThat(status.at("/shards/total").asInt()).isEqualTo(4);
+      assertThat(status.at("/operations/queued").isInt()).isTrue();
+      assertThat(status.get("console").isNull()).isTrue();
+      assertThat(status.get("nodes")).filteredOn(node -> node.get("active").asBoolean()).hasSize(1);
+      assertThat(status.findValuesAsText("name")).contains("server-2", "coordinator-2");
     }
   }
 
