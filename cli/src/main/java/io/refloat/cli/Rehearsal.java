@@ -9,7 +9,6 @@ import io.refloat.localcluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -29,7 +28,6 @@ final class Rehearsal {
           "scan t --tsv",
           "shard list t --json",
           "op list",
-          "status --json",
           "--help");
 
   private Rehearsal() {}
@@ -42,17 +40,17 @@ final class Rehearsal {
     LocalCluster cluster =
         LocalCluster.openOrCreate(Path.of(arguments[0]), new ClusterShape(3, 1, 3, 1));
     for (Node node : cluster.layout().nodes()) {
-      environment.startDedicated(node.name(), () -> execute(cluster, cluster.commandOf(node)));
+      String[] words = cluster.commandOf(node).toArray(String[]::new);
+      environment.startDedicated(node.name(), () -> execute(words));
     }
-    for (String command : COMMANDS) {
-      execute(cluster, List.of(command.split(" ", -1)));
-    }
+    // By address, since a folder whose nodes have no processes of their own is taken to be down.
+    String where = " --cluster=" + cluster.layout().coordinators().getFirst();
+    COMMANDS.forEach(command -> execute((command + where).split(" ", -1)));
+    execute("status", "--json", "--cluster=" + cluster.folder());
     Runtime.getRuntime().halt(0);
   }
 
-  private static void execute(LocalCluster cluster, List<String> command) {
-    var words = new ArrayList<>(command);
-    words.add("--cluster=" + cluster.folder());
-    Main.commands(Output.standard()).execute(words.toArray(String[]::new));
+  private static void execute(String... arguments) {
+    Main.commands(Output.standard()).execute(arguments);
   }
 }
