@@ -211,15 +211,20 @@ class TakeoverTest {
         });
   }
 
+  static Stream<Arguments> slowFences() {
+    return seeds().boxed().flatMap(seed -> Stream.of(Arguments.of(seed, 2), Arguments.of(seed, 4)));
+  }
+
   @ParameterizedTest
-  @MethodSource("seeds")
-  void takersWhoseFencesAreSlowerThanTheirPatienceDoNotDuelForEver(long seed) {
+  @MethodSource("slowFences")
+  void takersWhoseFencesAreSlowerThanTheirPatienceDoNotDuelForEver(long seed, int fenceSeconds) {
     Simulation.run(
         seed,
         simulation -> {
           var fleet = new Fleet(simulation);
           fleet.startActive("a").node().kill();
-          Faults slow = Faults.on(Call.FENCE, "", new Fate.Succeed(ofSeconds(2), Duration.ZERO));
+          Faults slow =
+              Faults.on(Call.FENCE, "", new Fate.Succeed(ofSeconds(fenceSeconds), Duration.ZERO));
           List<Member> takers = List.of(fleet.start("b", _ -> slow), fleet.start("c", _ -> slow));
           fleet.pass(ofSeconds(60));
           long settled = fleet.storage.generation(Fleet.LAYOUT.counter());
