@@ -55,6 +55,29 @@ and its number follow from each other, and two bits for each row remember the ou
   failed condition in ten passed. One check-and-put in five now expects a value that has been replaced.
 - That outages could be measured on the table's first shards. After a split, a half that answers hides a half that
   does not. They are now measured between every pair of keys at which the table was ever cut.
+- That deletes were watched well enough. Half removed nothing and many were overwritten unseen, so whether a lost one
+  was caught depended on the schedule. Now only a row thought to exist is deleted, and the next write depends on its
+  being gone. That flaw was then caught on 25 seeds of 25.
+- That a shard is either answering or not. See the last run below: a trickle of answers hid writes that waited 70 s.
+  Any request with no answer for 60 s is now a violation too.
+
+## What it found first
+
+- In the client, against the toy store: after a table was dropped and created again, a get failed with `NOT_FOUND`.
+  Fixed; `LoadTest` keeps the seeds.
+- On real processes (3 racks, 6 servers, flushes at 8 MB of log, a stream of operations, load average 140-190 on 32
+  cores), from a throwaway driver. All but the last ended by killing and restarting every node between two full scans.
+
+| faults | writes/s | acknowledged | wrong answers or losses | time |
+|---|---|---|---|---|
+| none | 3,000 | 263,727 | none | |
+| 9 kills and pauses of servers and coordinators | 2,000 | 252,690 | none | longest outage 9 s |
+| 12 of every role | 2,000 | 319,594 | none | longest outage 5 s |
+| 11 of whole racks | 5,000 | 490,629 | none | requests timed out for 63 s after the traffic stopped |
+| the same seed, 10 of whole racks | 5,000 | 483,553 | none | 48,653 writes timed out, the last 70 s after the final heal |
+
+In the last two, some shards took only a trickle of writes long after every node was back. The cause was not known
+when this was written.
 
 ## Speed
 

@@ -22,6 +22,9 @@ public record Call(
   /** The value of a row that has no cells. */
   public static final long ABSENT = 0;
 
+  /** The argument of a put or get that went straight to one server, which may well be dead. */
+  public static final long STRAIGHT = -1;
+
   /** What was asked. */
   public enum Kind {
     PUT,
@@ -66,6 +69,11 @@ public record Call(
   /** What this scan showed of one row. */
   public Call showing(long scannedRow, long seen) {
     return new Call(Kind.SCANNED, scannedRow, seen, argument, Outcome.OK, due, invoked, returned);
+  }
+
+  /** Whether this is a request that the client library was to see through. */
+  boolean isRouted() {
+    return kind != Kind.SCANNED && argument != STRAIGHT;
   }
 
   boolean isRead() {

@@ -16,7 +16,7 @@ public final class Latencies {
     var latencies = new Latencies();
     history.forEach(
         call -> {
-          if (call.kind() != Call.Kind.SCANNED && chosen.test(call)) {
+          if (call.isRouted() && chosen.test(call)) {
             latencies.nanos.recordValue(Math.max(call.returned() - call.due(), 0));
             latencies.failed += call.outcome().answered() ? 0 : 1;
           }

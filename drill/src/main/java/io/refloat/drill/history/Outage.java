@@ -21,7 +21,7 @@ public record Outage(RowRange rows, Window window) {
     List<Ticks> reads = Stream.generate(() -> new Ticks(tick)).limit(ranges.size()).toList();
     history.forEach(
         call -> {
-          int range = call.kind() == Call.Kind.SCANNED ? -1 : index.indexOf(call.row());
+          int range = call.isRouted() ? index.indexOf(call.row()) : -1;
           if (range >= 0 && index.ranges().get(range).contains(call.lastRow())) {
             (call.kind().writes() ? writes : reads).get(range).add(call);
           }
@@ -34,6 +34,24 @@ public record Outage(RowRange rows, Window window) {
       outages.add(new Outage(index.ranges().get(range), writesLonger ? ofWrites : ofReads));
     }
     return outages;
+  }
+
+  /**
+   * Reports each request that waited longer than {@code limit} with no excuse. A shard that answers
+   * a trickle has no outage, yet is offline to all the others.
+   */
+  public static void checkWaits(
+      History history, List<Window> excused, Duration limit, ViolationLog violations) {
+    long limitNanos = limit.toNanos();
+    String summary = "a request had no answer within " + limit.toSeconds() + " s";
+    history.forEach(
+        call -> {
+          if (call.isRouted()
+              && call.returned() - call.invoked() > limitNanos
+              && excused.stream().noneMatch(window -> window.overlaps(call))) {
+            violations.add(Violation.of(Promise.BACK_IN_TIME, summary, List.of(call)));
+          }
+        });
   }
 
   /** Reports this outage if it is longer than {@code limit}. */

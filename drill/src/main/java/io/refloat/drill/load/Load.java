@@ -253,6 +253,7 @@ public final class Load implements AutoCloseable {
     List<Window> notCounted = Stream.concat(excused.stream(), fullScans.stream()).toList();
     Outage.longest(history, RowRange.cutAt(edges), notCounted, OUTAGE_TICK)
         .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.violations));
+    Outage.checkWaits(history, notCounted, LONGEST_OUTAGE, ledger.violations);
   }
 
   private List<TableCall> checkOperations() {

@@ -159,7 +159,8 @@ public final class StraightTraffic {
             call(DataGrpc.getWriteMethod(), request),
             (reply, _) -> {
               Outcome outcome = count(reply != null && !reply.getOutcomes(0).hasRefusal());
-              return new Call(Kind.PUT, row, number, 0, outcome, invoked, invoked, ledger.now());
+              return new Call(
+                  Kind.PUT, row, number, Call.STRAIGHT, outcome, invoked, invoked, ledger.now());
             })
         .thenAccept(target.owners()::sent);
   }
@@ -178,7 +179,8 @@ public final class StraightTraffic {
           Outcome outcome = count(reply != null && !reply.getResults(0).hasRefusal());
           List<Cell> cells = reply == null ? List.of() : cellsOf(reply.getResults(0));
           long value = ledger.format.read(row, cells, ledger.violations);
-          return new Call(Kind.GET, row, value, 0, outcome, invoked, invoked, ledger.now());
+          return new Call(
+              Kind.GET, row, value, Call.STRAIGHT, outcome, invoked, invoked, ledger.now());
         });
   }
 

@@ -39,6 +39,18 @@ class OutageTest {
   }
 
   @Test
+  void aTrickleOfAnswersDoesNotHideARequestThatWaitedPastTheLimit() {
+    Call starved = put(1, REFUSED, 0, 70 * SECOND);
+    Call straight = Calls.call(Call.Kind.PUT, 2, Call.STRAIGHT, REFUSED, 0, 90 * SECOND);
+    History trickle = history(starved, straight, put(3, OK, 30 * SECOND, 35 * SECOND));
+    var violations = new ViolationLog();
+    Outage.checkWaits(trickle, List.of(new Window(0, SECOND)), Duration.ofMinutes(1), violations);
+    assertThat(violations.list()).isEmpty();
+    Outage.checkWaits(trickle, List.of(), Duration.ofMinutes(1), violations);
+    assertThat(violations.list()).flatMap(Violation::evidence).containsExactly(starved.toString());
+  }
+
+  @Test
   void latenciesCountFromWhenACallWasDue() {
     History late = history(new Call(Call.Kind.PUT, 1, 1, 0, REFUSED, 0, 900, 1_000));
     assertThat(Latencies.of(late, _ -> true).longest()).hasNanos(1_000);
