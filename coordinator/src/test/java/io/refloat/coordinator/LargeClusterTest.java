@@ -15,6 +15,7 @@ import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.SortedFile;
 import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.coordinator.world.StandIn;
@@ -36,6 +37,8 @@ import io.refloat.protocol.control.SplitLogRequest;
 import io.refloat.storage.memory.MemoryStorage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -67,7 +70,7 @@ class LargeClusterTest {
   @Test
   void losingARackCostsRecordsAndCallsByTheServerAndNotByTheShard() {
     timed("create", this::createCluster);
-    timed("record the files", () -> transact(LargeClusterTest::addFiles));
+    timed("record the files", this::addFiles);
     int lost = SERVERS / RACKS;
     IntStream.rangeClosed(1, lost).forEach(i -> outside.world.fillLog(i, LOG_MEGABYTES));
     servers.calls = 0;
@@ -84,8 +87,8 @@ class LargeClusterTest {
 
     ClusterState state = rig.view().state();
     assertThat(state.shards()).allMatch(Shard::isSettled);
-    assertThat(records.get()).isLessThan(lost * 80 + lost * SERVERS);
-    assertThat(servers.calls).isLessThan(lost * 80 + lost * SERVERS);
+    assertThat(records.get()).isLessThan(lost * 80 + 8 * SERVERS);
+    assertThat(servers.calls).isLessThan(lost * 80 + 8 * SERVERS);
     assertThat(state.servers().latest().stream().filter(server -> !server.isDead()))
         .allSatisfy(it -> assertThat(state.shardsOn(it.incarnation()).size()).isBetween(427, 430));
     assertThat(Invariants.violations(state.image())).isEmpty();
@@ -123,8 +126,13 @@ class LargeClusterTest {
     transact(it -> it.submit(new CreateTable("t", ClusterScenario.FAMILIES, keys)));
   }
 
-  private static void addFiles(Transaction<ClusterState, Change, Effect> transaction) {
-    for (Shard shard : List.copyOf(transaction.state().shards())) {
+  private void addFiles() {
+    IntStream.rangeClosed(1, SERVERS).forEach(i -> transact(it -> addFiles(it, i)));
+  }
+
+  private static void addFiles(Transaction<ClusterState, Change, Effect> transaction, int server) {
+    for (ShardId id : List.copyOf(transaction.state().shardsOn(new Incarnation(server)))) {
+      Shard shard = transaction.state().shard(id);
       for (int i = 1; i <= FILES_EACH; i++) {
         String path = StorageLayout.sortedFile(shard.epoch().value(), i);
         var file = new SortedFile(path, 75 << 20, shard.range());
@@ -156,9 +164,15 @@ class LargeClusterTest {
   }
 
   private static void timed(String what, Runnable work) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long start = System.nanoTime();
+    long cpuBefore = threads.getCurrentThreadCpuTime();
     work.run();
-    System.out.printf("%s: %d ms%n", what, (System.nanoTime() - start) / 1_000_000);
+    System.out.printf(
+        "%s: %d ms, of which %d ms on this thread's CPU%n",
+        what,
+        (System.nanoTime() - start) / 1_000_000,
+        (threads.getCurrentThreadCpuTime() - cpuBefore) / 1_000_000);
   }
 
   /** Servers that say at once that they have done as asked. Every task has edits of every shard. */

@@ -2,6 +2,7 @@ package io.refloat.coordinator.placement;
 
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
@@ -26,6 +27,9 @@ import java.util.function.Predicate;
  */
 public final class Placement {
   private static final double REPLAY_BYTES_PER_SHARD = 64 << 10;
+
+  /** When many servers die together, in about this many batches each survivor gets its share. */
+  private static final int BATCHES_PER_HEIR = 4;
 
   private final ClusterState state;
   private final Loads loads;
@@ -70,6 +74,7 @@ public final class Placement {
    * @param shunned whether a shard should go to any server but its last, where there is another
    */
   public Map<Incarnation, List<ShardId>> place(List<Shard> shards, Predicate<Shard> shunned) {
+    keepLightest(heirsFor(shards));
     var byTable = new LinkedHashMap<TableId, List<Shard>>();
     shards.stream()
         .sorted(Comparator.<Shard>comparingDouble(this::weigh).reversed())
@@ -83,6 +88,32 @@ public final class Placement {
       }
     }
     return placed;
+  }
+
+  /**
+   * If each dead server of a rack spread its shards over all survivors, every shard would need a
+   * call and a record of its own. So each takes survivors in proportion to its share of the
+   * orphans.
+   */
+  private long heirsFor(List<Shard> shards) {
+    if (!shards.stream()
+        .allMatch(shard -> state.servers().recoveryOf(shard.server()).isPresent())) {
+      return candidates.size();
+    }
+    long orphans =
+        state.servers().recoveries().stream()
+            .filter(recovery -> recovery.stage() != Recovery.Stage.ENDED)
+            .mapToLong(recovery -> recovery.orphans().size())
+            .sum();
+    return BATCHES_PER_HEIR
+        * Math.ceilDiv((long) candidates.size() * shards.size(), Math.max(orphans, 1));
+  }
+
+  private void keepLightest(long count) {
+    if (count < candidates.size()) {
+      candidates.sort(Comparator.comparingDouble(candidate -> candidate.weight));
+      candidates.subList((int) count, candidates.size()).clear();
+    }
   }
 
   private void place(Table table, List<Shard> shards, Predicate<Shard> shunned) {
