@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.SimulatedCluster.Member;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.admin.Recovery;
+import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
@@ -162,6 +163,25 @@ class FailureDetectionTest {
           cluster.simulation.links().isolate("c0");
           cluster.sleep(Duration.ofMillis(millis));
           cluster.simulation.links().heal();
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void nobodyIsEvictedForComingBackSlowlyAfterAPartition() {
+    SimulatedCluster.run(
+        1,
+        1,
+        8,
+        cluster -> {
+          Links links = cluster.simulation.links();
+          cluster.servers.forEach(server -> links.isolate(server.name));
+          cluster.sleep(Duration.ofSeconds(8));
+          for (SimulatedServer server : cluster.servers) {
+            links.reconnect(server.name);
+            cluster.sleep(Duration.ofMillis(500));
+          }
           cluster.sleep(A_WHILE);
           assertThat(cluster.recoveries()).isEmpty();
         });

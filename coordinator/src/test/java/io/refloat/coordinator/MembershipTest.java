@@ -20,6 +20,8 @@ import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What servers tell the coordinator, also late, twice, or to the wrong one. */
 class MembershipTest {
@@ -104,8 +106,9 @@ class MembershipTest {
   }
 
   /** Hazard 21: a stale answer, here that an open is done, completes a newer transition. */
-  @Test
-  void theLateAnswerToAnOpenThatWasGivenUpCompletesNothing() {
+  @ParameterizedTest(name = "the next server answers after {0} ms")
+  @ValueSource(ints = {0, 2_500})
+  void theLateAnswerToAnOpenThatWasGivenUpCompletesNothing(int millis) {
     SimulatedCluster.run(
         1,
         1,
@@ -117,6 +120,7 @@ class MembershipTest {
           long move = cluster.submit(Ask.move("t", "m", target.name));
           cluster.await("it is open there", () -> target.standIn().shardsServed() == 9);
           target.replyTime = Duration.ZERO;
+          source.replyTime = Duration.ofMillis(millis);
           source.standIn().failing = ShardCommand::hasOpen;
           cluster.otherThan(target).standIn().failing = ShardCommand::hasOpen;
           target.standIn().failing = ShardCommand::hasOpen;
