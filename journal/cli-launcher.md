@@ -39,3 +39,8 @@ log showed why. Picocli's classes are not taken from the cache, and it describes
 before it parses any, which was 0.4 s. And the JVM set up a heap and threads for 125 GB and 32 cores: with a
 small initial heap and four processors the same command took 0.77 s. So only the command that is named is
 described, and the heap starts small.
+
+The first way of making the heap start small, `-XX:InitialRAMPercentage=0`, made things worse. With any such percentage
+given, the JVM no longer keeps its default limit under that of compressed pointers, so on this machine the cache did
+not fit, and was dropped without a word. `-Xms32m` has no such effect. To see whether the cache is in use, run a command
+with `REFLOAT_JAVA_OPTS=-XX:AOTMode=on`, which fails if it is not.
