@@ -1,0 +1,67 @@
+# How the catalog uses Apache Ratis
+
+Ratis does elections, the log, commitment and changes of members. We read its source (3.3.0) before
+building on it, and four things are ours. The faults named below were found by that reading; we did
+not reproduce them, and did not measure Ratis's own versions against ours.
+
+**Reads.** Ratis's linearizable read skips its round of heartbeats whenever the commit index has been
+confirmed once before (`ReadIndexHeartbeats`). A leader that was deposed during a pause would answer
+from stale state. Logging an empty entry for each batch of reads would be right, but puts a sync on
+the read path, and a lease trusts clocks. Instead the leader asks a majority for their terms, once for
+each batch of reads (`Leadership.confirm`).
+
+**Transport.** Ratis's calls go over our `Network`. Its gRPC transport needs a second port, a second,
+shaded gRPC stack and a second TLS set-up, and ends the JVM if its port is taken. Ours also lets a test
+cut single calls, and lets a follower take votes and appends in turn; Ratis checks the term and appends
+in two steps. The sender (`Replicator`) is ours too. It sends one batch at a time, and asks a slow
+follower for its term so that a slow sync is not taken for a lost majority. It falls silent if the
+leader's own disk makes no progress for 3 s, since Ratis would lead for ever and commit nothing; that
+last path has no test.
+
+**Snapshots.** Ratis takes them on the thread that applies the log. Ours freezes the map, which copies
+nothing, and another thread reads it out a thousand names at a time; a value is set aside only if it
+changes before it is read (`FreezableMap`). Every block has a checksum, and the last counts them.
+
+**Catching up.** Ratis does not sync a snapshot that it installs, and then purges the log. A member that
+the log has left behind instead copies the leader's files, by the code that rejoining needs anyway.
+
+Timeouts are 250-450 ms. A client does not wait for one of its own: after 50 ms it asks every member
+who leads, and sends the call again as soon as the answer changes. Whenever Ratis stops, for whatever
+reason, the member rejoins and starts it again.
+
+Liveness is counted in the leader's ticks, not in time, and only a change of mind is logged. A new or
+paused leader therefore starts from what was last believed, and gives every node its full 2 s.
+
+## Figures
+
+`./refloat bench catalog` commits 2 million files to three member processes with 2 GB heaps, and then
+times the rest. Its one full run so far was on 32 cores at a load average of 140-200, so it shows that
+the catalog works at that size, and little about speed. **It missed the 10 s for a restart.**
+
+| | |
+|---|---|
+| all members killed, until the next commit | 33.8 s |
+| a wiped member, until it has joined | 18.0 s |
+| a leader frozen, until the next commit | 0.93, 0.59, 3.85, 0.85, 0.83 s |
+| one write, p50 and p99 | 15 and 38 ms |
+| one read, p50 and p99 | 3.6 and 19 ms |
+| 256 writers | 2,519 a second; the longest took 3.0 s |
+| names lost or changed | none |
+
+One leader held for the first six minutes of the filling. The term then rose to 12, while the heap
+grew and collections took 0.5-0.7 s. The 3.85 s was not explained.
+
+We had guessed that one thread could load the snapshot (about 230 MB; 530 MB of heap). A profile of
+loading alone showed the time going to the index of ids and to the collector. Blocks are now parsed on
+all processors first, and the two indexes are built afterwards, side by side. Old and new, run at the
+same time at a load average of about 100:
+
+| loading 2 million files | wall | CPU | collector's pauses |
+|---|---|---|---|
+| one thread | 17.9 s | 18.7 s | 4.9 s |
+| in parallel | 10.2 s | 12.3 s | 2.7 s |
+
+A member that is only a little behind now also keeps its own snapshot rather than copying another's.
+The benchmark has not been run since these two changes, nor on a quiet machine.
+
+By hand, on a local cluster: a leader frozen for 67 s followed again within 3 s of waking.
