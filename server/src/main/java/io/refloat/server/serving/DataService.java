@@ -4,8 +4,6 @@ import com.google.protobuf.Message;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.data.DataGrpc;
-import io.refloat.protocol.data.Got;
-import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataService {
   private final Supplier<@Nullable Desk> current;
   private final Environment environment;
-  private final Counters counters;
+  private final Tally tally;
 
   // Apart, so that writes waiting for a slow log cannot keep reads out, nor the reverse.
   private final Admission writing;
@@ -50,7 +48,7 @@ public final class DataService {
       Counters counters) {
     this.current = current;
     this.environment = environment;
-    this.counters = counters;
+    this.tally = new Tally(counters, environment);
     writing = new Admission(requestBytes);
     reading = new Admission(requestBytes / 2);
     readTurns = new Semaphore(Math.clamp(2 * requestBytes / Reads.REPLY_BYTES, 8, 256), true);
@@ -64,30 +62,32 @@ public final class DataService {
   }
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
+    var limit = TimeLimit.fromNow(environment);
     return answer(
             request,
             writing,
-            desk -> desk.writes().write(request),
+            desk -> desk.writes().write(request, limit),
             refusal ->
                 WriteReply.newBuilder()
                     .addAllOutcomes(
                         Collections.nCopies(request.getChangesCount(), ReplyWire.refused(refusal)))
                     .build())
-        .thenApply(this::counted);
+        .thenApply(tally::count);
   }
 
   private CompletableFuture<ReadReply> read(ReadRequest request) {
+    var limit = TimeLimit.fromNow(environment);
     return answer(
             request,
             reading,
-            desk -> inTurn(() -> desk.reads().read(request)),
+            desk -> inTurn(() -> desk.reads().read(request, limit)),
             refusal -> Reads.refuse(request, refusal))
-        .thenApply(this::counted);
+        .thenApply(tally::count);
   }
 
   private CompletableFuture<ScanReply> scan(ScanRequest request) {
     return answer(request, reading, desk -> inTurn(() -> desk.reads().scan(request)), Reads::refuse)
-        .thenApply(this::counted);
+        .thenApply(tally::count);
   }
 
   private <R> CompletableFuture<R> answer(
@@ -116,30 +116,5 @@ public final class DataService {
     } finally {
       readTurns.release();
     }
-  }
-
-  private WriteReply counted(WriteReply reply) {
-    int refused = 0;
-    int applied = 0;
-    for (Outcome outcome : reply.getOutcomesList()) {
-      if (outcome.hasRefusal()) {
-        refused++;
-      } else if (!outcome.getConditionNotMet()) {
-        applied++;
-      }
-    }
-    counters.changesApplied().add(applied);
-    counters.requestsRefused().add(refused);
-    return reply;
-  }
-
-  private ReadReply counted(ReadReply reply) {
-    counters.requestsRefused().add(reply.getResultsList().stream().filter(Got::hasRefusal).count());
-    return reply;
-  }
-
-  private ScanReply counted(ScanReply reply) {
-    counters.requestsRefused().add(reply.hasRefusal() ? 1 : 0);
-    return reply;
   }
 }

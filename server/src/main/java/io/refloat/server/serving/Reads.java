@@ -29,6 +29,9 @@ public final class Reads {
   /** A row is cut only between columns, so one column with many versions could outgrow a reply. */
   private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
 
+  private static final Got FULL = refused(Refusals.REPLY_FULL);
+  private static final Got LATE = refused(Refusals.OUT_OF_TIME);
+
   private final HostedShards shards;
   private final ReadLease lease;
 
@@ -37,13 +40,12 @@ public final class Reads {
     this.lease = lease;
   }
 
-  ReadReply read(ReadRequest request) {
+  ReadReply read(ReadRequest request, TimeLimit limit) {
     var reply = ReadReply.newBuilder();
     long bytes = 0;
     boolean hasRows = false;
-    Got full = refused(Refusals.REPLY_FULL);
-    for (Get get : request.getGetsList()) {
-      Got got = bytes < REPLY_BYTES ? get(get) : full;
+    for (int i = 0; i < request.getGetsCount(); i++) {
+      Got got = bytes >= REPLY_BYTES ? FULL : limit.allows(i) ? get(request.getGets(i)) : LATE;
       bytes += got.getRow().getSerializedSize();
       hasRows |= got.hasRow();
       reply.addResults(got);

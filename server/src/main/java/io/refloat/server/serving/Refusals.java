@@ -9,6 +9,7 @@ final class Refusals {
   static final Refusal OPENING = of(Reason.NOT_SERVING, "the shard is being opened", 10);
   static final Refusal OUTSIDE = of(Reason.NOT_SERVING, "the row is outside the shard", 50);
   static final Refusal BUSY = of(Reason.OVERLOADED, "too many requests are in flight", 20);
+  static final Refusal OUT_OF_TIME = of(Reason.OVERLOADED, "batches are taking too long", 20);
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);

@@ -29,10 +29,10 @@ public final class Writes {
     this.upkeep = upkeep;
   }
 
-  WriteReply write(WriteRequest request) {
+  WriteReply write(WriteRequest request, TimeLimit limit) {
     var attempts = new ArrayList<Attempt>(request.getChangesCount());
     for (int i = 0; i < request.getChangesCount(); i++) {
-      attempts.add(host.lifetime().isOver() ? new Refused(Refusals.NOT_HERE) : begin(request, i));
+      attempts.add(limit.allows(i) ? begin(request, i) : new Refused(Refusals.OUT_OF_TIME));
     }
     host.log().commit();
     var reply = WriteReply.newBuilder();
@@ -47,6 +47,9 @@ public final class Writes {
   }
 
   private Attempt begin(WriteRequest request, int index) {
+    if (host.lifetime().isOver()) {
+      return new Refused(Refusals.NOT_HERE);
+    }
     try {
       Change change = RequestWire.change(request, index);
       return switch (Route.find(shards, request.getChanges(index).getShardId(), change.row())) {

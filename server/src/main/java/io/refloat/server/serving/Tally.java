@@ -1,0 +1,73 @@
+package io.refloat.server.serving;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ReadReply;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.server.life.Counters;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts what replies say, and now and then tells the operator why the server is refusing work. */
+final class Tally {
+  private static final Logger log = LoggerFactory.getLogger(Tally.class);
+
+  private static final Duration WARN_EVERY = Duration.ofSeconds(5);
+
+  private final Counters counters;
+  private final Environment environment;
+  private final AtomicLong nextWarningNanos;
+
+  Tally(Counters counters, Environment environment) {
+    this.counters = counters;
+    this.environment = environment;
+    this.nextWarningNanos = new AtomicLong(environment.nanos());
+  }
+
+  WriteReply count(WriteReply reply) {
+    int applied = 0;
+    for (Outcome outcome : reply.getOutcomesList()) {
+      if (outcome.hasRefusal()) {
+        refused(outcome.getRefusal());
+      } else if (!outcome.getConditionNotMet()) {
+        applied++;
+      }
+    }
+    counters.changesApplied().add(applied);
+    return reply;
+  }
+
+  ReadReply count(ReadReply reply) {
+    for (Got got : reply.getResultsList()) {
+      if (got.hasRefusal()) {
+        refused(got.getRefusal());
+      }
+    }
+    return reply;
+  }
+
+  ScanReply count(ScanReply reply) {
+    if (reply.hasRefusal()) {
+      refused(reply.getRefusal());
+    }
+    return reply;
+  }
+
+  private void refused(Refusal refusal) {
+    counters.requestsRefused().increment();
+    boolean pushesBack =
+        refusal.getReason() == Refusal.Reason.OVERLOADED && refusal.getRetryAfterMillis() > 0;
+    if (pushesBack || refusal.getReason() == Refusal.Reason.FAILED) {
+      long due = nextWarningNanos.get();
+      long now = environment.nanos();
+      if (now - due >= 0 && nextWarningNanos.compareAndSet(due, now + WARN_EVERY.toNanos())) {
+        log.warn("Refusing requests: {}", refusal.getMessage());
+      }
+    }
+  }
+}
