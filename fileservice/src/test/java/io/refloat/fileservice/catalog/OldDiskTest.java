@@ -33,10 +33,13 @@ import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Hazard 16: a wiped, old or corrupt disk must not make an acknowledged change absent. */
+@Execution(ExecutionMode.CONCURRENT)
 class OldDiskTest {
   @TempDir Path root;
 

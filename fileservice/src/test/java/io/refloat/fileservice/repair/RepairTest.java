@@ -30,7 +30,10 @@ import org.apache.ratis.util.FileUtils;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.CONCURRENT)
 class RepairTest {
   private static final StoragePath FILE = new StoragePath("file");
   private static final StoragePath LOG = new StoragePath("log");
