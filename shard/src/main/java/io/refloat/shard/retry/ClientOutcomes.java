@@ -3,75 +3,111 @@ package io.refloat.shard.retry;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.model.Outcome;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard remembers of one client. */
 final class ClientOutcomes {
   static final int OVERHEAD_BYTES = 160;
 
-  private final Deque<OutcomeRun> runs = new ArrayDeque<>(1);
+  /**
+   * Each run holds numbers from its key up to the next run's. A client's backlog arrives in any
+   * order, and runs that overlapped would all have to be searched for each of its changes.
+   */
+  private final NavigableMap<Long, OutcomeRun> runs = new TreeMap<>();
+
   private long finishedBelow;
-  private long highestNumber = -1;
 
   /** Of every outcome that the client ever had here, dropped ones too. */
   private long highestStamp = -1;
 
   private long heapBytes = OVERHEAD_BYTES;
 
-  /** A new change has nearly the highest number, so looking for it touches few runs, or none. */
   Outcome.@Nullable Decided find(long number) {
-    long highestLeft = highestNumber;
-    Iterator<OutcomeRun> newestFirst = runs.descendingIterator();
-    while (number <= highestLeft && newestFirst.hasNext()) {
-      OutcomeRun run = newestFirst.next();
-      Outcome.Decided outcome = run.find(number);
-      if (outcome != null) {
-        return outcome;
-      }
-      highestLeft = run.highestEarlier();
-    }
-    return null;
+    Map.Entry<Long, OutcomeRun> holder = runs.floorEntry(number);
+    return holder == null ? null : holder.getValue().find(number);
   }
 
+  /** An outcome that is known already is kept once, with the higher of its stamps. */
   void add(long number, long stamp, Outcome.Decided outcome) {
-    OutcomeRun run = runs.peekLast();
-    if (run == null || run.isFull()) {
-      run = new OutcomeRun(highestNumber);
-      runs.addLast(run);
-    } else {
-      heapBytes -= run.heapBytes();
+    highestStamp = Math.max(highestStamp, stamp);
+    Map.Entry<Long, OutcomeRun> holder = runs.floorEntry(number);
+    if (holder != null && holder.getValue().find(number) != null) {
+      holder.getValue().raiseStamp(stamp);
+      return;
     }
+    OutcomeRun run = runWithRoomFor(number);
+    heapBytes -= run.heapBytes();
     run.add(number, stamp, outcome);
     heapBytes += run.heapBytes();
-    highestNumber = Math.max(highestNumber, number);
-    highestStamp = Math.max(highestStamp, stamp);
+  }
+
+  private OutcomeRun runWithRoomFor(long number) {
+    Map.Entry<Long, OutcomeRun> holder = runs.floorEntry(number);
+    if (holder == null) {
+      return beginRun(0);
+    }
+    OutcomeRun run = holder.getValue();
+    if (!run.isFull()) {
+      return run;
+    }
+    if (number > run.highest() && holder.getKey().equals(runs.lastKey())) {
+      return beginRun(number);
+    }
+    halve(holder.getKey(), run, number);
+    return runs.floorEntry(number).getValue();
+  }
+
+  /** Cuts a run at the middle of its numbers, counting one that is about to join them. */
+  private void halve(long key, OutcomeRun run, long coming) {
+    var entries = new ArrayList<OutcomeRun.Entry>();
+    run.forEach(entries::add);
+    long middle =
+        LongStream.concat(
+                entries.stream().mapToLong(OutcomeRun.Entry::number), LongStream.of(coming))
+            .sorted()
+            .toArray()[(entries.size() + 1) / 2];
+    heapBytes -= run.heapBytes();
+    var lower = new OutcomeRun();
+    var upper = new OutcomeRun();
+    for (OutcomeRun.Entry entry : entries) {
+      (entry.number() < middle ? lower : upper).add(entry.number(), entry.stamp(), entry.outcome());
+    }
+    runs.put(key, lower);
+    runs.put(middle, upper);
+    heapBytes += lower.heapBytes() + upper.heapBytes();
+  }
+
+  private OutcomeRun beginRun(long key) {
+    var run = new OutcomeRun();
+    runs.put(key, run);
+    heapBytes += run.heapBytes();
+    return run;
   }
 
   /** Drops what the client will never ask about again. */
   void finishBelow(long number) {
     finishedBelow = Math.max(finishedBelow, number);
-    while (!runs.isEmpty() && runs.getFirst().highest() < finishedBelow) {
-      heapBytes -= runs.removeFirst().heapBytes();
+    while (!runs.isEmpty() && runs.firstEntry().getValue().highest() < finishedBelow) {
+      heapBytes -= runs.pollFirstEntry().getValue().heapBytes();
     }
   }
 
   /** Drops the runs with no stamp above {@code stamp}, and returns their highest, or -1. */
   long forgetThrough(long stamp) {
     long highestDropped = -1;
-    for (OutcomeRun run : runs) {
+    for (OutcomeRun run : runs.values()) {
       if (run.highestStamp() <= stamp) {
         highestDropped = Math.max(highestDropped, run.highestStamp());
         heapBytes -= run.heapBytes();
       }
     }
-    runs.removeIf(run -> run.highestStamp() <= stamp);
+    runs.values().removeIf(run -> run.highestStamp() <= stamp);
     return highestDropped;
   }
 
@@ -79,7 +115,7 @@ final class ClientOutcomes {
     out.writeVarLong(finishedBelow);
     out.writeSigned(highestStamp);
     out.writeVarLong(runs.size());
-    runs.forEach(run -> run.writeTo(out));
+    runs.values().forEach(run -> run.writeTo(out));
   }
 
   /**
@@ -89,30 +125,14 @@ final class ClientOutcomes {
   void absorb(ByteReader in) {
     finishBelow(in.readVarLong());
     highestStamp = Math.max(highestStamp, in.readSigned());
-    Consumer<OutcomeRun.Entry> keep = entry -> add(entry.number(), entry.stamp(), entry.outcome());
-    if (runs.isEmpty()) {
-      readRuns(in, keep);
-    } else {
-      Map<Long, OutcomeRun.Entry> byNumber = new TreeMap<>();
-      Consumer<OutcomeRun.Entry> collect = entry -> byNumber.put(entry.number(), entry);
-      runs.forEach(run -> run.forEach(collect));
-      readRuns(in, collect);
-      runs.clear();
-      highestNumber = -1;
-      heapBytes = OVERHEAD_BYTES;
-      byNumber.values().forEach(keep);
+    for (int left = in.readVarInt(); left > 0; left--) {
+      OutcomeRun.read(in, entry -> add(entry.number(), entry.stamp(), entry.outcome()));
     }
     finishBelow(finishedBelow);
   }
 
-  private static void readRuns(ByteReader in, Consumer<OutcomeRun.Entry> action) {
-    for (int left = in.readVarInt(); left > 0; left--) {
-      OutcomeRun.read(in, action);
-    }
-  }
-
   Collection<OutcomeRun> runs() {
-    return runs;
+    return runs.values();
   }
 
   long finishedBelow() {

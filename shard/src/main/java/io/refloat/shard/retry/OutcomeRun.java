@@ -15,19 +15,13 @@ final class OutcomeRun {
   record Entry(long number, long stamp, Outcome.Decided outcome) {}
 
   private static final int FULL_BYTES = 512;
-  private static final long OVERHEAD_BYTES = 96;
+  private static final long OVERHEAD_BYTES = 144;
 
   private final ByteWriter packed = new ByteWriter(16);
-  private final long highestEarlier;
   private long last;
   private long lowest = Long.MAX_VALUE;
   private long highest = -1;
   private long highestStamp = -1;
-
-  /** {@code highestEarlier} is the highest number in any of the client's earlier runs. */
-  OutcomeRun(long highestEarlier) {
-    this.highestEarlier = highestEarlier;
-  }
 
   void add(long number, long stamp, Outcome.Decided outcome) {
     packed.writeSigned(number - last);
@@ -35,6 +29,10 @@ final class OutcomeRun {
     last = number;
     lowest = Math.min(lowest, number);
     highest = Math.max(highest, number);
+    raiseStamp(stamp);
+  }
+
+  void raiseStamp(long stamp) {
     highestStamp = Math.max(highestStamp, stamp);
   }
 
@@ -80,10 +78,6 @@ final class OutcomeRun {
 
   boolean isFull() {
     return packed.size() >= FULL_BYTES;
-  }
-
-  long highestEarlier() {
-    return highestEarlier;
   }
 
   long highest() {

@@ -8,8 +8,10 @@ import io.refloat.shard.ShardSettings;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +32,25 @@ class RetryMemoryTest {
     assertThat(memory.recall(new ChangeId(1, 1, 0, 0))).isEqualTo(APPLIED);
     memory.remember(new ChangeId(1, changes + 1, MINUTE, changes + 1), APPLIED);
     assertThat(memory.heapBytes()).isLessThan(500);
+  }
+
+  /** Runs that overlapped would be dropped only all together, and searched all for each change. */
+  @Test
+  void aBacklogThatArrivesInAnyOrderIsKeptInOrderOfNumber() {
+    var numbers = new ArrayList<>(LongStream.range(0, 20_000).boxed().toList());
+    Collections.shuffle(numbers, new SplittableRandom(1));
+    var memory = new RetryMemory(ShardSettings.DEFAULT.retryMemoryBytes());
+    for (long number : numbers) {
+      assertThat(memory.recall(new ChangeId(1, number, 1, 0))).isNull();
+      memory.remember(new ChangeId(1, number, 1, 0), counted(number));
+    }
+
+    for (long number : numbers) {
+      assertThat(memory.recall(new ChangeId(1, number, 1, 0))).isEqualTo(counted(number));
+    }
+    long whole = memory.heapBytes();
+    assertThat(memory.recall(new ChangeId(1, 18_000, 1, 18_000))).isEqualTo(counted(18_000L));
+    assertThat(memory.heapBytes()).isLessThan(whole / 5);
   }
 
   @Test
