@@ -95,6 +95,14 @@ public final class DrillRun {
   /** A cluster that serves: a throwaway one of {@code shape}, unless the user gave their own. */
   public LocalCluster startCluster(ClusterShape shape, Tuning tuning)
       throws IOException, InterruptedException {
+    LocalCluster cluster = prepareCluster(shape);
+    cluster.tune(tuning);
+    cluster.up(observer::progress);
+    return cluster;
+  }
+
+  /** Like {@link #startCluster}, but starts nothing. */
+  public LocalCluster prepareCluster(ClusterShape shape) throws IOException, InterruptedException {
     LocalCluster cluster =
         switch (venue) {
           case Given(LocalCluster given) -> given;
@@ -106,8 +114,6 @@ public final class DrillRun {
           }
         };
     observer.logsGoTo(cluster.logs());
-    cluster.tune(tuning);
-    cluster.up(observer::progress);
     return cluster;
   }
 

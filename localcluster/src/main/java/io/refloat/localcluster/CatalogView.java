@@ -20,6 +20,12 @@ public record CatalogView(CatalogStatus status) {
     return call.answers().values().stream().findAny().map(CatalogView::new);
   }
 
+  public boolean isLedBy(Node node) {
+    String address = node.address().toString();
+    return status.getMembersList().stream()
+        .anyMatch(member -> member.getLeader() && member.getAddress().equals(address));
+  }
+
   /** Whether the leader hears from {@code node}, which is a member or a file node. */
   public boolean hears(Node node) {
     String address = node.address().toString();

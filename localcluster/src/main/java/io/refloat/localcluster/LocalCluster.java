@@ -88,6 +88,11 @@ public final class LocalCluster {
     return folder.logs();
   }
 
+  /** Where the node's process runs. Its disk is the folder {@code data} in there. */
+  public Path workingFolder(Node node) {
+    return folder.home(node);
+  }
+
   public NodeDisk disk(Node node) {
     return new NodeDisk(folder.data(node));
   }
@@ -110,6 +115,10 @@ public final class LocalCluster {
   /** The node's process, running or paused, unless the node is dead. */
   public Optional<OsProcess> process(Node node) {
     return Optional.ofNullable(processes.get(node.name())).filter(process -> !process.hasEnded());
+  }
+
+  public List<Node> dead() {
+    return layout.nodes().stream().filter(node -> process(node).isEmpty()).toList();
   }
 
   /** Starts or resumes whatever is down, and returns once the whole cluster serves. */
@@ -238,7 +247,7 @@ public final class LocalCluster {
   }
 
   /** The last line of a node's log that is not part of a stack trace. */
-  private String lastWords(Node node) throws IOException {
+  public String lastWords(Node node) throws IOException {
     try (var log = new RandomAccessFile(folder.log(node).toFile(), "r")) {
       var tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
       log.seek(log.length() - tail.length);

@@ -22,8 +22,10 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
     command.addAll(tuning.jvmOptionsOf(node));
     command.add(MAIN_CLASS);
     command.addAll(arguments(node));
+    ProcessBuilder builder = Jvm.detached(command);
+    builder.environment().putAll(tuning.environment());
     Process process =
-        Jvm.detached(command)
+        builder
             .directory(folder.home(node).toFile())
             .redirectOutput(Redirect.appendTo(folder.log(node).toFile()))
             .start();

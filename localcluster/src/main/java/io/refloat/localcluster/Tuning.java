@@ -1,29 +1,41 @@
 package io.refloat.localcluster;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What chosen nodes are started with, after the defaults and so overriding them. Immutable. */
 public final class Tuning {
-  public static final Tuning DEFAULTS = new Tuning(List.of(), List.of());
+  public static final Tuning DEFAULTS = new Tuning(List.of(), List.of(), Map.of());
 
   private final List<Rule> jvmOptions;
   private final List<Rule> arguments;
+  private final Map<String, String> environment;
 
-  private Tuning(List<Rule> jvmOptions, List<Rule> arguments) {
+  private Tuning(List<Rule> jvmOptions, List<Rule> arguments, Map<String, String> environment) {
     this.jvmOptions = jvmOptions;
     this.arguments = arguments;
+    this.environment = environment;
   }
 
   /** Adds options for the JVM, such as {@code -Xmx6g}. */
   public Tuning withJvmOptions(Predicate<Node> chosen, String... options) {
-    return new Tuning(plus(jvmOptions, new Rule(chosen, List.of(options))), arguments);
+    return new Tuning(plus(jvmOptions, new Rule(chosen, List.of(options))), arguments, environment);
   }
 
   /** Adds arguments for {@code refloat run ROLE}. */
   public Tuning withArguments(Predicate<Node> chosen, String... words) {
-    return new Tuning(jvmOptions, plus(arguments, new Rule(chosen, List.of(words))));
+    return new Tuning(jvmOptions, plus(arguments, new Rule(chosen, List.of(words))), environment);
+  }
+
+  /** Sets the variables that every node gets on top of this process's own. */
+  public Tuning withEnvironment(Map<String, String> variables) {
+    return new Tuning(jvmOptions, arguments, Map.copyOf(variables));
+  }
+
+  Map<String, String> environment() {
+    return environment;
   }
 
   List<String> jvmOptionsOf(Node node) {

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RackLossCommand.class,
       ZombieCommand.class,
+      ChaosCommand.class,
       SimulationCommand.class,
       WitnessCommand.class,
       StuckLockCommand.class,

@@ -27,10 +27,18 @@ final class CatalogCommand extends NodeCommand {
       description = "Where it keeps its log and snapshots.")
   private Path dataDir;
 
+  @Option(
+      names = "--snapshot-every",
+      paramLabel = "N",
+      description = "The changes between two snapshots (${DEFAULT-VALUE}).")
+  private int snapshotEvery = CatalogSettings.USUAL_SNAPSHOT_EVERY;
+
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
     process.own(
         CatalogNode.start(
-            new CatalogSettings(advertised(), catalog.members, dataDir).withListen(listen)));
+            new CatalogSettings(advertised(), catalog.members, dataDir)
+                .withListen(listen)
+                .withSnapshotEvery(snapshotEvery)));
   }
 }

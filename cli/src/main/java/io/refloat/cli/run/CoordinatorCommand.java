@@ -28,6 +28,12 @@ final class CoordinatorCommand extends NodeCommand {
   private int silenceMillis = CoordinatorSettings.USUAL_SILENCE_MILLIS;
 
   @Option(
+      names = "--snapshot-every",
+      paramLabel = "N",
+      description = "The records of the procedure log between two snapshots (${DEFAULT-VALUE}).")
+  private long snapshotEvery = RunnerSettings.USUAL_SNAPSHOT_EVERY;
+
+  @Option(
       names = "--no-snapshots",
       description = "Keep the whole procedure log, so that a restart reads all of it.")
   private boolean noSnapshots;
@@ -38,7 +44,7 @@ final class CoordinatorCommand extends NodeCommand {
         CoordinatorSettings.of(name, rack, listen)
             .withAdvertised(advertised())
             .withSilenceLimit(Duration.ofMillis(silenceMillis))
-            .withSnapshotEvery(noSnapshots ? 0 : RunnerSettings.USUAL_SNAPSHOT_EVERY);
+            .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     SharedStorage storage = process.own(FileService.connect(catalog.members));
     Coordinator coordinator =
         process.own(Coordinator.start(settings, Environment.system(), network, storage));

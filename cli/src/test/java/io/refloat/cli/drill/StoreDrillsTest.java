@@ -46,6 +46,13 @@ class StoreDrillsTest {
         .isPositive();
   }
 
+  @Test
+  void aMinuteOfChaosBreaksNoPromise() throws IOException {
+    JsonNode result = pass("drill chaos --minutes 1");
+    assertThat(result.get("faults").asInt()).isPositive();
+    assertThat(result.get("operations").asInt()).isPositive();
+  }
+
   private JsonNode pass(String command) throws IOException {
     Invocation drill = Invocation.inProcess((command + " --json --scratch " + scratch).split(" "));
     assertThat(drill.exitCode()).as(drill.out() + drill.err()).isZero();

@@ -14,8 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** What the drill asks the catalog, in order to aim its faults and keep within the fault model. */
-final class CatalogWatch implements AutoCloseable {
+/** What a drill asks the catalog, in order to aim its faults and keep within the fault model. */
+public final class CatalogWatch implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final Layout layout;
@@ -23,7 +23,7 @@ final class CatalogWatch implements AutoCloseable {
   private final GrpcNetwork network = new GrpcNetwork();
   private final CatalogClient catalog;
 
-  CatalogWatch(Layout layout, Duration patience) {
+  public CatalogWatch(Layout layout, Duration patience) {
     this.layout = layout;
     this.patience = patience;
     this.catalog = new CatalogClient(network, Environment.system(), layout.catalog());
@@ -48,7 +48,7 @@ final class CatalogWatch implements AutoCloseable {
   }
 
   /** What tells the present runs of {@code nodes} from their later ones. */
-  List<Long> bootsOf(List<Node> nodes) {
+  public List<Long> bootsOf(List<Node> nodes) {
     return catalog.status(patience).getFileNodesList().stream()
         .filter(info -> nodes.contains(layout.node(info.getName())))
         .map(NodeInfo::getBoot)
@@ -56,7 +56,7 @@ final class CatalogWatch implements AutoCloseable {
   }
 
   /** Returns once the catalog has noticed that {@code boots} are over, and has repaired all. */
-  void awaitRepair(List<Long> boots) throws InterruptedException {
+  public void awaitRepair(List<Long> boots) throws InterruptedException {
     await(
         "to notice a restart",
         status -> status.getFileNodesList().stream().noneMatch(n -> boots.contains(n.getBoot())));

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
  */
 final class Saboteur {
   private static final Duration CALM = Duration.ofMillis(500);
-  private static final double CORRUPT_SHARE_OF_FILES = 0.5;
 
   private final DrillRun run;
   private final LocalCluster cluster;
@@ -38,9 +37,8 @@ final class Saboteur {
   private final SplittableRandom random;
 
   private final Set<Node> killed = new HashSet<>();
-  private List<Node> corrupt = List.of();
+  private final CorruptDisks corrupt;
   private List<Long> bootsBeforeBadDisk = List.of();
-  private int disksRefused;
 
   Saboteur(
       DrillRun run,
@@ -54,6 +52,7 @@ final class Saboteur {
     this.catalog = catalog;
     this.timings = timings;
     this.random = random;
+    this.corrupt = new CorruptDisks(run, cluster);
   }
 
   /** Returns when the cluster is whole again, though it may not have repaired everything. */
@@ -75,7 +74,7 @@ final class Saboteur {
   }
 
   int disksRefused() {
-    return disksRefused;
+    return corrupt.refused();
   }
 
   private void strike(Fault fault, List<Node> victims, String place)
@@ -108,25 +107,25 @@ final class Saboteur {
     Thread.sleep(CALM);
   }
 
-  /** Half of the time the bytes rot under file nodes that keep running, and so stay witnesses. */
   private void corrupt(List<Node> victims) throws IOException, InterruptedException {
     SplittableRandom own = random.split();
-    DiskHarm rot = disk -> disk.corrupt(CORRUPT_SHARE_OF_FILES, own);
-    if (own.nextBoolean() && victims.stream().allMatch(node -> node.role() == Role.FILE_NODE)) {
-      whilePaused(victims, rot);
+    if (CorruptDisks.rotsWhileRunning(victims, own)) {
+      cutOff(victims, cluster::pause);
+      corrupt.corrupt(victims, own);
+      cluster.resume(victims);
     } else {
-      spoil(victims, rot);
+      spoil(victims, _ -> {});
+      corrupt.corrupt(victims, own);
     }
-    corrupt = victims;
   }
 
   private void replaceCorruptDisks(String place) throws IOException, InterruptedException {
-    List<Node> victims = corrupt;
+    List<Node> victims = corrupt.nodes();
     if (!victims.isEmpty()) {
       Target one =
           victims.getFirst().role() == Role.CATALOG ? Target.CATALOG_MEMBER : Target.FILE_NODE;
       strike(new Fault(Harm.WIPE, victims.size() > 1 ? Target.RACK : one), victims, place);
-      corrupt = List.of();
+      corrupt.replaced();
     }
   }
 
@@ -199,37 +198,18 @@ final class Saboteur {
     cluster.kill(victims);
   }
 
-  /** A node may refuse to run on a corrupt disk, and gets a new one as from an operator. */
   private void heal() throws IOException, InterruptedException {
     requireNoOtherDeaths();
     killed.clear();
-    while (true) {
-      try {
-        cluster.up(run::progress);
-        return;
-      } catch (IllegalStateException e) {
-        List<Node> refusing = dead();
-        if (refusing.isEmpty() || !corrupt.containsAll(refusing)) {
-          throw e;
-        }
-        run.step("replacing a corrupt disk: " + e.getMessage());
-        harm(refusing, NodeDisk::wipe);
-        corrupt = corrupt.stream().filter(node -> !refusing.contains(node)).toList();
-        disksRefused += refusing.size();
-      }
-    }
+    corrupt.bringUp();
   }
 
   private void requireNoOtherDeaths() {
-    for (Node node : dead()) {
-      if (!killed.contains(node) && !corrupt.contains(node)) {
+    for (Node node : cluster.dead()) {
+      if (!killed.contains(node) && !corrupt.nodes().contains(node)) {
         throw new IllegalStateException(node + " died, and not at the drill's hands");
       }
     }
-  }
-
-  private List<Node> dead() {
-    return layout.nodes().stream().filter(node -> cluster.process(node).isEmpty()).toList();
   }
 
   private List<Node> choose(Target target) {

@@ -23,6 +23,8 @@ public record CatalogSettings(
     Path directory,
     int snapshotEvery,
     Duration replaceAfter) {
+  public static final int USUAL_SNAPSHOT_EVERY = 100_000;
+
   public CatalogSettings {
     members = List.copyOf(members);
     if (!members.contains(address)) {
@@ -41,7 +43,7 @@ public record CatalogSettings(
   }
 
   public CatalogSettings(Address address, List<Address> members, Path directory) {
-    this(address, address, members, directory, 100_000, Duration.ofMinutes(1));
+    this(address, address, members, directory, USUAL_SNAPSHOT_EVERY, Duration.ofMinutes(1));
   }
 
   public CatalogSettings withListen(Address other) {

@@ -1,0 +1,28 @@
+package io.refloat.cli.drill;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.chaos.ChaosDrill;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "chaos",
+    description = {
+      "Hit every role and whole racks with overlapping faults of every kind, under load.",
+      "Faults of links, clocks and power, and slow and full disks, need Linux and gcc. The result"
+          + " lists any kind that this machine does not allow."
+    },
+    footer = "refloat drill chaos --minutes 20")
+final class ChaosCommand extends DrillSubcommand {
+  @Option(
+      names = "--minutes",
+      paramLabel = "N",
+      description = "For how long faults keep coming. Default: 5.")
+  private double minutes = 5;
+
+  @Override
+  protected Drill drill() {
+    return new ChaosDrill(Duration.ofMillis(Math.round(minutes * 60_000)));
+  }
+}

@@ -1,0 +1,73 @@
+package io.refloat.drill.chaos;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.stage.Stage;
+import io.refloat.drill.storage.CatalogWatch;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Role;
+import io.refloat.localcluster.Tuning;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Storms of faults for {@code length}, on a cluster that is kept busy with traffic and operations.
+ * After each it must become whole by itself. At the end the table is scanned, every node loses
+ * power, the table is scanned again, and the whole record is checked.
+ */
+public record ChaosDrill(Duration length) implements Drill {
+  /** Five racks, so that the catalog has five members and two racks can be lost at once. */
+  private static final ClusterShape SHAPE = new ClusterShape(5, 4, 5, 2);
+
+  private static final int SHARDS = 24;
+  private static final int WRITES_PER_SECOND = 500;
+  private static final int ROW_BYTES = 400;
+  private static final Duration REPAIRED_WITHIN = Duration.ofMinutes(2);
+
+  /**
+   * Small JVMs that start quickly, so that several drills can share a machine, and limits so low
+   * that flushes, compactions, snapshots and trimming happen all the time.
+   */
+  private static final Tuning TUNING =
+      Tuning.DEFAULTS
+          .withJvmOptions(
+              _ -> true, "-Xmx256m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1")
+          .withArguments(
+              node -> node.role() == Role.SERVER,
+              "--flush-shard-mb=1",
+              "--flush-log-mb=8",
+              "--flush-age-s=4")
+          .withArguments(node -> node.role() == Role.COORDINATOR, "--snapshot-every=300")
+          .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
+
+  public ChaosDrill {
+    if (!length.isPositive()) {
+      throw new IllegalArgumentException("a drill must last for some time");
+    }
+  }
+
+  @Override
+  public Findings run(DrillRun run) throws IOException, InterruptedException {
+    LocalCluster cluster = run.prepareCluster(SHAPE);
+    if (cluster.layout().racks().size() < 3) {
+      throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
+    }
+    // Nodes that are running already have not loaded the shim.
+    cluster.down();
+    var hardware = new Hardware(cluster);
+    cluster.tune(TUNING.withEnvironment(hardware.environment()));
+    cluster.up(run::progress);
+    LoadPlan plan =
+        LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND)
+            .withWritesPerRead(3)
+            .withRowBytes(ROW_BYTES);
+    try (hardware;
+        var stage = new Stage(run, cluster, plan);
+        var lookout = new Lookout(cluster.layout());
+        var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {
+      return new Season(run, stage, hardware, lookout, catalog).last(length);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.refloat.drill.chaos;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a chaos drill did.
+ *
+ * @param operations the splits, merges, moves, alters, creates and drops that completed
+ * @param faultsDuring how many struck while a recovery, an operation or a takeover was under way
+ * @param notInjected the kinds of fault that this machine does not allow, each with the reason
+ * @param excusedS the time in which the faults left too little to serve with
+ * @param longestWaitS for the last shard at the end of a storm, with the bearable faults held
+ * @param unsyncedWritesLost taken back by losses of power
+ * @param disksRefused the corrupt disks that a node would not run on, and that had to be replaced
+ * @param exitsOnFullDisks how often a node stopped for a full disk, and had to be started again
+ */
+record ChaosFigures(
+    int faults,
+    long operations,
+    long operationsRolledBack,
+    Map<String, Integer> faultsByKind,
+    Map<String, Integer> faultsDuring,
+    List<String> notInjected,
+    double excusedS,
+    double longestWaitS,
+    long unsyncedWritesLost,
+    int disksRefused,
+    int exitsOnFullDisks) {}

@@ -1,0 +1,105 @@
+package io.refloat.drill.chaos;
+
+import io.refloat.drill.chaos.shim.Controls;
+import io.refloat.drill.chaos.shim.Shim;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The clocks, disks and links of a cluster's nodes, as far as this machine lets us get at them. */
+final class Hardware implements AutoCloseable {
+  private final Map<Node, Controls> controls = new LinkedHashMap<>();
+  private Map<String, String> environment = Map.of();
+  private @Nullable String whyNoShim;
+
+  /** Made before the nodes start. */
+  Hardware(LocalCluster cluster) throws IOException, InterruptedException {
+    for (Node node : cluster.layout().nodes()) {
+      controls.put(node, new Controls(cluster.workingFolder(node), node.port()));
+    }
+    try {
+      environment = Shim.build(cluster.folder().resolve("shim")).environment();
+    } catch (IOException e) {
+      whyNoShim = "the fault shim cannot be built: " + e.getMessage();
+    }
+  }
+
+  /** What the nodes must be started with. */
+  Map<String, String> environment() {
+    return environment;
+  }
+
+  /** Why {@code harm} cannot be done on this machine, if so. Known once the nodes have started. */
+  Optional<String> obstacleTo(Harm harm) {
+    if (harm.needsShim() && whyNoShim != null) {
+      return Optional.of(whyNoShim);
+    }
+    return controls.values().stream()
+        .flatMapToInt(node -> node.linksError().stream())
+        .mapToObj(errno -> "the kernel refuses socket filters, with errno " + errno)
+        .filter(_ -> harm.isOfLinks())
+        .findFirst();
+  }
+
+  /** Makes every node suffer from {@code faults}, and from nothing else. */
+  void suffer(Collection<Fault> faults) {
+    controls.forEach(
+        (node, its) -> {
+          its.shiftWallClock(total(faults, Harm.CLOCK_JUMP, node));
+          its.slowDisk(total(faults, Harm.SLOW_DISK, node));
+          its.fillDisk(faults.stream().anyMatch(fault -> fault.hits(Harm.FULL_DISK, node)));
+          its.losePackets(lossesOnTheWayTo(node, faults));
+        });
+  }
+
+  /** See {@link Controls#recordAfresh}. */
+  void writeBack() throws IOException {
+    for (Controls node : controls.values()) {
+      node.recordAfresh();
+    }
+  }
+
+  /** Returns how many unsynced writes {@code dead} lost. */
+  int losePower(List<Node> dead, RandomGenerator random) throws IOException {
+    int lost = 0;
+    for (Map.Entry<Node, Controls> node : controls.entrySet()) {
+      lost += dead.contains(node.getKey()) ? node.getValue().losePower(random) : 0;
+    }
+    return lost;
+  }
+
+  /** Leaves nodes that outlive the drill with nothing amiss, and no record that could grow. */
+  @Override
+  public void close() {
+    suffer(List.of());
+    controls.values().forEach(Controls::stopRecording);
+  }
+
+  private static Duration total(Collection<Fault> faults, Harm harm, Node node) {
+    return faults.stream()
+        .filter(fault -> fault.hits(harm, node))
+        .map(Fault::amount)
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  private static Map<Integer, Integer> lossesOnTheWayTo(Node node, Collection<Fault> faults) {
+    var percentByPort = new HashMap<Integer, Integer>();
+    faults.stream()
+        .flatMap(fault -> fault.losses().stream())
+        .filter(loss -> loss.to().contains(node))
+        .forEach(
+            loss ->
+                loss.from()
+                    .forEach(from -> percentByPort.merge(from.port(), loss.percent(), Math::max)));
+    return percentByPort;
+  }
+}

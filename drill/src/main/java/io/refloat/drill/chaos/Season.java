@@ -1,0 +1,147 @@
+package io.refloat.drill.chaos;
+
+import static io.refloat.drill.stage.Units.seconds;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.history.TableCall;
+import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.stage.Stage;
+import io.refloat.drill.storage.CatalogWatch;
+import io.refloat.drill.storage.CorruptDisks;
+import io.refloat.localcluster.Layout;
+import io.refloat.localcluster.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** One storm after another, each on a cluster that has become whole and repaired its copies. */
+final class Season {
+  private static final Duration SHORTEST_STORM = Duration.ofSeconds(10);
+  private static final Duration LONGEST_STORM = Duration.ofSeconds(50);
+  private static final Duration BETWEEN_OPERATIONS = Duration.ofMillis(200);
+
+  private final DrillRun run;
+  private final Stage stage;
+  private final Load load;
+  private final Layout layout;
+  private final Hardware hardware;
+  private final CatalogWatch catalog;
+  private final CorruptDisks corrupt;
+  private final Troubles troubles;
+  private final Dice dice;
+  private final Tally tally = new Tally();
+  private final Storm.Parts parts;
+
+  Season(DrillRun run, Stage stage, Hardware hardware, Lookout lookout, CatalogWatch catalog) {
+    this.run = run;
+    this.stage = stage;
+    this.hardware = hardware;
+    this.catalog = catalog;
+    load = stage.load();
+    layout = stage.cluster().layout();
+    corrupt = new CorruptDisks(run, stage.cluster());
+    var random = new SplittableRandom(run.seed());
+    List<Harm> possible =
+        Stream.of(Harm.values()).filter(harm -> hardware.obstacleTo(harm).isEmpty()).toList();
+    dice = new Dice(layout, lookout, possible, random.split());
+    troubles = new Troubles(run, stage.cluster(), hardware, corrupt, random.split());
+    parts = new Storm.Parts(run, load, lookout, dice, troubles, tally);
+  }
+
+  /** Stops early at a violation, so that the logs end near its cause. */
+  Drill.Findings last(Duration length) throws IOException, InterruptedException {
+    startLoad();
+    long end = load.now() + length.toNanos();
+    try {
+      while (load.now() < end && run.violations().isEmpty()) {
+        Duration left = Duration.ofNanos(end - load.now());
+        Duration drawn = dice.between(SHORTEST_STORM, LONGEST_STORM);
+        weather(drawn.compareTo(left) < 0 ? drawn : left);
+      }
+      run.step("scanning the table");
+      load.scanAll();
+      restartEverything();
+    } catch (IllegalStateException e) {
+      // The record may show more.
+      run.violations().add("the cluster did not become whole", e);
+    }
+    LoadReport report = stage.verify();
+    troubles.checkForExits();
+    return new Drill.Findings(report.acknowledgedWrites(), figures(report));
+  }
+
+  private void startLoad() {
+    for (Node server : stage.servers()) {
+      if (!stage.shardsOf(server).isEmpty()) {
+        load.sendStraightTo(server.name(), stage.network());
+      }
+    }
+    load.startTraffic();
+    load.startOperations(BETWEEN_OPERATIONS);
+  }
+
+  private void weather(Duration length) throws IOException, InterruptedException {
+    List<Node> weakDisks = dice.weakDisks();
+    List<Long> firstBoots = catalog.bootsOf(weakDisks);
+    hardware.writeBack();
+    var storm = new Storm(parts, layout, weakDisks);
+    storm.rage(length);
+    awaitWhole();
+    var boots =
+        new ArrayList<>(storm.spoiltTheDiskOf(weakDisks.getFirst()) ? firstBoots : List.of());
+    if (!corrupt.nodes().isEmpty()) {
+      // Corruption lies hidden until somebody reads it, so no repair can be waited for.
+      boots.addAll(catalog.bootsOf(corrupt.nodes()));
+      strikeBriefly(Harm.WIPED_DISK, corrupt.nodes());
+      corrupt.replaced();
+      awaitWhole();
+    }
+    run.step("waiting for repair");
+    catalog.awaitRepair(boots);
+    troubles.checkForExits();
+    troubles.allHealed();
+  }
+
+  private void restartEverything() throws IOException, InterruptedException {
+    run.step("restarting everything");
+    strikeBriefly(Harm.CLUSTER_LOSS, layout.nodes());
+    awaitWhole();
+  }
+
+  private void strikeBriefly(Harm harm, List<Node> victims)
+      throws IOException, InterruptedException {
+    var fault = new Fault(harm, victims, Duration.ZERO, List.of(), Duration.ZERO);
+    troubles.begin(fault);
+    troubles.end(fault);
+  }
+
+  private void awaitWhole() throws IOException, InterruptedException {
+    run.step("waiting until the cluster is whole");
+    troubles.checkForExits();
+    corrupt.bringUp();
+  }
+
+  private ChaosFigures figures(LoadReport report) {
+    List<String> notInjected =
+        Stream.of(Harm.values())
+            .flatMap(it -> hardware.obstacleTo(it).map(why -> it.label() + ": " + why).stream())
+            .toList();
+    return new ChaosFigures(
+        tally.faults(),
+        report.operationsThat(TableCall.Ending.COMPLETED),
+        report.operationsThat(TableCall.Ending.ROLLED_BACK),
+        tally.byKind(),
+        tally.byMoment(),
+        notInjected,
+        seconds(tally.totalExcused()),
+        seconds(tally.longestWait()),
+        troubles.unsyncedWritesLost(),
+        corrupt.refused(),
+        troubles.exitsOnFullDisks());
+  }
+}
