@@ -160,6 +160,8 @@ public final class Coordinator implements AutoCloseable {
         .setRack(settings.rack())
         .setActive(status.active())
         .setGeneration(status.generation())
+        .setRecordsRead(status.recordsRead())
+        .setRecordsWritten(status.recordsWritten())
         .build();
   }
 }

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       SimulationCommand.class,
       WitnessCommand.class,
       StuckLockCommand.class,
+      CoordinatorRestartCommand.class,
       SteadyCommand.class,
       StorageDrillCommand.class
     })

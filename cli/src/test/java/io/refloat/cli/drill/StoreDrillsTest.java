@@ -41,6 +41,13 @@ class StoreDrillsTest {
   }
 
   @Test
+  void aCoordinatorThatIsRestartedOrReplacedRemembersEverything() throws IOException {
+    JsonNode result = pass("drill coordinator-restart --shape tiny --entries 20000");
+
+    assertThat(result.get("entries_read").asLong()).isGreaterThanOrEqualTo(20_000);
+  }
+
+  @Test
   void steadyLoadIsAllAccountedFor() throws IOException {
     assertThat(pass("drill steady --shape tiny --measure 1s").get("writes_per_s").asLong())
         .isPositive();

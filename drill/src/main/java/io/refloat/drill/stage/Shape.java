@@ -52,6 +52,14 @@ public enum Shape {
     return new ClusterShape(racks, servers, servers, 2);
   }
 
+  public int servers() {
+    return servers;
+  }
+
+  public int shards() {
+    return shards;
+  }
+
   public LoadPlan load(long seed) {
     return LoadPlan.of(seed, shards, writesPerSecond).withRowBytes(rowBytes);
   }

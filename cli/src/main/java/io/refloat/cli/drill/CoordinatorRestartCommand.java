@@ -1,0 +1,36 @@
+package io.refloat.cli.drill;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.restart.RestartDrill;
+import io.refloat.drill.restart.RestartPlan;
+import io.refloat.drill.stage.Shape;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "coordinator-restart",
+    description = {
+      "Restart a coordinator with and without a snapshot of a long log, then freeze it.",
+      "The servers are stand-ins that hold no data, so the writes that are counted and checked are operations and reports of flushes."
+    },
+    footer = "refloat drill coordinator-restart --json")
+final class CoordinatorRestartCommand extends DrillSubcommand {
+  @Option(
+      names = "--shape",
+      paramLabel = "S",
+      description = "tiny, small, twentieth or full. Default: full, which takes minutes and 8 GiB.")
+  private Shape shape = Shape.FULL;
+
+  @Option(
+      names = "--entries",
+      paramLabel = "N",
+      description = "Of the procedure log. Default: the shape's, which for full is 10000000.")
+  private @Nullable Long entries;
+
+  @Override
+  protected Drill drill() {
+    RestartPlan plan = RestartPlan.of(shape);
+    return new RestartDrill(entries == null ? plan : plan.withEntries(entries));
+  }
+}

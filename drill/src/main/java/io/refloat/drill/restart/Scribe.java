@@ -1,0 +1,73 @@
+package io.refloat.drill.restart;
+
+import com.google.common.reflect.Reflection;
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.coordinator.state.Invariants;
+import io.refloat.drill.Violations;
+import io.refloat.drill.stage.Stage;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+
+/**
+ * The real coordinator, run inside the drill to write most of the log. It writes to the real file
+ * service, but its calls skip the sockets, and it does not ask the catalog to delete the millions
+ * of files that the stand-ins only named.
+ */
+final class Scribe implements AutoCloseable {
+  /** The stand-ins share this process, and stop whenever it does. */
+  private static final Duration SILENCE_LIMIT = Duration.ofMinutes(1);
+
+  private final SharedStorage storage;
+  private final Coordinator coordinator;
+
+  /** Takes the place of {@code node}, whose process must be dead. */
+  Scribe(LocalCluster cluster, Node node, Shortcut network) {
+    var settings =
+        CoordinatorSettings.of(node.name(), node.rack(), node.address())
+            .withSilenceLimit(SILENCE_LIMIT)
+            .withSnapshotEvery(0);
+    storage = withoutSortedFiles(FileService.connect(cluster.layout().catalog()));
+    coordinator = Coordinator.start(settings, Environment.system(), network, storage);
+  }
+
+  long entriesWritten() {
+    return coordinator.status().recordsWritten();
+  }
+
+  /** Waits until it has nothing more to write, and checks the state that it leaves. */
+  void finish(Violations violations) throws InterruptedException {
+    Stage.await("the garbage is collected", () -> coordinator.image().join().garbage().isEmpty());
+    Invariants.violations(coordinator.image().join()).forEach(violations::add);
+  }
+
+  @Override
+  public void close() {
+    coordinator.close();
+    storage.close();
+  }
+
+  private static SharedStorage withoutSortedFiles(SharedStorage real) {
+    return Reflection.newProxy(
+        SharedStorage.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("delete")
+              && arguments[0] instanceof StoragePath path
+              && path.name().startsWith(StorageLayout.SORTED_FILES)) {
+            return null;
+          }
+          try {
+            return method.invoke(real, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+}

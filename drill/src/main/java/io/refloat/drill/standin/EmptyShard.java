@@ -1,0 +1,65 @@
+package io.refloat.drill.standin;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.FileChange;
+import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.SortedFile;
+import io.refloat.protocol.table.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One epoch of a shard on a stand-in, whose files are only names. Its stand-in guards it. */
+final class EmptyShard {
+  private static final int MOST_FILES = 8;
+  private static final long FLUSH_BYTES = 64 << 20;
+
+  private final long id;
+  private final long epoch;
+  private final KeyRange range;
+  private final List<SortedFile> files;
+  private long reports;
+  private boolean reporting;
+
+  EmptyShard(ShardCommand open) {
+    id = open.getShardId();
+    epoch = open.getEpoch();
+    range = open.getOpen().getRange();
+    files = new ArrayList<>(open.getOpen().getFilesList());
+  }
+
+  long id() {
+    return id;
+  }
+
+  /** A flush, or a compaction if it has many files. Empty while its last report is unanswered. */
+  Optional<FileChange> nextReport() {
+    if (reporting) {
+      return Optional.empty();
+    }
+    reporting = true;
+    reports++;
+    var change =
+        FileChange.newBuilder()
+            .setShardId(id)
+            .setEpoch(epoch)
+            .setNumber(reports)
+            .setFlushedThrough(reports);
+    var file =
+        SortedFile.newBuilder()
+            .setPath(StorageLayout.sortedFile(epoch, reports))
+            .setRange(range)
+            .setBytes(FLUSH_BYTES)
+            .build();
+    if (files.size() >= MOST_FILES) {
+      change.addAllRemoved(files);
+      files.clear();
+    }
+    files.add(file);
+    return Optional.of(change.addAdded(file).build());
+  }
+
+  void reported() {
+    reporting = false;
+  }
+}
