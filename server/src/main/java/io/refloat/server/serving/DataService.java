@@ -76,18 +76,33 @@ public final class DataService {
   }
 
   private CompletableFuture<ReadReply> read(ReadRequest request) {
-    var limit = TimeLimit.fromNow(environment);
-    return answer(
+    return answerInTurn(
             request,
-            reading,
-            desk -> inTurn(() -> desk.reads().read(request, limit)),
+            desk -> desk.reads().read(request, TimeLimit.fromNow(environment)),
             refusal -> Reads.refuse(request, refusal))
         .thenApply(tally::count);
   }
 
   private CompletableFuture<ScanReply> scan(ScanRequest request) {
-    return answer(request, reading, desk -> inTurn(() -> desk.reads().scan(request)), Reads::refuse)
+    return answerInTurn(request, desk -> desk.reads().scan(request), Reads::refuse)
         .thenApply(tally::count);
+  }
+
+  /**
+   * A read that has waited too long for its turn is refused. Were it served, the queue could grow
+   * until every caller had given up and asked again before its turn came, and never shrink.
+   */
+  private <R> CompletableFuture<R> answerInTurn(
+      Message request, Function<Desk, R> serve, Function<Refusal, R> refuse) {
+    var wait = TimeLimit.fromNow(environment);
+    return answer(
+        request,
+        reading,
+        desk ->
+            inTurn(
+                () ->
+                    wait.hasPassed() ? refuse.apply(Refusals.WAITED_TOO_LONG) : serve.apply(desk)),
+        refuse);
   }
 
   private <R> CompletableFuture<R> answer(

@@ -10,6 +10,7 @@ final class Refusals {
   static final Refusal OUTSIDE = of(Reason.NOT_SERVING, "the row is outside the shard", 50);
   static final Refusal BUSY = of(Reason.OVERLOADED, "too many requests are in flight", 20);
   static final Refusal OUT_OF_TIME = of(Reason.OVERLOADED, "batches are taking too long", 20);
+  static final Refusal WAITED_TOO_LONG = of(Reason.OVERLOADED, "reads are queueing up", 20);
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);

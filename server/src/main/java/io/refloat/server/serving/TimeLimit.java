@@ -18,6 +18,10 @@ record TimeLimit(Environment environment, long arrivedNanos) {
 
   /** Whether to begin a batch's item. The first always is, so that each request gets somewhere. */
   boolean allows(int index) {
-    return index == 0 || environment.nanos() - arrivedNanos < LIMIT_NANOS;
+    return index == 0 || !hasPassed();
+  }
+
+  boolean hasPassed() {
+    return environment.nanos() - arrivedNanos >= LIMIT_NANOS;
   }
 }

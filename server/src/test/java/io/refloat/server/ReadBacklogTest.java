@@ -1,0 +1,43 @@
+package io.refloat.server;
+
+import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What clients have saved up during an outage arrives all at once. */
+class ReadBacklogTest {
+  private static final Duration CLIENTS_TIMEOUT = Duration.ofSeconds(5);
+
+  @Test
+  void readsThatWouldOutlastTheirCallersAreRefusedRatherThanServedToNobody() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          server.put(shard, "r", "v");
+          // Too slow to keep a lease, so that every read waits for an append.
+          var slowly = new Fate.Succeed(ofMillis(250), ofMillis(250));
+          server.storage().inject(Faults.on(Call.APPEND, "", slowly));
+          bed.sleep(Duration.ofSeconds(2));
+          Duration sent = bed.simulation.elapsed();
+
+          var scans = Stream.generate(() -> server.scanLater(shard)).limit(3_000).toList();
+          List<ScanReply> replies = scans.stream().map(CompletableFuture::join).toList();
+
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(CLIENTS_TIMEOUT);
+          assertThat(replies)
+              .anyMatch(reply -> reply.getRowsCount() == 1)
+              .allMatch(it -> it.getRowsCount() == 1 || it.getRefusal().getReason() == OVERLOADED);
+          assertThat(server.rowsOf(shard)).containsExactly("r");
+        });
+  }
+}
