@@ -4,6 +4,7 @@ import io.refloat.fileservice.catalog.CatalogNode;
 import io.refloat.fileservice.catalog.CatalogSettings;
 import io.refloat.protocol.GrpcNetwork;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,12 +34,20 @@ final class CatalogCommand extends NodeCommand {
       description = "The changes between two snapshots (${DEFAULT-VALUE}).")
   private int snapshotEvery = CatalogSettings.USUAL_SNAPSHOT_EVERY;
 
+  @Option(
+      names = "--replace-after",
+      paramLabel = "TIME",
+      description =
+          "How long a file node is dead before its copies are made elsewhere. Default: 60s.")
+  private Duration replaceAfter = CatalogSettings.USUAL_REPLACE_AFTER;
+
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
     process.own(
         CatalogNode.start(
             new CatalogSettings(advertised(), catalog.members, dataDir)
                 .withListen(listen)
-                .withSnapshotEvery(snapshotEvery)));
+                .withSnapshotEvery(snapshotEvery)
+                .withReplaceAfter(replaceAfter)));
   }
 }

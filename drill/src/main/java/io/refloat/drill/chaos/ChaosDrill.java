@@ -28,7 +28,7 @@ public record ChaosDrill(Duration length) implements Drill {
 
   /**
    * Small JVMs that start quickly, so that several drills can share a machine, and limits so low
-   * that flushes, compactions, snapshots and trimming happen all the time.
+   * that flushes, compactions, snapshots, trimming and repair happen all the time.
    */
   private static final Tuning TUNING =
       Tuning.DEFAULTS
@@ -40,7 +40,8 @@ public record ChaosDrill(Duration length) implements Drill {
               "--flush-log-mb=8",
               "--flush-age-s=4")
           .withArguments(node -> node.role() == Role.COORDINATOR, "--snapshot-every=300")
-          .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
+          .withArguments(
+              node -> node.role() == Role.CATALOG, "--snapshot-every=500", "--replace-after=8s");
 
   public ChaosDrill {
     if (!length.isPositive()) {

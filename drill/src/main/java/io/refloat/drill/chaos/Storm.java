@@ -61,10 +61,10 @@ final class Storm {
     Canaries canaries = load.plantCanaries(load.shards().stream().map(Load::rowsOf).toList());
     long end = load.now() + length.toNanos();
     while (load.now() < end && run.violations().isEmpty()) {
-      pass(LONGEST_AMBUSH, ambush());
-      strike(parts.dice().fault(weakDisks));
       pass(parts.dice().between(SHORTEST_GAP, LONGEST_GAP), () -> false);
       pass(length, () -> parts.troubles().inForce().size() < MOST_AT_ONCE);
+      pass(LONGEST_AMBUSH, ambush());
+      strike(parts.dice().fault(weakDisks));
     }
     while (!damage.leavesEnoughToServe()) {
       end(endings.remove().fault());

@@ -24,6 +24,7 @@ public record CatalogSettings(
     int snapshotEvery,
     Duration replaceAfter) {
   public static final int USUAL_SNAPSHOT_EVERY = 100_000;
+  public static final Duration USUAL_REPLACE_AFTER = Duration.ofMinutes(1);
 
   public CatalogSettings {
     members = List.copyOf(members);
@@ -43,7 +44,7 @@ public record CatalogSettings(
   }
 
   public CatalogSettings(Address address, List<Address> members, Path directory) {
-    this(address, address, members, directory, USUAL_SNAPSHOT_EVERY, Duration.ofMinutes(1));
+    this(address, address, members, directory, USUAL_SNAPSHOT_EVERY, USUAL_REPLACE_AFTER);
   }
 
   public CatalogSettings withListen(Address other) {
