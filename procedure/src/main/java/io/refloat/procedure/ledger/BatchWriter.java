@@ -21,6 +21,11 @@ public final class BatchWriter<C> {
     this.changes = changes;
   }
 
+  /** A batch of no records. */
+  public static byte[] empty(long clock) {
+    return new Encoder().int64(clock).int32(0).take();
+  }
+
   public void add(Transition transition) {
     TransitionFormat.write(transition, out);
   }

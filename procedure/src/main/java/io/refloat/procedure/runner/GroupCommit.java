@@ -3,20 +3,25 @@ package io.refloat.procedure.runner;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.procedure.core.Batch;
+import io.refloat.procedure.ledger.BatchWriter;
+import io.refloat.procedure.ledger.Ledger;
 import io.refloat.procedure.log.Entry;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches on their way to the log, for the core's thread. Only a few are under way at once, so
- * the busier the core or the slower the log, the more records share an append.
+ * The batches on their way to the log, for the core's thread and its {@link Pacemaker}. Only a few
+ * are under way at once, so the busier the core or the slower the log, the more records share an
+ * append.
  */
 final class GroupCommit<E> {
   private static final int MAX_APPENDS = 4;
@@ -26,9 +31,16 @@ final class GroupCommit<E> {
   private final LogWriter log;
   private final String writerName;
   private final Signal onAnswer;
-  private final Deque<Append<E>> appends = new ArrayDeque<>();
+  private final Ledger<?, ?, E> ledger;
+
+  /** Held to add to the queue and to count it. Only the core's thread takes from it. */
+  private final ReentrantLock appending = new ReentrantLock();
+
+  private final Deque<Append<E>> appends = new ConcurrentLinkedDeque<>();
   private long nextIndex;
-  private long lastSentAt;
+  private volatile long lastSentAt;
+  private volatile long coreLastSentAt;
+  private long loggedClock;
 
   private record Append<E>(Batch<E> batch, long sentAt, CompletableFuture<Long> answer) {}
 
@@ -38,6 +50,10 @@ final class GroupCommit<E> {
     this.writerName = context.settings().name();
     this.onAnswer = onAnswer;
     this.nextIndex = claim.index();
+    this.ledger = claim.ledger();
+    this.loggedClock = ledger.clock();
+    this.lastSentAt = environment.nanos();
+    this.coreLastSentAt = lastSentAt;
   }
 
   boolean hasRoom() {
@@ -52,18 +68,43 @@ final class GroupCommit<E> {
     return environment.since(lastSentAt);
   }
 
+  Duration sinceCoreAppended() {
+    return environment.since(coreLastSentAt);
+  }
+
   /** The number of entries, in all logs, that are known to be durable. */
   long durableIndex() {
-    return nextIndex - appends.size();
+    appending.lock();
+    try {
+      return nextIndex - appends.size();
+    } finally {
+      appending.unlock();
+    }
   }
 
   /** Appends even a batch of no records: its success is what shows that we are still active. */
   void append(Batch<E> batch) {
-    byte[] entry = new Entry(nextIndex++, writerName, ByteBuffer.wrap(batch.bytes())).encode();
-    lastSentAt = environment.nanos();
-    CompletableFuture<Long> answer = log.append(entry);
-    appends.addLast(new Append<>(batch, lastSentAt, answer));
-    answer.whenComplete((_, _) -> onAnswer.raise());
+    appending.lock();
+    try {
+      send(batch);
+      coreLastSentAt = lastSentAt;
+      loggedClock = ledger.clock();
+    } finally {
+      appending.unlock();
+    }
+  }
+
+  /** Appends no records and no news of the clock, unless the log has yet to answer. */
+  void appendHeartbeat() {
+    appending.lock();
+    try {
+      Append<E> last = appends.peekLast();
+      if (last == null || last.answer().isDone()) {
+        send(new Batch<>(BatchWriter.empty(loggedClock), 0, List.of(), List.of()));
+      }
+    } finally {
+      appending.unlock();
+    }
   }
 
   /**
@@ -90,5 +131,14 @@ final class GroupCommit<E> {
           : new StorageException(Reason.UNAVAILABLE, cause.toString(), cause);
     }
     return appends.removeFirst().batch();
+  }
+
+  private void send(Batch<E> batch) {
+    byte[] entry = new Entry(nextIndex, writerName, ByteBuffer.wrap(batch.bytes())).encode();
+    lastSentAt = environment.nanos();
+    CompletableFuture<Long> answer = log.append(entry);
+    nextIndex++;
+    appends.addLast(new Append<>(batch, lastSentAt, answer));
+    answer.whenComplete((_, _) -> onAnswer.raise());
   }
 }

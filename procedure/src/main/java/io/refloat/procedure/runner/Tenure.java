@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The core's thread, for as long as one generation is active. Heartbeats come from this thread too,
- * so a core that hangs is replaced like one that died.
+ * or for a limited time from its {@link Pacemaker}, so a core that hangs is replaced.
  */
 final class Tenure<S, C, E> {
   private static final Logger log = LoggerFactory.getLogger(Tenure.class);
@@ -71,7 +71,7 @@ final class Tenure<S, C, E> {
   private String serve(
       Core<S, C, E> core, Snapshotter<S, C, E> snapshotter, Consumer<Engine<S, C, E>> onActive)
       throws InterruptedException {
-    try {
+    try (var _ = new Pacemaker(context, commits)) {
       core.setTime(clock(), environment.wallMicros());
       core.begin();
       // Not before: while a log is empty, standbys grow more patient with each claim that fails.

@@ -19,6 +19,7 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -52,6 +53,43 @@ class TakeoverTest {
 
           assertThat(standbys).filteredOn(Member::isActive).hasSize(1);
           assertThat(standbys).extracting(Member::generation).containsOnly(2L);
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCoreThatTakesOneLongTurnIsNotReplaced(long seed) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member first = fleet.startActive("a");
+          Member standby = fleet.startStandby("b");
+          var turnEnds = new CompletableFuture<String>();
+          first.node().after(ofSeconds(15), () -> turnEnds.complete("slow"));
+
+          first.transact(transaction -> noting(turnEnds.join()).apply(transaction));
+          fleet.pass(ofSeconds(5));
+          assertThat(standby.generation()).isEqualTo(1);
+
+          first.node().kill();
+          assertThat(standby.notes()).containsExactly("by a", "slow");
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCoreThatHangsIsReplaced(long seed) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member first = fleet.startActive("a");
+          Member standby = fleet.startStandby("b");
+
+          first.runner().engine().post(_ -> new CompletableFuture<>().join());
+
+          simulation.await("a takeover", ofSeconds(22), standby::isActive);
         });
   }
 
