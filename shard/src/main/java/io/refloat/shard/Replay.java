@@ -96,7 +96,7 @@ final class Replay {
   }
 
   private Begun begin(LogPiece piece) {
-    FileReader file = context.storage().openFile(piece.path());
+    FileReader file = context.pieceFiles().open(piece.path());
     long end = piece.offset() + piece.bytes();
     if (piece.offset() < 0 || end < piece.offset() || end > file.length()) {
       throw new CorruptDataException("it lies outside its file");

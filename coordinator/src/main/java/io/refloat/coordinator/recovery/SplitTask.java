@@ -21,16 +21,21 @@ import java.util.Set;
 final class SplitTask {
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(10), Duration.ofSeconds(2));
 
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(3);
+  private static final long SLOWEST_BYTES_PER_SECOND = 2 << 20;
+
   /** A log that is being split, and what its tasks share. */
   static final class Job {
     final Incarnation dead;
     final List<UnflushedEpoch> epochs;
+    final int tasks;
     int tasksLeft;
     long slowestTaskNanos;
 
     Job(Incarnation dead, List<UnflushedEpoch> epochs, int tasks) {
       this.dead = dead;
       this.epochs = epochs;
+      this.tasks = tasks;
       this.tasksLeft = tasks;
     }
   }
@@ -54,6 +59,18 @@ final class SplitTask {
     failedOn.add(attempt.splitter());
     failures++;
     failedNanos = nowNanos;
+  }
+
+  /**
+   * How long an attempt may take before another is started beside it. Once most of its fellows have
+   * ended, they are the measure. Until then all may be slow for the same reason, and a second
+   * attempt at each would only make that worse.
+   */
+  Duration patience() {
+    boolean mostHaveEnded = 2 * job.tasksLeft <= job.tasks;
+    long measured = Math.max(LEAST_PATIENCE.toNanos(), 2 * job.slowestTaskNanos);
+    long allowance = mostHaveEnded ? 0 : span.bytes() / SLOWEST_BYTES_PER_SECOND;
+    return Duration.ofNanos(measured).plusSeconds(allowance);
   }
 
   boolean isBackingOff(long nowNanos) {

@@ -21,7 +21,6 @@ import io.refloat.protocol.control.SplitLogReply;
 import io.refloat.protocol.control.UnflushedEpoch;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FencedLog.Span;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,10 +45,9 @@ public final class Splitters {
   private static final int TASKS_PER_SERVER = 3;
 
   private static final int MOST_ATTEMPTS_AT_ONCE = 3;
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** An attempt has stalled when it has taken this long, and twice as long as any that ended. */
-  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(3);
+  /** Giving an attempt up throws its work away, so it comes long after it has been overtaken. */
+  private static final int PATIENCES_BEFORE_GIVING_UP = 10;
 
   private final Term term;
   private final FailureDetector detector;
@@ -114,7 +112,7 @@ public final class Splitters {
   private boolean hasStalled(SplitTask task) {
     List<Attempt> alive =
         task.running.stream().filter(attempt -> !detector.isSuspect(attempt.splitter())).toList();
-    long patience = Math.max(LEAST_PATIENCE.toNanos(), 2 * task.job.slowestTaskNanos);
+    long patience = task.patience().toNanos();
     return alive.isEmpty()
         || (alive.size() < MOST_ATTEMPTS_AT_ONCE
             && term.nanos() - alive.getLast().startedNanos() > patience * alive.size());
@@ -153,7 +151,7 @@ public final class Splitters {
         splitter,
         HostingGrpc.getSplitLogMethod(),
         task.request(term.addressee(splitter.incarnation()), attempt),
-        TIMEOUT.multipliedBy(task.running.size()),
+        task.patience().multipliedBy((long) PATIENCES_BEFORE_GIVING_UP * task.running.size()),
         (transaction, answer) -> answered(transaction, task, attempt, answer));
   }
 
