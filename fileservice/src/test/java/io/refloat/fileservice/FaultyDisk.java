@@ -7,11 +7,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A real disk that can be made to hang, fill up or fail its syncs. */
 public final class FaultyDisk implements Disk {
   private final AtomicInteger syncs = new AtomicInteger();
   private final AtomicInteger hanging = new AtomicInteger();
+  private final AtomicLong written = new AtomicLong();
   private volatile CountDownLatch awake = new CountDownLatch(0);
   private volatile boolean full;
   private volatile boolean failingSyncs;
@@ -39,6 +41,10 @@ public final class FaultyDisk implements Disk {
     return syncs.get();
   }
 
+  public long bytesWritten() {
+    return written.get();
+  }
+
   /** How many calls are waiting for {@link #heal}. */
   public int hanging() {
     return hanging.get();
@@ -57,7 +63,9 @@ public final class FaultyDisk implements Disk {
       Disk.super.write(file, bytes.limit(bytes.limit() / 2), offset);
       throw new IOException("No space left on device");
     }
-    return Disk.super.write(file, bytes, offset);
+    int count = Disk.super.write(file, bytes, offset);
+    written.addAndGet(count);
+    return count;
   }
 
   @Override

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A file node in this process, with a real socket and disk, and the ways in which it can fail. */
 public final class LocalNode implements AutoCloseable {
+  public static final Address ANY_PORT = new Address("127.0.0.1", 0);
+
   private final FileNodeSettings settings;
   private final FaultyDisk disk = new FaultyDisk();
   private @Nullable FileNode running;
@@ -28,8 +30,12 @@ public final class LocalNode implements AutoCloseable {
   private Address address;
 
   public LocalNode(String name, String rack, Path folder, List<Address> catalog) {
-    address = new Address("127.0.0.1", 0);
-    settings = new FileNodeSettings(name, rack, address, folder, catalog);
+    this(new FileNodeSettings(name, rack, ANY_PORT, folder, catalog));
+  }
+
+  public LocalNode(FileNodeSettings settings) {
+    this.settings = settings;
+    address = settings.listen();
     start();
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * so futures complete in order.
  */
 final class AppendQueue {
-  private static final int MAX_BYTES = 16 << 20;
+  static final int MAX_BYTES = 16 << 20;
 
   /** What an entry costs beyond its bytes, so that empty ones are bounded too. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;

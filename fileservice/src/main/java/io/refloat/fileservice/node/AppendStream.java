@@ -201,7 +201,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
   }
 
   private void sync(Target to) throws IOException {
-    to.file.sync();
+    host.store().sync(to.segment, to.file);
     if (syncedLength == 0 && !to.copy.forLog()) {
       host.folder().syncName(to.segment);
     }

@@ -41,7 +41,7 @@ import java.util.function.Function;
  */
 final class CopiesService implements AutoCloseable {
   /** Also the bound on files held open. */
-  private static final int MAX_STREAMS = 2048;
+  static final int MAX_STREAMS = 2048;
 
   private static final int MAX_FOLLOW_MILLIS = 5_000;
 

@@ -13,6 +13,8 @@ final class CopyFile implements AutoCloseable {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
 
+  private static final int SECTOR_BYTES = 512;
+
   private final Disk disk;
   private final SegmentId segment;
   private final FileChannel channel;
@@ -68,12 +70,27 @@ final class CopyFile implements AutoCloseable {
     }
   }
 
+  /** Writes the valid frames over themselves, so that the next sync has to store them. */
+  void rewrite() throws IOException {
+    for (FrameRange done = FrameRange.EMPTY; ; ) {
+      Frames more = read(done.length(), Long.MAX_VALUE, TRANSFER_BYTES, done.nextNumber());
+      if (more.range().isEmpty()) {
+        return;
+      }
+      write(done.length(), more);
+      done = done.plus(more.range());
+    }
+  }
+
   /**
-   * Whether a good frame follows the bad one at {@code offset}, which a torn tail cannot explain.
+   * Whether the bad frame at {@code offset} is more than a power cut can explain: a good frame
+   * follows it, and it has no blank sector, such as one that was stored out of order would leave.
    */
-  boolean continuesPast(long offset) throws IOException {
+  boolean isDamagedAt(long offset) throws IOException {
     int size = Frames.sizeAt(bytesAt(offset, Frames.HEADER_BYTES), 0);
-    return size > 0 && !read(offset + size, Long.MAX_VALUE, 0, Frames.ANY_NUMBER).range().isEmpty();
+    return size > 0
+        && !read(offset + size, Long.MAX_VALUE, 0, Frames.ANY_NUMBER).range().isEmpty()
+        && !hasBlankSector(offset, bytesAt(offset, size));
   }
 
   @Override
@@ -92,6 +109,21 @@ final class CopyFile implements AutoCloseable {
       at += read;
     }
     return bytes.limit(at);
+  }
+
+  /** Whether {@code bytes}, which lie at {@code offset}, have only zeros in any one sector. */
+  private static boolean hasBlankSector(long offset, ByteBuffer bytes) {
+    boolean blank = true;
+    for (int at = 0; at < bytes.limit(); at++) {
+      blank &= bytes.get(at) == 0;
+      if ((offset + at + 1) % SECTOR_BYTES == 0 || at + 1 == bytes.limit()) {
+        if (blank) {
+          return true;
+        }
+        blank = true;
+      }
+    }
+    return false;
   }
 
   private static ByteBuffer transferAt(ByteBuffer bytes, int at) {

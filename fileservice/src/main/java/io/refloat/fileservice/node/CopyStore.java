@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -31,6 +32,7 @@ final class CopyStore {
   private final RandomGenerator tokens = new SecureRandom();
   private final Map<SegmentId, LiveCopy> live = new ConcurrentHashMap<>();
   private final Map<SegmentId, Long> damagedAt = new ConcurrentHashMap<>();
+  private final Set<SegmentId> syncFailed = ConcurrentHashMap.newKeySet();
   private volatile long shunnedUntilNanos;
 
   CopyStore(Environment environment, CopyFolder folder) {
@@ -80,10 +82,33 @@ final class CopyStore {
   Survey survey(SegmentId segment) throws IOException {
     try (CopyFile file = folder.open(segment)) {
       FrameRange valid = file.scan(Long.MAX_VALUE, bytes -> {});
-      file.sync();
-      folder.syncName(segment);
-      return new Survey(valid, file.continuesPast(valid.length()));
+      makeDurable(segment, file);
+      return new Survey(valid, file.isDamagedAt(valid.length()));
     }
+  }
+
+  /** Syncs a copy, and remembers if that fails. */
+  void sync(SegmentId segment, CopyFile file) throws IOException {
+    try {
+      file.sync();
+    } catch (IOException e) {
+      syncFailed.add(segment);
+      throw e;
+    }
+  }
+
+  /**
+   * Makes durable all that can be read of a copy. A failed sync leaves pages that read well, are
+   * not on the disk, and are skipped by every later sync unless they are written again.
+   */
+  void makeDurable(SegmentId segment, CopyFile file) throws IOException {
+    sync(segment, file);
+    if (syncFailed.contains(segment)) {
+      file.rewrite();
+      file.sync();
+      syncFailed.remove(segment);
+    }
+    folder.syncName(segment);
   }
 
   /**
@@ -124,6 +149,7 @@ final class CopyStore {
   void delete(SegmentId segment) throws IOException {
     forget(segment);
     folder.delete(segment);
+    syncFailed.remove(segment);
     damagedAt.remove(segment);
   }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * thread keeps its carrier while it waits for a file.
  */
 final class DiskThreads implements Executor, AutoCloseable {
-  private static final int MAX_WAITING_CALLS = 4096;
+  static final int MAX_WAITING_CALLS = 4096;
 
   private final ThreadPoolExecutor pool;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALLS);

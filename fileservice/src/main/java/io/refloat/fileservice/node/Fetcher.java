@@ -64,10 +64,12 @@ final class Fetcher {
       throw Refusals.unavailable("segment " + segment + " is being fetched already");
     }
     try {
+      // Else a slow writer could take the copy past this length, and a rival sealer count on that.
+      store.live(segment).ifPresent(LiveCopy::revoke);
       if (!holds(segment, request.getLength(), pace)) {
         download(segment, request, pace);
-        store.forget(segment);
         folder.adoptDraft(segment);
+        store.forget(segment);
       }
       store.markSound(segment);
     } finally {
@@ -111,8 +113,7 @@ final class Fetcher {
       if (file.size() < length || file.scan(length, pace).length() < length) {
         return false;
       }
-      file.sync();
-      folder.syncName(segment);
+      store.makeDurable(segment, file);
       return true;
     } catch (IOException e) {
       return false; // missing, or on a bad part of the disk

@@ -3,14 +3,17 @@ package io.refloat.fileservice.client;
 import static io.refloat.storage.StorageException.Reason.CORRUPT;
 import static io.refloat.storage.StorageException.Reason.FENCED;
 import static io.refloat.storage.StorageException.Reason.UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
+import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -121,6 +124,36 @@ class FenceFaultsTest extends FaultScenario {
     service.catalog().startAll();
     assertFails(FENCED, () -> writer.append(entry(10)).join());
     assertFencesAt(service.connect(), 10);
+  }
+
+  /** Until a sync, a disk may store sectors in any order, and those that it has not are zeros. */
+  @Test
+  void aPowerCutThatLeavesAHoleInEveryCopysUnsyncedTailNeedsNoHuman() throws IOException {
+    LocalFileService service = start(3, 1);
+    FileService writersClient = service.connect();
+    append(writersClient.createLog(PATH), 0, 5);
+    Segment segment = current(service);
+    byte[] large = "x".repeat(3000).getBytes(UTF_8);
+    ByteBuffer tail =
+        Frames.encode(idOf(segment), 5, List.of(ByteBuffer.wrap(large), ByteBuffer.wrap(entry(6))))
+            .bytes();
+    service.catalog().stopAll();
+    writersClient.close();
+    service.nodes().forEach(LocalNode::close);
+
+    for (LocalNode node : service.holders(segment)) {
+      node.alter(
+          idOf(segment),
+          synced -> {
+            var torn = ByteBuffer.allocate(synced.length + tail.limit());
+            return torn.put(synced).put(tail.duplicate()).put(1024, new byte[512]).array();
+          });
+    }
+    service.catalog().startAll();
+    service.nodes().forEach(LocalNode::start);
+    service.awaitNodes();
+
+    assertFencesAt(service.connect(), 5);
   }
 
   /** Writes a log whose writer then dies, and returns the open segment that it leaves. */

@@ -15,6 +15,7 @@ import io.refloat.storage.LogWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +157,28 @@ class LogWriterFaultsTest extends FaultScenario {
     service.catalog().startAll();
     append(writer, 11, 20);
     assertFencesAt(service.connect(), 20);
+  }
+
+  @Test
+  void appendsBlockOnceTooMuchIsUnacknowledgedAndGoOnWhenTheDisksDo() {
+    LocalFileService service = start(3, 1);
+    LogWriter writer = service.connect().createLog(PATH);
+    var entry = new byte[1 << 20];
+    int allowed = AppendQueue.MAX_BYTES / entry.length;
+    var accepted = new CopyOnWriteArrayList<CompletableFuture<Long>>();
+    service.nodes().forEach(node -> node.disk().hang());
+
+    Thread appending =
+        Thread.startVirtualThread(
+            () -> IntStream.range(0, allowed + 2).forEach(_ -> accepted.add(writer.append(entry))));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> accepted.size() >= allowed && appending.getState() != Thread.State.RUNNABLE);
+    assertThat(accepted).hasSize(allowed).noneMatch(CompletableFuture::isDone);
+    service.nodes().forEach(node -> node.disk().heal());
+
+    await().atMost(PATIENCE).until(() -> !appending.isAlive());
+    assertThat(accepted.getLast()).succeedsWithin(PATIENCE).isEqualTo(allowed + 1L);
   }
 
   private static long sealedSegments(LocalFileService service) {

@@ -122,6 +122,28 @@ class FileNodeTest {
     assertSays(calls.revoke(token), Standing.WITNESS, 1);
   }
 
+  /**
+   * Linux marks pages clean when their sync fails, so a second sync succeeds and stores nothing.
+   */
+  @Test
+  void bytesWhoseSyncFailedAreWrittenAgainBeforeAnyoneCountsOnThem() throws Throwable {
+    for (ThrowingCallable countOn :
+        List.<ThrowingCallable>of(() -> calls.fetch(2), () -> calls.revoke(0))) {
+      NodeCalls.Stream stream = calls.open(calls.create());
+      stream.append(calls.frames(0, 1));
+      node.disk().failSyncs();
+      assertRefused(Code.UNAVAILABLE, () -> stream.append(calls.frames(1, 2)));
+      node.disk().heal();
+      long before = node.disk().bytesWritten();
+
+      countOn.call();
+
+      assertThat(node.disk().bytesWritten() - before).isEqualTo(2 * FRAME_BYTES);
+      assertThat(calls.read(0, 2 * FRAME_BYTES, 1 << 20)).isEqualTo(calls.frames(0, 2));
+      calls.delete(0);
+    }
+  }
+
   @Test
   void aFullDiskIsNeverAcknowledgedAndLeavesATornTail() throws Exception {
     long token = calls.create();
@@ -230,6 +252,27 @@ class FileNodeTest {
       calls.fetch(6, b, c);
       calls.fetch(3, c);
       assertThat(calls.read(0, 6 * FRAME_BYTES, 1 << 20)).isEqualTo(calls.frames(0, 6));
+    }
+  }
+
+  /** A rival sealer would be told of the longer copy, and list this node as having all of it. */
+  @Test
+  void aCopyCannotGrowBehindAFetchThatIsAboutToReplaceIt() throws Exception {
+    try (LocalNode source = startNode("b")) {
+      new NodeCalls(network, source, SEGMENT).fill(2);
+      long token = calls.create();
+      NodeCalls.Stream lagging = calls.open(token);
+      lagging.append(calls.frames(0, 1));
+      source.disk().hang();
+      var fetched = calls.begin(calls.fetchOf(2, source));
+      await().atMost(PATIENCE).until(() -> source.disk().hanging() > 0);
+
+      var _ = catchThrowable(() -> lagging.append(calls.frames(1, 3)));
+      long toldToRival = calls.revoke(token).getExtent().getLength();
+      source.disk().heal();
+
+      assertThat(fetched).succeedsWithin(PATIENCE);
+      assertThat(node.sizeOf(SEGMENT)).isGreaterThanOrEqualTo(toldToRival);
     }
   }
 

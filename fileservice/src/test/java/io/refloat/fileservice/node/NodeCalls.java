@@ -1,5 +1,7 @@
 package io.refloat.fileservice.node;
 
+import static io.refloat.fileservice.LocalFileService.PATIENCE;
+
 import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -12,6 +14,7 @@ import io.refloat.protocol.files.AppendRequest;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.CreateRequest;
 import io.refloat.protocol.files.DeleteCopiesRequest;
+import io.refloat.protocol.files.FetchReply;
 import io.refloat.protocol.files.FetchRequest;
 import io.refloat.protocol.files.InventoryReply;
 import io.refloat.protocol.files.InventoryRequest;
@@ -22,6 +25,7 @@ import io.refloat.protocol.files.Source;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The calls about one segment to one node, made by hand. Frame {@code n} is always the same. */
 record NodeCalls(GrpcNetwork network, LocalNode node, SegmentId segment) {
@@ -89,6 +93,15 @@ record NodeCalls(GrpcNetwork network, LocalNode node, SegmentId segment) {
   }
 
   void fetch(int frames, LocalNode... sources) throws StatusException {
+    stub().fetch(fetchOf(frames, sources).build());
+  }
+
+  /** Begins a fetch, and does not wait for it. */
+  CompletableFuture<FetchReply> begin(FetchRequest.Builder fetch) {
+    return network.call(node.address(), CopiesGrpc.getFetchMethod(), fetch.build(), PATIENCE);
+  }
+
+  FetchRequest.Builder fetchOf(int frames, LocalNode... sources) {
     var request =
         FetchRequest.newBuilder()
             .setNode(node.name())
@@ -98,7 +111,7 @@ record NodeCalls(GrpcNetwork network, LocalNode node, SegmentId segment) {
       request.addSources(
           Source.newBuilder().setNode(source.name()).setAddress(source.address().toString()));
     }
-    stub().fetch(request.build());
+    return request;
   }
 
   /** The page of the inventory that would show the segment. */

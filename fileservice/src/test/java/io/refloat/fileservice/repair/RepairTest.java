@@ -22,6 +22,7 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +102,24 @@ class RepairTest {
             assertThat(read(service.connect(), FILE)).isEqualTo(CONTENT);
             assertThat(corrupted.save()).containsAllEntriesOf(whole);
           });
+    }
+  }
+
+  /** The size is right, so no inventory shows it: only the scrubber can. */
+  @Test
+  void aFlippedBitThatNobodyReadsIsFoundAndMended() throws IOException {
+    try (var service = service(1, 3, 1)) {
+      SegmentId id = SegmentId.of(write(service, FILE).getId());
+      LocalNode corrupted = service.nodes().getFirst();
+      Map<Path, byte[]> whole = corrupted.save();
+
+      corrupted.flipBit(id, 5_000);
+
+      await()
+          .atMost(PATIENCE)
+          .ignoreException(NoSuchFileException.class) // a draft has been renamed
+          .untilAsserted(() -> assertThat(corrupted.save()).containsAllEntriesOf(whole));
+      assertThat(readOnlyFrom(corrupted, service, FILE)).isEqualTo(CONTENT);
     }
   }
 
