@@ -113,6 +113,7 @@ public final class MemberDisk implements AutoCloseable {
     draft.writeTerm(newTerm);
     Durably.sync(draft.files().resolve(".."));
     Durably.sync(draft.root());
+    Durably.sync(directory.resolve(".."));
     Durably.rename(draft.root(), folder(number + 1).root());
     number++;
     SnapshotFile snapshot = found.snapshot();

@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog.group;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.disk.LogNames;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.disk.Position;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
@@ -13,6 +14,7 @@ import io.refloat.fileservice.catalog.state.FrozenState;
 import io.refloat.protocol.files.group.Command;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ final class CatalogMachine extends BaseStateMachine {
 
   private final CatalogState state;
   private final RaftFolder folder;
+  private final LogNames logNames;
   private final int snapshotEvery;
   private final Environment environment;
   private final Runnable onLeadershipChange;
@@ -56,6 +59,7 @@ final class CatalogMachine extends BaseStateMachine {
     Position applied = found == null ? Position.NONE : found.last();
     this.state = found == null ? new CatalogState() : found.load();
     this.folder = disk.folder();
+    this.logNames = new LogNames(folder);
     this.snapshotEvery = snapshotEvery;
     this.environment = environment;
     this.onLeadershipChange = onLeadershipChange;
@@ -80,6 +84,9 @@ final class CatalogMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    if (transaction.getClientRequest() != null) {
+      syncLeadersLogNames(entry.getTerm());
+    }
     Command command = commandOf(entry);
     Message reply =
         command.getTerm() == entry.getTerm()
@@ -134,6 +141,15 @@ final class CatalogMachine extends BaseStateMachine {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while a snapshot was being written");
+    }
+  }
+
+  /** The leader's own log counts towards the majority. A failure stops Ratis, and we rejoin. */
+  private void syncLeadersLogNames(long term) {
+    try {
+      logNames.syncThrough(term);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

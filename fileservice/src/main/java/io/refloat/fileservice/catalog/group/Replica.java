@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.group;
 
+import io.refloat.fileservice.catalog.disk.LogNames;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.disk.Position;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
@@ -35,6 +36,7 @@ final class Replica implements AutoCloseable {
 
   private final Peers peers;
   private final RaftFolder folder;
+  private final LogNames logNames;
   private final CatalogMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -53,6 +55,7 @@ final class Replica implements AutoCloseable {
     List<Address> firstMembers = members.contains(peers.self()) ? members : List.of();
     this.peers = peers;
     this.folder = disk.folder();
+    this.logNames = new LogNames(folder);
     this.machine = machine;
     this.server =
         RaftServer.newBuilder()
@@ -122,10 +125,8 @@ final class Replica implements AutoCloseable {
     return inTurn(
         () -> {
           AppendEntriesReplyProto reply = server.appendEntries(request);
-          // Ratis acknowledges at once what it has been sent before, even if writing that failed.
-          if (reply.getServerReply().getSuccess()
-              && division.getRaftLog().getFlushIndex() < lastIndexOf(request)) {
-            failure.set(new IOException("entries that were accepted are not on disk"));
+          if (reply.getServerReply().getSuccess()) {
+            makeSureOf(lastIndexOf(request));
           }
           requireSound();
           return reply;
@@ -163,6 +164,19 @@ final class Replica implements AutoCloseable {
   public void close() throws IOException {
     server.close();
     machine.close();
+  }
+
+  /** Marks the log as failed unless it is durable up to {@code index}. */
+  private void makeSureOf(long index) {
+    try {
+      // Ratis acknowledges at once what it has been sent before, even if writing that failed.
+      if (division.getRaftLog().getFlushIndex() < index) {
+        throw new IOException("entries that were accepted are not on disk");
+      }
+      logNames.syncThrough(last().term());
+    } catch (IOException e) {
+      failure.set(e);
+    }
   }
 
   /** Ratis has no call to raise its term, but takes that of a candidate whom it turns down. */
