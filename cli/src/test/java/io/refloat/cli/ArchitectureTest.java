@@ -77,6 +77,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void theFileServicesPackagesFormNoCycle() {
+    slices().matching("io.refloat.fileservice.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
   void onlyOneClassBuildsChannelsAndServers() {
     noClasses()
         .that()

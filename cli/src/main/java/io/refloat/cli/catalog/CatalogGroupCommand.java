@@ -4,7 +4,7 @@ import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
@@ -23,6 +23,8 @@ import picocli.CommandLine.Parameters;
     footer = "refloat catalog status",
     subcommands = {CatalogGroupCommand.Status.class, CatalogGroupCommand.Replace.class})
 public final class CatalogGroupCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
   /** Does something with the catalog, and then shows its status. */
   abstract static class WithCatalog extends Subcommand {
     @Option(
@@ -39,7 +41,7 @@ public final class CatalogGroupCommand {
       try (var network = new GrpcNetwork()) {
         var catalog = new CatalogClient(network, Environment.system(), members());
         change(catalog);
-        Report report = Report.of(catalog.status(Duration.ofSeconds(10)));
+        Report report = Report.of(catalog.status(PATIENCE));
         output().result(report, report::text);
       }
     }
@@ -80,6 +82,14 @@ public final class CatalogGroupCommand {
 
     @Override
     void change(CatalogClient catalog) {
+      // The catalog cannot tell a mistyped OLD from the repeat of a replacement that is done.
+      List<String> members =
+          catalog.status(PATIENCE).getMembersList().stream()
+              .map(CatalogStatus.Member::getAddress)
+              .toList();
+      if (!members.contains(leaving.toString())) {
+        throw new CommandFailure(leaving + " is not a member; the members are " + members);
+      }
       output().progress("waiting for " + joining + " to catch up");
       catalog.replaceMember(leaving, joining, Duration.ofSeconds(30));
     }

@@ -4,7 +4,7 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.WaitTimes;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;

@@ -2,7 +2,7 @@ package io.refloat.drill.bench;
 
 import io.refloat.drill.Violations;
 import io.refloat.drill.WaitTimes;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CommitFileRequest;

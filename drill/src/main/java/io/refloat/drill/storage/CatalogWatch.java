@@ -1,7 +1,7 @@
 package io.refloat.drill.storage;
 
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;

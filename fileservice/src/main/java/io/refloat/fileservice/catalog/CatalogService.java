@@ -130,9 +130,11 @@ final class CatalogService {
   }
 
   private LocateReply locate() {
+    Leader leader = ready();
     return LocateReply.newBuilder()
         .setTerm(member.term())
-        .setLeading(ready() != null)
+        .setLeading(leader != null)
+        .setCatalog(leader == null ? 0 : leader.catalogId())
         .addAllMembers(member.roster().everyone().stream().map(Address::toString).toList())
         .build();
   }

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.catalog;
 
 import com.google.protobuf.MessageLite;
+import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
@@ -54,6 +55,10 @@ final class Leader implements AutoCloseable {
     return leadership.holds() && leadership.state().namespace().era() > 0;
   }
 
+  int catalogId() {
+    return leadership.state().namespace().firstEra();
+  }
+
   MessageLite write(Command.Builder command)
       throws InterruptedException, ExecutionException, TimeoutException {
     return environment.await(leadership.submit(command), PATIENCE);
@@ -67,6 +72,13 @@ final class Leader implements AutoCloseable {
   NodeHeartbeatReply heartbeat(NodeHeartbeat heartbeat)
       throws InterruptedException, ExecutionException, TimeoutException {
     NodeRecord node = Wire.from(heartbeat.getNode());
+    if (heartbeat.getCatalog() != catalogId()) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "file node %s belongs to catalog %d, and this is catalog %d"
+                  .formatted(node.name(), heartbeat.getCatalog(), catalogId()))
+          .asRuntimeException();
+    }
     environment.await(liveness.heard(node), PATIENCE);
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
     return NodeHeartbeatReply.getDefaultInstance();

@@ -1,7 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.EntryReply;

@@ -1,7 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.grpc.MethodDescriptor;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.files.AddSegmentsRequest;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.CatalogGrpc;

@@ -3,7 +3,7 @@ package io.refloat.fileservice.client;
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.CatalogGrpc;

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -30,21 +31,27 @@ final class CopyFolder implements AutoCloseable {
 
   private final Disk disk;
   private final Path copies;
+  private final Path identity;
   private final FileChannel lock;
 
   private CopyFolder(Disk disk, Path root, FileChannel lock) {
     this.disk = disk;
     this.copies = root.resolve("copies-v1");
+    this.identity = root.resolve("identity");
     this.lock = lock;
   }
 
   /** Takes the folder for this process alone, and clears away what a crash left half fetched. */
-  static CopyFolder open(Path root, Disk disk) throws IOException {
+  static CopyFolder open(Path root, String node, Disk disk) throws IOException {
     Files.createDirectories(root);
     var folder = new CopyFolder(disk, root, FileChannel.open(root.resolve("lock"), CREATE, WRITE));
     try {
       if (!folder.tryLock()) {
         throw new IOException("another file node is using it");
+      }
+      String owner = folder.identity().map(Identity::node).orElse(node);
+      if (!owner.equals(node)) {
+        throw new IOException("it belongs to file node " + owner + ", not " + node);
       }
       folder.makeBuckets();
       folder.deleteDrafts();
@@ -53,6 +60,22 @@ final class CopyFolder implements AutoCloseable {
       folder.close();
       throw e;
     }
+  }
+
+  /** Empty on a new disk, and on a bad one, which must not need a human. */
+  Optional<Identity> identity() {
+    try {
+      return Identity.decode(Files.readAllBytes(identity));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Durable on return. A write that is torn reads as none. */
+  void writeIdentity(Identity owner) throws IOException {
+    Files.write(identity, owner.encode());
+    sync(identity);
+    sync(identity.resolveSibling("."));
   }
 
   /** Makes an empty copy, which must be new. It is not durable before {@link #syncName}. */
@@ -80,7 +103,7 @@ final class CopyFolder implements AutoCloseable {
   }
 
   void syncName(SegmentId segment) throws IOException {
-    syncFolder(bucketOf(segment));
+    sync(bucketOf(segment));
   }
 
   /** Not durable: a copy that comes back is garbage again. */
@@ -131,9 +154,9 @@ final class CopyFolder implements AutoCloseable {
       Files.createDirectories(bucket(bucket));
     }
     Path root = copies.toAbsolutePath().resolve("..");
-    syncFolder(copies);
-    syncFolder(root);
-    syncFolder(root.resolve(".."));
+    sync(copies);
+    sync(root);
+    sync(root.resolve(".."));
   }
 
   private void deleteDrafts() throws IOException {
@@ -154,8 +177,8 @@ final class CopyFolder implements AutoCloseable {
     }
   }
 
-  private void syncFolder(Path folder) throws IOException {
-    try (var channel = FileChannel.open(folder, READ)) {
+  private void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path, READ)) {
       disk.sync(channel);
     }
   }

@@ -1,7 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
@@ -23,9 +23,9 @@ public final class FileNode implements AutoCloseable {
   private FileNode(FileNodeSettings settings, CopyFolder folder) {
     Environment environment = Environment.system();
     var store = new CopyStore(environment, folder);
-    var heartbeats =
-        new Heartbeats(
-            environment, new CatalogClient(network, environment, settings.catalog()), store);
+    int catalogId = folder.identity().map(Identity::catalog).orElse(CatalogClient.ANY_CATALOG);
+    var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId);
+    var heartbeats = new Heartbeats(environment, catalog, store, folder);
     var fetcher = new Fetcher(network, store, folder, settings.repairBytesPerSecond());
     this.folder = folder;
     scrubber =
@@ -55,7 +55,7 @@ public final class FileNode implements AutoCloseable {
 
   public static FileNode start(FileNodeSettings settings, Disk disk) {
     try {
-      return new FileNode(settings, CopyFolder.open(settings.folder(), disk));
+      return new FileNode(settings, CopyFolder.open(settings.folder(), settings.name(), disk));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the folder " + settings.folder() + ": " + e, e);
     }

@@ -1,13 +1,14 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.catalog.CatalogClient;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.NodeHeartbeat;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.storage.StorageException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,12 +28,16 @@ final class Heartbeats {
   private final Environment environment;
   private final CatalogClient catalog;
   private final CopyStore store;
+  private final CopyFolder folder;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
+  private boolean bound;
 
-  Heartbeats(Environment environment, CatalogClient catalog, CopyStore store) {
+  Heartbeats(Environment environment, CatalogClient catalog, CopyStore store, CopyFolder folder) {
     this.environment = environment;
     this.catalog = catalog;
     this.store = store;
+    this.folder = folder;
+    this.bound = folder.identity().isPresent();
   }
 
   void reportDamage(SegmentId segment, long validLength) {
@@ -59,10 +64,24 @@ final class Heartbeats {
         NodeHeartbeat.newBuilder().setNode(self.toBuilder().setWritable(store.isWritable()));
     reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
     try {
+      heartbeat.setCatalog(catalog.id(PATIENCE));
+      bindOnce(new Identity(self.getName(), heartbeat.getCatalog()));
       catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), PATIENCE);
       reports.forEach(unreported::remove);
     } catch (StorageException e) {
       log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());
+    }
+  }
+
+  /** Before the first heartbeat, and so before any copy. A full disk must still serve its reads. */
+  private void bindOnce(Identity identity) {
+    try {
+      if (!bound) {
+        folder.writeIdentity(identity);
+        bound = true;
+      }
+    } catch (IOException e) {
+      store.writeFailed(e);
     }
   }
 

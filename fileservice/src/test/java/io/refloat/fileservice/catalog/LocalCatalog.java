@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogGrpc;
@@ -83,6 +84,11 @@ public final class LocalCatalog implements AutoCloseable {
 
   public CatalogClient client() {
     return client;
+  }
+
+  /** One that belongs to no catalog yet. */
+  public CatalogClient newClient() {
+    return new CatalogClient(network, Environment.system(), members);
   }
 
   public Cables cables() {

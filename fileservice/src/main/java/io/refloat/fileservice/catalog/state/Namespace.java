@@ -57,6 +57,11 @@ public final class Namespace {
     return ids.era();
   }
 
+  /** Drawn at random when the catalog was new, and so also its id. */
+  public synchronized int firstEra() {
+    return ids.firstEra();
+  }
+
   public synchronized @Nullable Entry lookup(String path) {
     return entries.get(path);
   }
@@ -215,10 +220,6 @@ public final class Namespace {
     all.forEach(entry -> indexName(entry.getKey(), entry.getValue()));
     byId.join();
     dropped.forEach(id -> ids.dropped().put(id, true));
-  }
-
-  synchronized int firstEra() {
-    return ids.firstEra();
   }
 
   synchronized void freeze() {

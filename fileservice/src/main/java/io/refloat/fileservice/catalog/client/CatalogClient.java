@@ -1,4 +1,4 @@
-package io.refloat.fileservice.catalog;
+package io.refloat.fileservice.catalog.client;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -9,11 +9,13 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.CatalogStatusRequest;
+import io.refloat.protocol.files.LocateRequest;
 import io.refloat.protocol.files.ReplaceMemberRequest;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * sends the call again as soon as someone else does.
  */
 public final class CatalogClient {
+  /** In place of an id: the first catalog that answers. */
+  public static final int ANY_CATALOG = 0;
+
   private static final Duration SLOW = Duration.ofMillis(50);
   private static final Duration ONE_TRY = Duration.ofSeconds(3);
 
@@ -34,9 +39,14 @@ public final class CatalogClient {
 
   /** One of {@code members} that is still in the group is enough to find the rest. */
   public CatalogClient(Network network, Environment environment, List<Address> members) {
+    this(network, environment, members, ANY_CATALOG);
+  }
+
+  /** Uses only the catalog with this {@link #id}. */
+  public CatalogClient(Network network, Environment environment, List<Address> members, int id) {
     this.network = network;
     this.environment = environment;
-    this.finder = new LeaderFinder(network, environment, members);
+    this.finder = new LeaderFinder(network, environment, members, id);
   }
 
   /**
@@ -53,6 +63,14 @@ public final class CatalogClient {
       Thread.currentThread().interrupt();
       throw new StorageException(Reason.UNAVAILABLE, "interrupted while calling the catalog", e);
     }
+  }
+
+  /** What tells this catalog from every other. Waits for a leader, if it is not yet known. */
+  public int id(Duration patience) {
+    if (finder.catalog() == ANY_CATALOG) {
+      call(CatalogAdminGrpc.getLocateMethod(), LocateRequest.getDefaultInstance(), patience);
+    }
+    return finder.catalog();
   }
 
   /** The members, the file nodes and how much is left to repair. */
@@ -93,7 +111,12 @@ public final class CatalogClient {
         }
         finder.awaitLeader(SLOW);
       } while (hasTime());
-      String why = lastFailure == null ? "" : ": " + lastFailure.getMessage();
+      String why =
+          finder
+              .wrongCatalog()
+              .or(() -> Optional.ofNullable(lastFailure).map(Throwable::getMessage))
+              .map(reason -> ": " + reason)
+              .orElse("");
       throw new StorageException(
           Reason.UNAVAILABLE,
           "no leader of the catalog at " + finder.members() + " answered in time" + why,

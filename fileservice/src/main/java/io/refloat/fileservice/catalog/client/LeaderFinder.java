@@ -1,4 +1,4 @@
-package io.refloat.fileservice.catalog;
+package io.refloat.fileservice.catalog.client;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
@@ -11,14 +11,19 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A client's belief about who leads the catalog. It asks all members at once, so a silent one
- * delays nothing, and all of the client's calls share the one search.
+ * delays nothing, and all of the client's calls share the one search. It follows one catalog for
+ * life: any other would take our files for absent.
  */
 final class LeaderFinder {
+  private static final Logger log = LoggerFactory.getLogger(LeaderFinder.class);
   private static final Duration BETWEEN_SEARCHES = Duration.ofMillis(25);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -31,14 +36,17 @@ final class LeaderFinder {
   private final Set<Address> beingAsked = new HashSet<>();
   private final Set<Signal> waiting = new LinkedHashSet<>();
   private List<Address> learned = List.of();
+  private int catalog;
+  private @Nullable String wrongCatalog;
   private long term;
   private @Nullable Address leader;
   private long lastSearchNanos;
 
-  LeaderFinder(Network network, Environment environment, List<Address> seeds) {
+  LeaderFinder(Network network, Environment environment, List<Address> seeds, int catalog) {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("the address of at least one catalog member is needed");
     }
+    this.catalog = catalog;
     this.network = network;
     this.environment = environment;
     this.seeds = List.copyOf(seeds);
@@ -50,6 +58,16 @@ final class LeaderFinder {
     synchronized (this) {
       return leader;
     }
+  }
+
+  /** The catalog's id; unknown only if it was not given and no leader has been found. */
+  synchronized int catalog() {
+    return catalog;
+  }
+
+  /** What to tell the user, if another catalog has answered since ours last did. */
+  synchronized Optional<String> wrongCatalog() {
+    return Optional.ofNullable(wrongCatalog);
   }
 
   synchronized boolean knowsOtherThan(Address member) {
@@ -115,6 +133,10 @@ final class LeaderFinder {
 
   private synchronized void heard(Address member, @Nullable LocateReply reply) {
     beingAsked.remove(member);
+    if (reply != null && reply.getLeading() && !acceptsCatalog(member, reply.getCatalog())) {
+      doubt(member);
+      return;
+    }
     // A deposed leader may not know it yet, and is believed only for want of a better.
     if (reply == null || (reply.getTerm() < term && leader != null)) {
       return;
@@ -127,5 +149,21 @@ final class LeaderFinder {
       leader = member;
       waiting.forEach(Signal::raise);
     }
+  }
+
+  private synchronized boolean acceptsCatalog(Address member, int theirs) {
+    if (catalog == CatalogClient.ANY_CATALOG || catalog == theirs) {
+      catalog = theirs;
+      wrongCatalog = null;
+      return true;
+    }
+    if (wrongCatalog == null) {
+      wrongCatalog =
+          ("%s leads catalog %d, but this process belongs to catalog %d and will not use it. Correct"
+                  + " the catalog's addresses, or if it has lost all of its disks, restore them")
+              .formatted(member, theirs, catalog);
+      log.error("{}", wrongCatalog);
+    }
+    return false;
   }
 }

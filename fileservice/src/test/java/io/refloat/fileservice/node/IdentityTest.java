@@ -1,0 +1,100 @@
+package io.refloat.fileservice.node;
+
+import static io.refloat.fileservice.LocalFileService.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.fileservice.LocalFileService;
+import io.refloat.fileservice.LocalNode;
+import io.refloat.fileservice.catalog.LocalCatalog;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.NodeHeartbeat;
+import io.refloat.protocol.files.NodeInfo;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file node's folder belongs to one name in one catalog. */
+class IdentityTest {
+  private static final StoragePath FILE = new StoragePath("file");
+
+  @TempDir Path root;
+
+  /** The catalog would take every copy in it for a surplus one of that other node's. */
+  @Test
+  void aFolderIsRefusedUnderAnotherNodesName() {
+    try (var service = new LocalFileService(root, 2, 1)) {
+      service.nodes().forEach(LocalNode::close);
+
+      assertThatThrownBy(
+              () ->
+                  new LocalNode("node-1", "r", root.resolve("node-0"), service.catalog().members())
+                      .close())
+          .hasMessageContaining("it belongs to file node node-0, not node-1");
+    }
+  }
+
+  @Test
+  void aNodeThatIsPointedAtAnotherCatalogDoesNotJoinItAndLosesNothing() {
+    try (var service = new LocalFileService(root, 2, 1);
+        var other = LocalCatalog.started(root.resolve("other"), 1)) {
+      try (FileWriter writer = service.connect().createFile(FILE)) {
+        writer.write(ByteBuffer.allocate(1000));
+        writer.commit();
+      }
+      service.nodes().forEach(LocalNode::close);
+
+      try (var _ = new LocalNode("node-0", "r", root.resolve("node-0"), other.members());
+          var _ = new LocalNode("new", "r", root.resolve("new"), other.members())) {
+        Awaitility.await()
+            .atMost(PATIENCE)
+            .during(Duration.ofSeconds(1))
+            .until(() -> other.client().status(PATIENCE).getFileNodesCount() > 0);
+        assertThat(other.client().status(PATIENCE).getFileNodesList())
+            .extracting(NodeInfo::getName)
+            .containsExactly("new");
+      }
+
+      service.nodes().getFirst().start();
+      assertThat(service.connect().openFile(FILE).read(0, 1000).remaining()).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void aCatalogRefusesAHeartbeatThatIsMeantForAnother() {
+    try (var catalog = LocalCatalog.started(root, 1)) {
+      var heartbeat = NodeHeartbeat.newBuilder().setCatalog(catalog.client().id(PATIENCE) + 1);
+      heartbeat.getNodeBuilder().setName("node").setRack("rack").setAddress("host:1");
+
+      assertThat(
+              catalog.callAt(catalog.leader(), CatalogGrpc.getHeartbeatMethod(), heartbeat.build()))
+          .failsWithin(PATIENCE)
+          .withThrowableThat()
+          .withMessageContaining("belongs to catalog");
+      assertThat(catalog.client().status(PATIENCE).getFileNodesList()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDamagedIdentityIsWrittenAnewAndNeedsNoHuman() throws IOException {
+    try (var service = new LocalFileService(root, 1, 1)) {
+      Path identity = root.resolve("node-0").resolve("identity");
+      byte[] whole = Files.readAllBytes(identity);
+      byte[] damaged = whole.clone();
+      damaged[damaged.length - 2] ^= 1;
+      Files.write(identity, damaged);
+
+      service.nodes().getFirst().start();
+      service.awaitNodes();
+
+      assertThat(identity).hasBinaryContent(whole);
+    }
+  }
+}
