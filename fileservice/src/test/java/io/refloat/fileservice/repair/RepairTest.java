@@ -3,6 +3,7 @@ package io.refloat.fileservice.repair;
 import static io.refloat.fileservice.catalog.LocalCatalog.PATIENCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.LocalFileService;
@@ -22,6 +23,7 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -190,18 +192,35 @@ class RepairTest {
   }
 
   @Test
-  void aCatalogThatLostAllItsDisksDeletesNothing() throws IOException {
+  void aCatalogThatLostAllItsDisksIsRefusedDeletesNothingAndCanBeRestored() throws IOException {
     try (var service = service(1, 3, 1)) {
       write(service, FILE);
       LocalCatalog catalog = service.catalog();
+      Path disk = catalog.diskOf(catalog.members().getFirst());
 
       catalog.stopAll();
-      FileUtils.deleteFully(catalog.diskOf(catalog.members().getFirst()));
+      Files.move(disk, root.resolve("backup"));
+      catalog.startAll();
+      service.nodes().getFirst().start();
+
+      eventually(
+          () ->
+              assertThatThrownBy(() -> catalog.client().status(Duration.ofMillis(500)))
+                  .hasMessageContaining("this process belongs to catalog"));
+      await()
+          .during(Duration.ofSeconds(2))
+          .atMost(PATIENCE)
+          .until(() -> catalog.newClient().status(PATIENCE).getFileNodesCount() == 0);
+      assertThat(copiesOnDisks(service)).isEqualTo(3);
+
+      catalog.stopAll();
+      FileUtils.deleteFully(disk);
+      Files.move(root.resolve("backup"), disk);
       catalog.startAll();
       service.awaitNodes();
       awaitRepaired(service);
-
       assertThat(copiesOnDisks(service)).isEqualTo(3);
+      assertThat(read(service.connect(), FILE)).isEqualTo(CONTENT);
     }
   }
 
