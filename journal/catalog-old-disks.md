@@ -46,7 +46,7 @@ committed on a majority of this one, and so would have been heard of.
 *The first start* is the one case in which all answer, none is damaged, none has ever logged
 anything, and all were given the same list. Four wiped members and a silent fifth therefore wait.
 If every disk is wiped, nothing can tell that from a first start, and the catalog is empty. It begins
-at a random era, though, so it deletes none of the old copies, and logs an error about them.
+at a random era, though, which is also its id, so the file nodes refuse it (`storage-review.md`).
 
 *All lose power.* Starting members answer from their disks, so nobody waits for a leader. A torn tail
 is cut off. Damage in the middle of the open log file is cut off too, which makes it an old disk; a
