@@ -1,0 +1,19 @@
+# What chaos has found
+
+Each entry is a violation that `./refloat drill chaos` reported. A seed fixes the draws and not the timing, so it
+rarely repeats one; the regression test does.
+
+## 1. A backlog of scans starved all reads for over a minute
+
+**Seen** (seed 504352576, `--minutes 4`, load average 200-340 on 32 cores). After a loss of the whole cluster and half
+a minute of further faults, everything was healed and every shard had an owner. Yet some 250 requests went unanswered
+for over 60 s; all that were printed were gets and scans. No node logged a reason. Nothing was lost.
+
+**Cause.** Found by reading the read path, not from a profile of that run. Reads take turns, first come first served,
+and nothing limited the wait. Each scan is a call of its own, so an outage saves up hundreds. Once the wait passed the
+client's 5 s timeout, every scan was served after its caller had left and asked again, which kept the queue that long.
+Gets stood in the same queue. The busy machine started it, but any slow storage could.
+
+**Fix.** A read that has waited 1 s for its turn is refused with a retry hint, at no cost. A batch of gets now counts
+its own time limit from its turn: counted from arrival, a long queue would leave it one get a call.
+`ReadBacklogTest` sends 3,000 slow scans at once: the last answer came after 116 s of virtual time, and now within 5 s.
