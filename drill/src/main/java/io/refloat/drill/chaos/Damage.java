@@ -10,8 +10,7 @@ import java.util.Set;
 
 /**
  * What the faults of one storm have done, and so whether they leave enough to serve with: a
- * coordinator, a server, the catalog, and a good copy of everything. Any fault but a wrong clock
- * puts its victims out of the count.
+ * coordinator, a server, the catalog, and a good copy of everything.
  */
 final class Damage {
   private static final int COPIES = 3;
@@ -31,7 +30,7 @@ final class Damage {
     var now = new HashSet<Node>();
     for (Fault fault : faults) {
       Harm harm = fault.harm();
-      now.addAll(harm == Harm.CLOCK_JUMP ? List.of() : fault.victims());
+      now.addAll(fault.disabled());
       restarted.addAll(harm.kills() || harm.spoilsDisk() ? fault.victims() : List.of());
       spoilt.addAll(harm.spoilsDisk() ? fault.victims() : List.of());
     }

@@ -1,6 +1,7 @@
 package io.refloat.drill.chaos;
 
 import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
 import java.time.Duration;
 import java.util.List;
 
@@ -11,6 +12,9 @@ import java.util.List;
  * @param amount how far the clock is off, or how much slower the disk is; otherwise zero
  */
 record Fault(Harm harm, List<Node> victims, Duration length, List<Loss> losses, Duration amount) {
+  private static final Duration BEARABLE_DELAY = Duration.ofMillis(20);
+  private static final int BEARABLE_LOSS_PERCENT = 2;
+
   /** A percentage of the packets from some nodes to others. */
   record Loss(List<Node> from, List<Node> to, int percent) {
     @Override
@@ -21,6 +25,24 @@ record Fault(Harm harm, List<Node> victims, Duration length, List<Loss> losses, 
 
   boolean hits(Harm kind, Node node) {
     return harm == kind && victims.contains(node);
+  }
+
+  /** The victims that cannot be counted on to do their part while it lasts. */
+  List<Node> disabled() {
+    List<Node> withDisks =
+        victims.stream()
+            .filter(node -> node.role() == Role.FILE_NODE || node.role() == Role.CATALOG)
+            .toList();
+    return switch (harm) {
+      case CLOCK_JUMP -> List.of();
+      case FULL_DISK -> withDisks;
+      case SLOW_DISK -> amount.compareTo(BEARABLE_DELAY) > 0 ? withDisks : List.of();
+      case LOSSY_LINKS ->
+          losses.stream().anyMatch(it -> it.percent() > BEARABLE_LOSS_PERCENT)
+              ? victims
+              : List.of();
+      default -> victims;
+    };
   }
 
   @Override

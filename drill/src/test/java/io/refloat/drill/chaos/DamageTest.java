@@ -35,7 +35,14 @@ class DamageTest {
   }
 
   @Test
-  void aWrongClockIsNeverAnExcuse() {
+  void wrongClocksSlightlySlowDisksAndAFewLostPacketsAreNoExcuse() {
+    List<Node> all = LAYOUT.nodes();
+    var fewLost = List.of(new Fault.Loss(all, all, 2));
+    assertThat(serves(new Fault(Harm.LOSSY_LINKS, all, Duration.ZERO, fewLost, Duration.ZERO)))
+        .isTrue();
+    assertThat(
+            serves(new Fault(Harm.SLOW_DISK, all, Duration.ZERO, List.of(), Duration.ofMillis(20))))
+        .isTrue();
     assertThat(serves(fault(Harm.CLOCK_JUMP, LAYOUT.nodes()))).isTrue();
   }
 
