@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Epoch;
 import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.SortedFile;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,12 +69,24 @@ record FileReport(Epoch epoch, long number, Change.FilesChanged change, List<Str
   boolean record(Transaction<ClusterState, Change, Effect> transaction, Incarnation server) {
     Optional<Shard> shard = shardOf(server, transaction.state());
     if (shard.isPresent() && number > shard.get().assignment().changesRecorded()) {
-      transaction.change(change);
+      transaction.change(withoutKeysOf(shard.get()));
       if (!abandoned.isEmpty()) {
         transaction.change(new Change.GarbageFound(abandoned));
       }
     }
     return shard.isPresent();
+  }
+
+  /** A file that spans its shard need not say so by keys, which a replay would have to compare. */
+  private Change.FilesChanged withoutKeysOf(Shard shard) {
+    UnaryOperator<SortedFile> widen =
+        file -> file.range().encloses(shard.range()) ? file.withRange(KeyRange.ALL) : file;
+    return new Change.FilesChanged(
+        change.shard(),
+        change.added().stream().map(widen).toList(),
+        change.removed().stream().map(widen).toList(),
+        change.flushedThrough(),
+        change.piecesFlushed());
   }
 
   private Optional<Shard> shardOf(Incarnation server, ClusterState state) {

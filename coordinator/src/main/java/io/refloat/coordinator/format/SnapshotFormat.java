@@ -49,7 +49,7 @@ final class SnapshotFormat {
         .list(image.servers(), SnapshotFormat::writeServer)
         .list(image.recoveries(), SnapshotFormat::writeRecovery)
         .list(image.tables(), SnapshotFormat::writeTable)
-        .list(image.shardsByVersion(), SnapshotFormat::writeShard)
+        .list(image.shardsByKey(), SnapshotFormat::writeShard)
         .list(
             new TreeMap<>(image.sharedFiles()).entrySet(),
             (_, file) -> out.text(file.getKey()).number(file.getValue()))

@@ -45,7 +45,8 @@ public final class ClusterState {
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
     image.tables().forEach(head -> add(new Table(head)));
-    image.shardsByVersion().forEach(this::index);
+    image.shards().forEach(this::index);
+    image.shardsByVersion().forEach(shard -> table(shard.table()).markNewest(shard.id()));
     image.sharedFiles().forEach(files::add);
     image.garbage().forEach(files::condemn);
   }
@@ -159,6 +160,7 @@ public final class ClusterState {
   void add(Shard shard) {
     Table table = table(shard.table());
     index(shard.atVersion(table.nextMapVersion()));
+    table.markNewest(shard.id());
     touched(shard.id());
     touched(table.name());
   }

@@ -31,6 +31,15 @@ public record Image(
         .toList();
   }
 
+  /** Table by table, and within each in order of key, which is the quickest order to index. */
+  public List<Shard> shardsByKey() {
+    return shards.stream()
+        .sorted(
+            Comparator.<Shard>comparingLong(shard -> shard.table().value())
+                .thenComparing(shard -> shard.range().start()))
+        .toList();
+  }
+
   /** Every file that the state refers to, and so must exist. */
   public Set<String> namedFiles() {
     var named = new HashSet<String>();

@@ -8,7 +8,7 @@ public record KeyRange(RowKey start, RowKey end) {
 
   /** Whether every key of {@code other} is in here. */
   public boolean encloses(KeyRange other) {
-    return start.compareTo(other.start) <= 0
+    return (start.isUnbounded() || start.compareTo(other.start) <= 0)
         && (end.isUnbounded() || (!other.end.isUnbounded() && other.end.compareTo(end) <= 0));
   }
 

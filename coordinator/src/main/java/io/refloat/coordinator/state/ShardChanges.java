@@ -76,14 +76,7 @@ record ShardChanges(ClusterState state) {
 
   private void changeFiles(Shard shard, FilesChanged changed) {
     Assignment assignment = shard.assignment().recorded(changed.flushedThrough());
-    var files = new ArrayList<SortedFile>();
-    for (SortedFile file : shard.contents().files()) {
-      if (isAmong(file, changed.removed())) {
-        state.files().release(file.path());
-      } else {
-        files.add(file);
-      }
-    }
+    List<SortedFile> files = release(shard.contents().files(), changed.removed());
     for (SortedFile file : changed.added()) {
       files.add(file.withRange(file.range().clippedTo(shard.range()).orElseThrow()));
     }
@@ -93,6 +86,22 @@ record ShardChanges(ClusterState state) {
       pieces = List.of();
     }
     state.update(shard.with(new Contents(files, pieces)).with(assignment));
+  }
+
+  /** Returns the files that stay. A flush removes none, and then none need be fetched from memory. */
+  private List<SortedFile> release(List<SortedFile> files, List<SortedFile> removed) {
+    if (removed.isEmpty()) {
+      return new ArrayList<>(files);
+    }
+    var kept = new ArrayList<SortedFile>();
+    for (SortedFile file : files) {
+      if (isAmong(file, removed)) {
+        state.files().release(file.path());
+      } else {
+        kept.add(file);
+      }
+    }
+    return kept;
   }
 
   private static boolean isAmong(SortedFile file, List<SortedFile> removed) {

@@ -128,19 +128,25 @@ public final class Table {
     return ++mapVersion;
   }
 
-  /** Shards must be added in order of version. */
+  /** The caller goes on to {@link #markNewest}, for the shards in order of version. */
   void add(Shard shard) {
     byStart.put(shard.range().start(), shard.id());
-    byVersion.addLast(shard.id());
     count(shard, 1);
+  }
+
+  void markNewest(ShardId shard) {
+    byVersion.addLast(shard);
   }
 
   void replace(Shard before, Shard after) {
     if (after.version() != before.version()) {
-      byVersion.addLast(after.id());
+      markNewest(after.id());
     }
-    count(before, -1);
-    count(after, 1);
+    // A shard changes its server only with its phase, and most changes are just to its files.
+    if (after.phase() != before.phase() || after.isAtRest() != before.isAtRest()) {
+      count(before, -1);
+      count(after, 1);
+    }
   }
 
   void remove(Shard shard) {

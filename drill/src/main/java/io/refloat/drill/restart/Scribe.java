@@ -3,9 +3,9 @@ package io.refloat.drill.restart;
 import com.google.common.reflect.Reflection;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.drill.Violations;
-import io.refloat.drill.stage.Stage;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.LocalCluster;
@@ -24,6 +24,11 @@ import java.time.Duration;
 final class Scribe implements AutoCloseable {
   /** The stand-ins share this process, and stop whenever it does. */
   private static final Duration SILENCE_LIMIT = Duration.ofMinutes(1);
+
+  /** Taking an image keeps the core from its work, and so is done seldom. */
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+  private static final int MOST_LOOKS = 120;
 
   private final SharedStorage storage;
   private final Coordinator coordinator;
@@ -44,8 +49,15 @@ final class Scribe implements AutoCloseable {
 
   /** Waits until it has nothing more to write, and checks the state that it leaves. */
   void finish(Violations violations) throws InterruptedException {
-    Stage.await("the garbage is collected", () -> coordinator.image().join().garbage().isEmpty());
-    Invariants.violations(coordinator.image().join()).forEach(violations::add);
+    Image image = coordinator.image().join();
+    for (int looks = 1; !image.garbage().isEmpty(); looks++) {
+      if (looks > MOST_LOOKS) {
+        throw new IllegalStateException(image.garbage().size() + " files are never collected");
+      }
+      Thread.sleep(LOOK_EVERY);
+      image = coordinator.image().join();
+    }
+    Invariants.violations(image).forEach(violations::add);
   }
 
   @Override
