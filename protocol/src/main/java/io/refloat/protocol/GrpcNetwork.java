@@ -11,6 +11,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
@@ -68,7 +69,7 @@ public final class GrpcNetwork implements Network {
       Context.ROOT.detach(answering);
     }
     var reply = new CompletableFuture<R>();
-    call.start(new ReplyListener<>(reply), new Metadata());
+    call.start(new ReplyListener<>(reply), Intake.announce(request));
     call.request(1);
     call.sendMessage(request);
     call.halfClose();
@@ -128,9 +129,9 @@ public final class GrpcNetwork implements Network {
 
   private static <Q, R> void addTo(
       ServerServiceDefinition.Builder service, Routes.Route<Q, R> route) {
-    service.addMethod(
-        route.method(),
-        ServerCalls.asyncUnaryCall((request, caller) -> answer(route, request, caller)));
+    ServerCallHandler<Q, R> handler =
+        ServerCalls.asyncUnaryCall((request, caller) -> answer(route, request, caller));
+    service.addMethod(route.method(), new Intake<>(handler, route.arrivingBytes()));
   }
 
   private static <Q, R> void answer(Routes.Route<Q, R> route, Q request, StreamObserver<R> caller) {

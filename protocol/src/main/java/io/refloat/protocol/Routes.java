@@ -27,7 +27,19 @@ public final class Routes {
   /** Adds a handler that is called on a network thread, and so must not block. */
   public <Q, R> Routes add(
       MethodDescriptor<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    if (byName.putIfAbsent(method.getFullMethodName(), new Route<>(method, handler)) != null) {
+    return add(method, Long.MAX_VALUE, handler);
+  }
+
+  /**
+   * Adds a handler whose large requests are refused with {@code RESOURCE_EXHAUSTED}, unread, while
+   * {@code arrivingBytes} of them are on their way in.
+   */
+  public <Q, R> Routes add(
+      MethodDescriptor<Q, R> method,
+      long arrivingBytes,
+      Function<Q, CompletableFuture<R>> handler) {
+    var route = new Route<>(method, arrivingBytes, handler);
+    if (byName.putIfAbsent(method.getFullMethodName(), route) != null) {
       throw new IllegalStateException("two handlers for " + method.getFullMethodName());
     }
     return this;
@@ -65,7 +77,9 @@ public final class Routes {
 
   /** A method and its handler. */
   public record Route<Q, R>(
-      MethodDescriptor<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      MethodDescriptor<Q, R> method,
+      long arrivingBytes,
+      Function<Q, CompletableFuture<R>> handler) {
     /** Calls the handler, and never throws. */
     public CompletableFuture<R> answer(Q request) {
       try {

@@ -26,6 +26,7 @@ public final class DataService {
   private final Supplier<@Nullable Desk> current;
   private final Environment environment;
   private final Tally tally;
+  private final long arrivingBytes;
 
   // Apart, so that writes waiting for a slow log cannot keep reads out, nor the reverse.
   private final Admission writing;
@@ -49,6 +50,7 @@ public final class DataService {
     this.current = current;
     this.environment = environment;
     this.tally = new Tally(counters, environment);
+    arrivingBytes = 2 * requestBytes;
     writing = new Admission(requestBytes);
     reading = new Admission(requestBytes / 2);
     readTurns = new Semaphore(Math.clamp(2 * requestBytes / Reads.REPLY_BYTES, 8, 256), true);
@@ -56,7 +58,7 @@ public final class DataService {
 
   public void addTo(Routes routes) {
     routes
-        .add(DataGrpc.getWriteMethod(), this::write)
+        .add(DataGrpc.getWriteMethod(), arrivingBytes, this::write)
         .add(DataGrpc.getReadMethod(), this::read)
         .add(DataGrpc.getScanMethod(), this::scan);
   }

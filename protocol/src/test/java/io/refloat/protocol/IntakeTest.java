@@ -1,0 +1,70 @@
+package io.refloat.protocol;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Status;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** All calls here share one connection, so the server sees them in order. */
+class IntakeTest {
+  private static final int ROOM_BYTES = 1 << 20;
+  private static final WriteRequest SMALL = requestOf(100);
+  private static final WriteRequest LARGE = requestOf(2 * ROOM_BYTES);
+
+  @AutoClose private final GrpcNetwork network = new GrpcNetwork();
+
+  @AutoClose
+  private final Network.Listener server =
+      network.listen(
+          new Address("127.0.0.1", 0),
+          new Routes()
+              .add(
+                  DataGrpc.getWriteMethod(),
+                  ROOM_BYTES,
+                  request -> completedFuture(WriteReply.getDefaultInstance())));
+
+  @Test
+  void requestsLargerThanTheRoomGetInOneAfterAnother() {
+    for (int i = 0; i < 3; i++) {
+      assertThat(send(LARGE)).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void aLargeRequestIsRefusedWhileOthersAreArrivingAndASmallOneIsNot() {
+    assertThat(send(SMALL)).as("connecting").isEqualTo(Status.Code.OK);
+    ClientCall<WriteRequest, WriteReply> unfinished =
+        network.channel(server.address()).newCall(DataGrpc.getWriteMethod(), CallOptions.DEFAULT);
+    unfinished.start(new ClientCall.Listener<>() {}, Intake.announce(LARGE));
+
+    assertThat(send(LARGE)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(send(SMALL)).isEqualTo(Status.Code.OK);
+
+    unfinished.cancel("its sender has left", null);
+    assertThat(send(LARGE)).isEqualTo(Status.Code.OK);
+  }
+
+  private Status.Code send(WriteRequest request) {
+    return network
+        .call(server.address(), DataGrpc.getWriteMethod(), request, Duration.ofMinutes(1))
+        .handle((reply, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure))
+        .join()
+        .getCode();
+  }
+
+  private static WriteRequest requestOf(int bytes) {
+    return WriteRequest.newBuilder()
+        .addChanges(Change.newBuilder().setRow(ByteString.copyFrom(new byte[bytes])))
+        .build();
+  }
+}
