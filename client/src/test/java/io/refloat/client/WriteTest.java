@@ -47,6 +47,31 @@ class WriteTest {
   }
 
   @Test
+  void aBacklogWaitsInTheClientRatherThanPilingUpAtASilentServer() {
+    run(
+        (simulation, cluster, server) -> {
+          Table table = cluster.table();
+          table.write(put("warm"));
+          server.node.pause();
+          ByteString megabyte = ByteString.copyFrom(new byte[1 << 20]);
+          List<CompletableFuture<WriteResult>> writes =
+              table.writeAllAsync(
+                  IntStream.range(0, 100)
+                      .mapToObj(i -> RowChange.of("r" + i).put("f", ByteString.EMPTY, megabyte))
+                      .toList());
+          simulation.driver().sleep(ofSeconds(2));
+
+          cluster.assign(1, "", "", cluster.addServer());
+          for (CompletableFuture<WriteResult> write : writes) {
+            simulation.driver().await(write, ofSeconds(1));
+          }
+          server.node.resume();
+          simulation.driver().sleep(ofSeconds(1));
+          assertThat(server.changes().size()).isBetween(2, 20);
+        });
+  }
+
+  @Test
   void writesFollowASplitAndAMerge() {
     run(
         (simulation, cluster, server) -> {

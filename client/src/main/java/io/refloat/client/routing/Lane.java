@@ -17,12 +17,16 @@ final class Lane {
   private static final int MAX_CALLS = 256;
   private static final int FULL_BATCH_BYTES = 2 << 20;
 
+  /** A backlog waits here. In the server it would take memory, time out, and be sent again. */
+  private static final int MAX_SENT_BYTES = 8 * FULL_BATCH_BYTES;
+
   /** How long a slow call may hold up those behind it. */
   private static final Duration PATIENCE = Duration.ofMillis(10);
 
   final Key key;
   private final Queue<Attempt> queue = new ArrayDeque<>();
   private long queuedBytes;
+  private long sentBytes;
   private int calls;
   private long lastSentNanos;
 
@@ -62,18 +66,22 @@ final class Lane {
     }
     if (!batch.isEmpty()) {
       calls++;
+      sentBytes += bytes;
       lastSentNanos = nowNanos;
     }
     return batch;
   }
 
-  void callEnded() {
+  void callEnded(List<Attempt> batch) {
     calls--;
+    batch.forEach(attempt -> sentBytes -= attempt.request.bytes);
   }
 
   private boolean maySend(long nowNanos) {
     boolean full = queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
     boolean heldUp = nowNanos - lastSentNanos > PATIENCE.toNanos();
-    return !queue.isEmpty() && (calls < USUAL_CALLS || (calls < MAX_CALLS && (full || heldUp)));
+    return !queue.isEmpty()
+        && sentBytes < MAX_SENT_BYTES
+        && (calls < USUAL_CALLS || (calls < MAX_CALLS && (full || heldUp)));
   }
 }

@@ -204,7 +204,7 @@ public final class Router implements AutoCloseable {
       List<Attempt> attempts,
       @Nullable List<Kind.Answer> answers,
       @Nullable Throwable failure) {
-    lane.callEnded();
+    lane.callEnded(attempts);
     lanesWithNews.add(lane);
     if (answers != null && answers.size() == attempts.size()) {
       for (int i = 0; i < attempts.size(); i++) {
