@@ -11,6 +11,7 @@ import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,30 @@ class ReadBacklogTest {
               .anyMatch(reply -> reply.getRowsCount() == 1)
               .allMatch(it -> it.getRowsCount() == 1 || it.getRefusal().getReason() == OVERLOADED);
           assertThat(server.rowsOf(shard)).containsExactly("r");
+        });
+  }
+
+  @Test
+  void aCrowdOfReadsOnAColdShardFetchesEachBlockOnce() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          server.put(shard, "r", "v");
+          bed.move(shard, server, server);
+          var fetches = new AtomicInteger();
+          var slowly = new Fate.Succeed(ofMillis(20), ofMillis(20));
+          server
+              .storage()
+              .inject(
+                  (call, _) -> {
+                    fetches.addAndGet(call == Call.READ_FILE ? 1 : 0);
+                    return call == Call.READ_FILE ? slowly : Fate.PROMPT;
+                  });
+
+          var reads = Stream.generate(() -> server.readLater(shard, "r")).limit(100).toList();
+
+          assertThat(reads).allMatch(read -> read.join().getRow().getCellsCount() == 1);
+          assertThat(fetches).as("the top index, a filter, an index and the cells").hasValue(4);
         });
   }
 }

@@ -3,7 +3,10 @@ package io.refloat.shard.file;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.refloat.storage.StoragePath;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Uncompressed blocks of sorted files, indexes and filters included. One serves a whole server. */
 public final class BlockCache {
@@ -12,6 +15,7 @@ public final class BlockCache {
   private record Key(StoragePath file, long offset) {}
 
   private final Cache<Key, byte[]> blocks;
+  private final Map<Key, CompletableFuture<Void>> loading = new ConcurrentHashMap<>();
 
   public BlockCache(long capacityBytes) {
     blocks =
@@ -22,12 +26,38 @@ public final class BlockCache {
             .build();
   }
 
-  // Looking and adding are apart so that storage is never read under one of the cache's locks.
-  byte @Nullable [] get(StoragePath file, long offset) {
-    return blocks.getIfPresent(new Key(file, offset));
+  /**
+   * A block, which {@code load} reads if it is not here. Those who miss it at the same time share
+   * one read: a shard that has just opened meets its clients' whole backlog with nothing cached.
+   */
+  byte[] get(StoragePath file, long offset, Supplier<byte[]> load) {
+    var key = new Key(file, offset);
+    byte[] block = blocks.getIfPresent(key);
+    if (block != null) {
+      return block;
+    }
+    var ours = new CompletableFuture<Void>();
+    CompletableFuture<Void> theirs = loading.putIfAbsent(key, ours);
+    if (theirs != null) {
+      // If that read fails we make our own, since its failure may be only its caller's.
+      theirs.join();
+      return loadUnlessPresent(key, load);
+    }
+    try {
+      return loadUnlessPresent(key, load);
+    } finally {
+      loading.remove(key);
+      ours.complete(null);
+    }
   }
 
-  void put(StoragePath file, long offset, byte[] block) {
-    blocks.put(new Key(file, offset), block);
+  // Looking and adding are apart so that storage is never read under one of the cache's locks.
+  private byte[] loadUnlessPresent(Key key, Supplier<byte[]> load) {
+    byte[] block = blocks.getIfPresent(key);
+    if (block == null) {
+      block = load.get();
+      blocks.put(key, block);
+    }
+    return block;
   }
 }

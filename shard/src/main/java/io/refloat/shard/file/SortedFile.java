@@ -102,12 +102,7 @@ public final class SortedFile {
   }
 
   private byte[] cached(Extent extent, ReadAhead source) {
-    byte[] block = cache.get(ref.path(), extent.offset());
-    if (block == null) {
-      block = load(extent, source);
-      cache.put(ref.path(), extent.offset(), block);
-    }
-    return block;
+    return cache.get(ref.path(), extent.offset(), () -> load(extent, source));
   }
 
   private byte[] load(Extent extent, ReadAhead source) {
