@@ -88,7 +88,9 @@ record ShardChanges(ClusterState state) {
     state.update(shard.with(new Contents(files, pieces)).with(assignment));
   }
 
-  /** Returns the files that stay. A flush removes none, and then none need be fetched from memory. */
+  /**
+   * Returns the files that stay. A flush removes none, and then none need be fetched from memory.
+   */
   private List<SortedFile> release(List<SortedFile> files, List<SortedFile> removed) {
     if (removed.isEmpty()) {
       return new ArrayList<>(files);
