@@ -10,7 +10,8 @@ import java.util.List;
 public interface Leader<S, C, E> {
   /**
    * Comes first. Effects that were under way before are forgotten: waiting steps send theirs again
-   * by themselves, and here the leader sends its own again and sets its timers.
+   * by themselves, and here the leader sends its own again and sets its timers. If this throws at
+   * several takeovers in a row, the runner stops.
    */
   default void begin(Transaction<S, C, E> transaction) {}
 

@@ -9,6 +9,7 @@ import io.refloat.procedure.core.Core;
 import io.refloat.procedure.core.StateLostException;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ final class Tenure<S, C, E> {
   private static final Logger log = LoggerFactory.getLogger(Tenure.class);
   private static final int WORK_PER_TURN = 512;
   private static final int FULL_BATCH_BYTES = 1 << 20;
+  private static final int MAX_FALSE_STARTS = 5;
 
   private final Context<S, C, E> context;
   private final Environment environment;
@@ -72,8 +74,7 @@ final class Tenure<S, C, E> {
       Core<S, C, E> core, Snapshotter<S, C, E> snapshotter, Consumer<Engine<S, C, E>> onActive)
       throws InterruptedException {
     try (var _ = new Pacemaker(context, commits)) {
-      core.setTime(clock(), environment.wallMicros());
-      core.begin();
+      begin(core);
       // Not before: while a log is empty, standbys grow more patient with each claim that fails.
       commits.append(core.takeBatch());
       log.info("Active as generation {}", claim.generation());
@@ -96,6 +97,22 @@ final class Tenure<S, C, E> {
           e);
       return e.toString();
     }
+  }
+
+  /** A leader that cannot begin never will, and each try leaves one more log for all to read. */
+  private void begin(Core<S, C, E> core) {
+    AtomicLong falseStarts = context.counters().falseStarts;
+    core.setTime(clock(), environment.wallMicros());
+    try {
+      core.begin();
+    } catch (StateLostException e) {
+      if (falseStarts.incrementAndGet() < MAX_FALSE_STARTS) {
+        throw e;
+      }
+      throw new IllegalStateException(
+          "the leader failed to begin " + falseStarts + " times in a row", e);
+    }
+    falseStarts.set(0);
   }
 
   /** One turn, shared between requests and steps. True if it may go straight on. */
