@@ -98,6 +98,40 @@ class FailureDetectionTest {
         });
   }
 
+  /** Hazard 34: such a server can report neither a stalled log nor a flush. */
+  @Test
+  void aServerThatAnswersButNeverHeartbeatsIsEvicted() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.get(0).mute = true;
+          assertThat(untilFound(cluster, 1)).isLessThan(A_WHILE);
+          cluster.servers.get(0).mute = false;
+          assertThat(cluster.recoveries())
+              .extracting(Recovery::getCause)
+              .containsExactly("it sends no heartbeats");
+        });
+  }
+
+  @Test
+  void nobodyIsEvictedWhenMostServersAnswerButCannotHeartbeat() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.mute = true);
+          cluster.sleep(Duration.ofMinutes(1));
+          for (SimulatedServer server : cluster.servers) {
+            server.mute = false;
+            cluster.sleep(Duration.ofSeconds(2));
+          }
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
   @Test
   void nobodyIsEvictedWhenMostLogsStallAndRecoverOneByOne() {
     SimulatedCluster.run(

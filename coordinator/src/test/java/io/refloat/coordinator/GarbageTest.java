@@ -73,6 +73,24 @@ class GarbageTest {
         });
   }
 
+  @Test
+  void straysAreSweptThoughNoCoordinatorLastsForLong() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          String stray = StorageLayout.sortedFile(cluster.shardAt("m").getEpoch(), 99);
+          cluster.complete(Ask.split("t", "mm"));
+          cluster.world.litter(stray);
+          for (int term = 0; term < 6; term++) {
+            cluster.restartCoordinator(0);
+            cluster.sleep(Duration.ofMinutes(1));
+          }
+          assertThat(cluster.world.paths()).doesNotContain(stray);
+        });
+  }
+
   /** Hazard 12: a former owner's clean-up deletes the new owner's files. */
   @Test
   void aFormerOwnersReportChangesNoFile() {

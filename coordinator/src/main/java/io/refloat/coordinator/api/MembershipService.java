@@ -12,6 +12,7 @@ import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Servers;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.procedure.Engine;
+import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.HeartbeatReply;
@@ -26,12 +27,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** Servers join, show that they are alive, and report their files. */
 public final class MembershipService {
   /** Every orphan stays offline for this long, so a longer one could break the promise of 60 s. */
   private static final Duration LONGEST_LEASE = Duration.ofSeconds(30);
 
+  private static final int MAX_ADDRESS_LENGTH = 300;
+
+  /** As a record it may take twice this, which still fits in an entry of the log. */
+  private static final int MAX_REPORT_BYTES = 12 << 20;
+
+  /** The engine leaves it to its callers to bound what they post. */
+  private static final int MAX_HEARTBEATS_WAITING = 20_000;
+
+  private final Semaphore roomForHeartbeats = new Semaphore(MAX_HEARTBEATS_WAITING);
   private final Engine<ClusterState, Change, Effect> engine;
   private final FailureDetector detector;
   private final Loads loads;
@@ -47,6 +58,10 @@ public final class MembershipService {
     var lease = Duration.ofMillis(Integer.toUnsignedLong(request.getLeaseMillis()));
     if (lease.compareTo(LONGEST_LEASE) > 0) {
       throw new IllegalArgumentException("a lease is at most " + LONGEST_LEASE.toSeconds() + " s");
+    }
+    if (request.getAddress().length() > MAX_ADDRESS_LENGTH) {
+      throw new IllegalArgumentException(
+          "an address has at most " + MAX_ADDRESS_LENGTH + " characters");
     }
     var joined =
         new Change.ServerJoined(
@@ -89,6 +104,10 @@ public final class MembershipService {
 
   /** The usual answer promises nothing, and so need not wait for the log. */
   public CompletableFuture<HeartbeatReply> heartbeat(HeartbeatRequest request) {
+    if (!roomForHeartbeats.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new OverloadedException("too many heartbeats are waiting"));
+    }
     var server = new Incarnation(request.getIncarnation());
     var rates = new HashMap<ShardId, Integer>();
     for (ShardLoad load : request.getLoadsList()) {
@@ -96,7 +115,11 @@ public final class MembershipService {
     }
     var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
     var living = new CompletableFuture<Boolean>();
-    engine.post(transaction -> living.complete(heard(transaction, server, stalled, rates)));
+    engine.post(
+        transaction -> {
+          roomForHeartbeats.release();
+          living.complete(heard(transaction, server, stalled, rates));
+        });
     return living.thenCompose(
         known ->
             known
@@ -128,6 +151,9 @@ public final class MembershipService {
   }
 
   public CompletableFuture<RecordFilesReply> recordFiles(RecordFilesRequest request) {
+    if (request.getSerializedSize() > MAX_REPORT_BYTES) {
+      throw new IllegalArgumentException("a report has at most " + MAX_REPORT_BYTES + " bytes");
+    }
     var server = new Incarnation(request.getIncarnation());
     List<FileReport> reports = request.getChangesList().stream().map(FileReport::of).toList();
     return engine.transact(

@@ -3,8 +3,10 @@ package io.refloat.coordinator.assignment;
 import io.refloat.coordinator.state.Epoch;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.SortedFile;
 import java.util.Optional;
 
 /**
@@ -39,8 +41,14 @@ final class Order {
     }
   }
 
+  /** Ample for a path and the numbers that go with it. */
+  private static final int REFERENCE_BYTES = 128;
+
   final Need need;
   final long bytesToReplay;
+
+  /** Roughly the size of its command. */
+  final long bytes;
 
   /** Since when the server has been to blame for not having finished. */
   long sinceNanos;
@@ -48,9 +56,22 @@ final class Order {
   int calls;
   int failures;
 
-  Order(Need need, long bytesToReplay, long nowNanos) {
+  Order(Need need, Shard shard, long nowNanos) {
     this.need = need;
-    this.bytesToReplay = bytesToReplay;
+    this.bytesToReplay = shard.contents().bytesToReplay();
+    this.bytes = need.kind() == Kind.OPEN ? bytesOfOpen(shard) : 0;
     this.sinceNanos = nowNanos;
+  }
+
+  private static long bytesOfOpen(Shard shard) {
+    long bytes = bytesOfReference(shard.range()) * (1 + shard.contents().pieces().size());
+    for (SortedFile file : shard.contents().files()) {
+      bytes += bytesOfReference(file.range());
+    }
+    return bytes;
+  }
+
+  private static long bytesOfReference(KeyRange range) {
+    return (long) REFERENCE_BYTES + range.start().bytes().length + range.end().bytes().length;
   }
 }

@@ -19,6 +19,7 @@ import java.util.TreeSet;
 /** The one order that each unsettled shard has, and those of them that are due to be sent. */
 final class OrderBook {
   private static final int MAX_BATCH = 512;
+  private static final int FULL_BATCH_BYTES = 8 << 20;
 
   private final Loads loads;
   private final Map<ShardId, Order> current = new HashMap<>();
@@ -40,7 +41,7 @@ final class OrderBook {
     if (need.isEmpty()) {
       return;
     }
-    var order = new Order(need.get(), shard.contents().bytesToReplay(), nowNanos);
+    var order = new Order(need.get(), shard, nowNanos);
     current.put(shard.id(), order);
     due.add(order);
     if (order.need.kind() == Kind.OPEN) {
@@ -86,13 +87,16 @@ final class OrderBook {
     record Lane(Incarnation server, Kind kind) {}
     var batches = new ArrayList<List<Order>>();
     var filling = new HashMap<Lane, List<Order>>();
+    var filledBytes = new HashMap<Lane, Long>();
     for (Order order : due) {
       if (!isCurrent(order)) {
         continue;
       }
       var lane = new Lane(order.need.server(), order.need.kind());
       List<Order> batch = filling.get(lane);
-      if (batch == null || batch.size() == MAX_BATCH) {
+      long bytes = filledBytes.merge(lane, order.bytes, Long::sum);
+      if (batch == null || batch.size() == MAX_BATCH || bytes > FULL_BATCH_BYTES) {
+        filledBytes.put(lane, order.bytes);
         batch = new ArrayList<>();
         filling.put(lane, batch);
         batches.add(batch);

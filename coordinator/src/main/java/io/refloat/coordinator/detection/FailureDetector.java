@@ -27,6 +27,9 @@ public final class FailureDetector {
 
   private static final long STALL_LIMIT = Duration.ofSeconds(3).toNanos();
 
+  /** A server that only answers calls can report neither a stalled log nor its flushes. */
+  private static final long MUTE_LIMIT = Duration.ofSeconds(15).toNanos();
+
   /** Connections come back slowly after a partition, as TCP's retries have backed off. */
   private static final long LONGEST_GRACE = Duration.ofSeconds(5).toNanos();
 
@@ -43,6 +46,7 @@ public final class FailureDetector {
   private boolean inDoubt;
   private long pardonedUntil;
   private boolean storageStalled;
+  private boolean mostHeartbeat;
 
   /** What a tick has found: causes of death, and whether another coordinator would do better. */
   public record Verdict(Map<Incarnation, String> dead, boolean cutOff) {}
@@ -52,6 +56,8 @@ public final class FailureDetector {
     boolean everHeard;
     boolean stalled;
     long stalledFor;
+    long lastHeartbeat;
+    long muteFor;
   }
 
   public FailureDetector(Duration silenceLimit, long nowNanos) {
@@ -69,6 +75,7 @@ public final class FailureDetector {
     joiningSince.remove(server);
     var watch = new Watch();
     watch.lastHeard = clock;
+    watch.lastHeartbeat = clock;
     return live.putIfAbsent(server, watch) == null;
   }
 
@@ -90,6 +97,7 @@ public final class FailureDetector {
     heard(server);
     Watch watch = live.get(server);
     if (watch != null) {
+      watch.lastHeartbeat = clock;
       watch.stalled = logStalled.compareTo(STALLED) >= 0;
     }
   }
@@ -120,12 +128,15 @@ public final class FailureDetector {
     var dead = new TreeMap<Incarnation, String>();
     live.forEach(
         (server, watch) -> {
-          boolean toBlame = watch.stalled && isRecent(watch) && canBlameServers();
-          watch.stalledFor = toBlame ? watch.stalledFor + passed : 0;
+          boolean toBlame = isRecent(watch) && canBlameServers();
+          watch.stalledFor = toBlame && watch.stalled ? watch.stalledFor + passed : 0;
+          watch.muteFor = toBlame && mostHeartbeat && isMute(watch) ? watch.muteFor + passed : 0;
           if (isSilent(watch)) {
             dead.put(server, "silent for " + (clock - watch.lastHeard) / 1_000_000 + " ms");
           } else if (watch.stalledFor > STALL_LIMIT) {
             dead.put(server, "cannot write its log");
+          } else if (watch.muteFor > MUTE_LIMIT) {
+            dead.put(server, "it sends no heartbeats");
           }
         });
     joiningSince.forEach(
@@ -140,10 +151,13 @@ public final class FailureDetector {
   private void takeStock(Duration ownLogStalled) {
     int heard = 0;
     int stalled = 0;
+    int mute = 0;
     for (Watch watch : live.values()) {
       heard += isRecent(watch) ? 1 : 0;
       stalled += isRecent(watch) && watch.stalled ? 1 : 0;
+      mute += isRecent(watch) && isMute(watch) ? 1 : 0;
     }
+    mostHeartbeat = 2 * mute <= heard;
     storageStalled = 2 * stalled > heard || ownLogStalled.compareTo(STALLED) >= 0;
     boolean heardMost = 2 * heard >= live.size();
     if (heardMost) {
@@ -180,5 +194,9 @@ public final class FailureDetector {
 
   private boolean isRecent(Watch watch) {
     return watch.everHeard && clock - watch.lastHeard <= silenceLimit / 2;
+  }
+
+  private boolean isMute(Watch watch) {
+    return clock - watch.lastHeartbeat > silenceLimit;
   }
 }

@@ -33,10 +33,11 @@ public final class Sweep {
     this.term = term;
   }
 
-  /** Sweeps now and then, for the rest of the term. */
+  /** Sweeps now and then, by the clock that runs on from term to term, so short terms sweep too. */
   public void schedule(Transaction<ClusterState, Change, Effect> transaction) {
+    long sinceLastDue = transaction.clock().toNanos() % INTERVAL.toNanos();
     transaction.after(
-        INTERVAL,
+        INTERVAL.minusNanos(sinceLastDue),
         later -> {
           Image image = later.state().image();
           term.inBackground("sweep", () -> find(new Strays(image)), this::found);

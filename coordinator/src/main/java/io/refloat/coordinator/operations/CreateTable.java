@@ -14,6 +14,8 @@ import java.util.Optional;
 /** Creates a table, which clients see only once all of its shards serve. */
 public record CreateTable(String table, List<Family> families, List<RowKey> splitKeys)
     implements Operation {
+  /** Far above any sensible number. A slip of the hand must not exhaust every node's memory. */
+  private static final long MAX_SHARDS_PER_SERVER = 10_000;
 
   @Override
   public Plan<ClusterState, Change, Effect> plan() {
@@ -40,9 +42,18 @@ public record CreateTable(String table, List<Family> families, List<RowKey> spli
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
     return Refusal.when(
-        Refusal.unlessTableExists(state, table).isEmpty(),
-        Refusal.Kind.ALREADY_EXISTS,
-        "table '" + table + "' already exists");
+            Refusal.unlessTableExists(state, table).isEmpty(),
+            Refusal.Kind.ALREADY_EXISTS,
+            "table '" + table + "' already exists")
+        .or(() -> tooLarge(state));
+  }
+
+  private Optional<Refusal> tooLarge(ClusterState state) {
+    long most = MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
+    return Refusal.when(
+        splitKeys.size() >= most,
+        Refusal.Kind.INVALID,
+        "on this many servers a table starts with at most " + most + " shards");
   }
 
   @Override

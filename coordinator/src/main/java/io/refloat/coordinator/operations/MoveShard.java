@@ -86,7 +86,7 @@ public record MoveShard(String table, RowKey key, String target, Incarnation ori
   }
 
   private Incarnation targetIn(ClusterState state) {
-    return state.servers().named(target).orElseThrow().incarnation();
+    return state.servers().named(target).map(Server::incarnation).orElse(Incarnation.NONE);
   }
 
   @Override

@@ -14,7 +14,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Every server that matters: the living, those being recovered, and the last of each name. */
+/**
+ * Every server that matters: the living, those being recovered, and the last of each name for as
+ * long as its recovery is remembered.
+ */
 public final class Servers {
   private static final int ENDED_RECOVERIES_KEPT = 256;
 
@@ -82,9 +85,18 @@ public final class Servers {
     running.remove(recovery.incarnation());
     ended.addLast(recovery);
     if (ended.size() > ENDED_RECOVERIES_KEPT) {
-      ended.removeFirst();
+      forgetNameUnlessTaken(ended.removeFirst());
     }
     forgetIfPast(recovery.incarnation());
+  }
+
+  private void forgetNameUnlessTaken(Recovery old) {
+    if (named(old.server())
+        .filter(last -> last.incarnation().equals(old.incarnation()))
+        .isPresent()) {
+      latestByName.remove(old.server());
+      byIncarnation.remove(old.incarnation());
+    }
   }
 
   private void forgetIfPast(Incarnation incarnation) {

@@ -45,6 +45,9 @@ public final class SimulatedServer {
   /** How long the answer to a command is held back, once the command has been carried out. */
   public Duration replyTime = Duration.ZERO;
 
+  /** Whether it has stopped sending heartbeats, though it answers every call. */
+  public boolean mute;
+
   private final World world;
   private final Address address;
   private final ActiveCoordinator coordinator;
@@ -86,7 +89,9 @@ public final class SimulatedServer {
               () -> heartbeat.setLogStalledMillis((int) logStalled.toMillis()).build())
           .getDismissed()) {
         standIn.write();
-        pause(HEARTBEAT);
+        do {
+          pause(HEARTBEAT);
+        } while (mute);
       }
       current = null;
       former = standIn.incarnation;
