@@ -13,6 +13,9 @@ public final class Limits {
 
   public static final int MAX_MUTATIONS_PER_CHANGE = 100_000;
 
+  /** The changes or gets in one call to a server. */
+  public static final int MAX_BATCH_ITEMS = 100_000;
+
   /** Of a table, family, server or rack. */
   public static final int MAX_NAME_LENGTH = 128;
 

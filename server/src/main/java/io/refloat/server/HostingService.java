@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The door for coordinators. It turns away deposed ones, and calls for another incarnation. */
 final class HostingService {
@@ -29,7 +28,6 @@ final class HostingService {
 
   private final Incarnations incarnations;
   private final Surroundings process;
-  private final AtomicLong highestGeneration = new AtomicLong();
 
   HostingService(Incarnations incarnations, Surroundings process) {
     this.incarnations = incarnations;
@@ -83,7 +81,7 @@ final class HostingService {
   }
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {
-    checkGeneration(request.getTo());
+
     CompletableFuture<Boolean> resigned =
         incarnations.hasResigned(request.getTo().getIncarnation())
             ? CompletableFuture.completedFuture(true)
@@ -110,19 +108,16 @@ final class HostingService {
   }
 
   private Incarnation addressed(Addressee to) {
-    checkGeneration(to);
+
     Incarnation incarnation = incarnations.current();
     if (incarnation == null || incarnation.number() != to.getIncarnation()) {
       throw notAlive(to);
     }
-    return incarnation;
-  }
-
-  private void checkGeneration(Addressee to) {
-    long highest = highestGeneration.accumulateAndGet(to.getGeneration(), Math::max);
+    long highest = incarnation.calledBy(to.getGeneration());
     if (to.getGeneration() < highest) {
       throw refusal("generation " + to.getGeneration() + " has been succeeded by " + highest);
     }
+    return incarnation;
   }
 
   private static Duration bounded(int waitMillis) {

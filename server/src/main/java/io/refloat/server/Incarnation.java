@@ -20,6 +20,7 @@ import io.refloat.server.upkeep.Upkeep;
 import io.refloat.shard.ShardContext;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.storage.LogWriter;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A server from its joining to the loss of its log. It is never repaired: when its lifetime ends,
@@ -35,6 +36,7 @@ final class Incarnation {
   private final LogSplitter splitter;
   private final DataService.Desk desk;
   private final Heartbeats heartbeats;
+  private final AtomicLong highestGeneration = new AtomicLong();
 
   Incarnation(long number, LogWriter writer, Surroundings process) {
     ServerSettings settings = process.settings();
@@ -52,13 +54,12 @@ final class Incarnation {
             new BlockCache(settings.blockCacheBytes()),
             settings.shardSettings());
     memory = new MemoryGauge(shards, log, settings.flush().memoryLimit());
-    upkeep = new Upkeep(settings.flush(), shards, host, memory, counters);
+    upkeep =
+        new Upkeep(settings.flush(), settings.retryMemoryBytes(), shards, host, memory, counters);
     commands = new Commands(shards, host, new Opener(context, memory, lifetime, counters));
     splitter = new LogSplitter(process.storage(), settings.splitBytes(), lifetime, counters);
-    desk =
-        new DataService.Desk(
-            new Writes(shards, host, upkeep),
-            new Reads(shards, new ReadLease(log, settings.lease(), lifetime)));
+    var lease = new ReadLease(log, settings.lease(), lifetime);
+    desk = new DataService.Desk(new Writes(shards, host, upkeep, lease), new Reads(shards, lease));
     heartbeats = new Heartbeats(number, process.coordinator(), host, shards);
   }
 
@@ -75,6 +76,11 @@ final class Incarnation {
 
   long number() {
     return number;
+  }
+
+  /** Notes a caller's generation, and returns the highest that has called this incarnation. */
+  long calledBy(long generation) {
+    return highestGeneration.accumulateAndGet(generation, Math::max);
   }
 
   Lifetime lifetime() {

@@ -68,14 +68,19 @@ public record ServerSettings(
     return Math.min(spareBytes() / 8, 256L << 20) / 4;
   }
 
+  /** Of all shards together. */
+  long retryMemoryBytes() {
+    return spareBytes() / 8;
+  }
+
   long splitBytes() {
     return spareBytes() / 3;
   }
 
   ShardSettings shardSettings() {
     ShardSettings usual = ShardSettings.DEFAULT;
-    long retryMemoryBytes = Math.min(usual.retryMemoryBytes(), spareBytes() / 32);
-    return new ShardSettings(usual.blockBytes(), retryMemoryBytes, usual.pageWork());
+    long ofOneShard = Math.min(usual.retryMemoryBytes(), retryMemoryBytes() / 4);
+    return new ShardSettings(usual.blockBytes(), ofOneShard, usual.pageWork());
   }
 
   private long spareBytes() {

@@ -17,7 +17,10 @@ import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
+import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.Selection;
 import io.refloat.server.Testbed.Gate;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -27,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 /** Reads, and what keeps a replaced server from answering them. */
@@ -197,6 +201,39 @@ class ReadLeaseTest {
                       refusal.getReason() == OVERLOADED && refusal.getRetryAfterMillis() == 0);
           assertThat(page.getRowsCount()).isBetween(1, 3);
           assertThat(page.hasResumeAt()).isTrue();
+        });
+  }
+
+  /** The family may have been added since, and a valid request is never called wrong. */
+  @Test
+  void aReplacedServerDoesNotSayThatAFamilyIsUnknown() {
+    var family = Selection.newBuilder().addFamilies("new");
+    assertNotServedOnceReplaced(
+        (server, shard) ->
+            server.write(server.bed().changes.put(shard, "r", "new", "v")).getRefusal());
+    assertNotServedOnceReplaced(
+        (server, shard) -> {
+          var get =
+              Get.newBuilder().setShardId(shard.id).setRow(copyFromUtf8("r")).setSelection(family);
+          var read = ReadRequest.newBuilder().addGets(get).build();
+          return server.send(DataGrpc.getReadMethod(), read).join().getResults(0).getRefusal();
+        });
+    assertNotServedOnceReplaced(
+        (server, shard) -> {
+          var scan = ScanRequest.newBuilder().setShardId(shard.id).setSelection(family).build();
+          return server.send(DataGrpc.getScanMethod(), scan).join().getRefusal();
+        });
+  }
+
+  private static void assertNotServedOnceReplaced(
+      BiFunction<TestServer, ShardRecord, Refusal> request) {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          assertThat(request.apply(server, shard).getReason()).isEqualTo(Refusal.Reason.INVALID);
+          bed.recover(server.incarnation(), bed.server("b"));
+
+          assertThat(request.apply(server, shard).getReason())
+              .isEqualTo(Refusal.Reason.NOT_SERVING);
         });
   }
 }

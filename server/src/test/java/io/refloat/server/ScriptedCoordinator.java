@@ -34,7 +34,9 @@ final class ScriptedCoordinator {
   final List<HeartbeatRequest> heartbeats = new ArrayList<>();
   final Set<Long> dismissed = new HashSet<>();
   boolean recordsFiles = true;
+  boolean rejectsReports;
   int largestReport;
+  int largestReportBytes;
 
   private final Map<String, Long> liveByName = new HashMap<>();
 
@@ -77,6 +79,10 @@ final class ScriptedCoordinator {
     if (!recordsFiles) {
       throw Status.UNAVAILABLE.asRuntimeException();
     }
+    if (rejectsReports) {
+      throw Status.INVALID_ARGUMENT.asRuntimeException();
+    }
+    largestReportBytes = Math.max(largestReportBytes, request.getSerializedSize());
     largestReport = Math.max(largestReport, request.getChangesCount());
     var reply = RecordFilesReply.newBuilder();
     for (FileChange change : request.getChangesList()) {

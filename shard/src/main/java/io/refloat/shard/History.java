@@ -64,6 +64,10 @@ final class History {
     return new Checkpoint(asOf, pickedTimestamp, retries.encode());
   }
 
+  void shrinkTo(long bytes) {
+    retries.shrinkTo(bytes);
+  }
+
   long heapBytes() {
     return retries.heapBytes();
   }

@@ -129,6 +129,11 @@ public final class Shard {
     upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
   }
 
+  /** Forgets the oldest outcomes, until the rest take at most {@code bytes}. Waits for a write. */
+  public void shrinkRetryMemory(long bytes) {
+    writes.shrinkRetryMemory(bytes);
+  }
+
   /** Answers every later change with {@code NotServing}, so that the next flush is the last. */
   public void stopWrites() {
     writes.stop();

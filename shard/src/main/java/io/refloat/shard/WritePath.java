@@ -8,12 +8,12 @@ import io.refloat.shard.edit.Draft;
 import io.refloat.shard.edit.Receipt;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.memory.LiveTable;
-import io.refloat.shard.model.Cell;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
@@ -44,6 +44,12 @@ final class WritePath {
       throw new CancellationException("the shard was abandoned");
     }
   }
+
+  /** More than the largest change's counters and the largest value of a condition take. */
+  private static final long MAX_BYTES_READ = 32 << 20;
+
+  /** Counted from the present, so that there is always room for a stamp above any horizon. */
+  private static final long MAX_STAMP_LEAD = 1L << 62;
 
   private final Environment environment;
   private final ShardHost host;
@@ -104,6 +110,9 @@ final class WritePath {
     if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
       throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
     }
+    if (id.stamp() > MAX_STAMP_LEAD + environment.wallMicros() / 1000) {
+      throw new InvalidRequestException("a change's stamp is impossibly far ahead");
+    }
     if (!opening.range().contains(change.row())) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
@@ -112,9 +121,12 @@ final class WritePath {
   private CompletableFuture<Outcome> log(Change change, List<Column> columnsRead) {
     Schema schema = host.schema();
     long now = environment.wallMicros();
-    List<Cell> newest = newest(change.row(), columnsRead, schema, now);
+    Row newest = newest(change.row(), columnsRead, schema, now);
+    if (newest.more()) {
+      throw new InvalidRequestException("the cells to increment are too large to be counters");
+    }
     long timestamp = history.nextTimestamp(now);
-    var draft = new Draft(change, schema, newest, now, timestamp);
+    var draft = new Draft(change, schema, newest.cells(), now, timestamp);
     long counter = lastCounter + 1;
     byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
 
@@ -139,12 +151,12 @@ final class WritePath {
     newest(row, known, schema, environment.wallMicros());
   }
 
-  private List<Cell> newest(byte[] row, List<Column> columns, Schema schema, long now) {
+  private Row newest(byte[] row, List<Column> columns, Schema schema, long now) {
     if (columns.isEmpty()) {
-      return List.of();
+      return new Row(row, List.of(), false);
     }
     var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
-    return contents.row(() -> lastCounter, row, plan, Long.MAX_VALUE).cells();
+    return contents.row(() -> lastCounter, row, plan, MAX_BYTES_READ);
   }
 
   /** Freezes the live table. The frozen ones then hold exactly what the checkpoint covers. */
@@ -169,6 +181,16 @@ final class WritePath {
       Checkpoint checkpoint = history.checkpoint(asOf, environment.wallMicros());
       retryMemoryBytes = history.heapBytes();
       return new PendingCheckpoint(checkpoint, lastEdit);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void shrinkRetryMemory(long bytes) {
+    lock.lock();
+    try {
+      history.shrinkTo(bytes);
+      retryMemoryBytes = history.heapBytes();
     } finally {
       lock.unlock();
     }

@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.grpc.Status;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
@@ -11,6 +12,7 @@ import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.server.life.Lifetime;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class FileReports {
   private static final Logger log = LoggerFactory.getLogger(FileReports.class);
 
   private static final int CHANGES_PER_CALL = 512;
+  private static final int FULL_CALL_BYTES = 1 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Backoff BETWEEN_TRIES =
       new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
@@ -70,8 +73,14 @@ public final class FileReports {
   }
 
   private synchronized List<Report> takeOldestOfEachEpoch() {
-    List<Report> batch =
-        byEpoch.values().stream().limit(CHANGES_PER_CALL).map(Queue::remove).toList();
+    var batch = new ArrayList<Report>();
+    long bytes = 0;
+    for (Queue<Report> reports : byEpoch.values()) {
+      if (batch.size() < CHANGES_PER_CALL && bytes < FULL_CALL_BYTES) {
+        batch.add(reports.remove());
+        bytes += batch.getLast().change().getSerializedSize();
+      }
+    }
     byEpoch.values().removeIf(Queue::isEmpty);
     return batch;
   }
@@ -87,6 +96,10 @@ public final class FileReports {
       try {
         return coordinator.call(MembershipGrpc.getRecordFilesMethod(), request, TIMEOUT).get();
       } catch (ExecutionException e) {
+        if (Status.fromThrowable(e).getCode() == Status.Code.INVALID_ARGUMENT) {
+          // It would block every later report, and so in the end every write. The log has it all.
+          throw new IllegalStateException("the coordinator will never record a report", e);
+        }
         if (failures == 1) {
           log.warn("Could not report files, and will keep trying: {}", e.getMessage());
         }

@@ -2,6 +2,7 @@ package io.refloat.server.serving;
 
 import com.google.protobuf.Message;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ReadReply;
@@ -64,6 +65,7 @@ public final class DataService {
   }
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
+    checkBatch(request.getChangesCount());
     var limit = TimeLimit.fromNow(environment);
     return answer(
             request,
@@ -78,6 +80,7 @@ public final class DataService {
   }
 
   private CompletableFuture<ReadReply> read(ReadRequest request) {
+    checkBatch(request.getGetsCount());
     return answerInTurn(
             request,
             desk -> desk.reads().read(request, TimeLimit.fromNow(environment)),
@@ -105,6 +108,14 @@ public final class DataService {
                 () ->
                     wait.hasPassed() ? refuse.apply(Refusals.WAITED_TOO_LONG) : serve.apply(desk)),
         refuse);
+  }
+
+  /** Even a refusal is many times the size of an empty item, so such a batch gets just one. */
+  private static void checkBatch(int items) {
+    if (items > Limits.MAX_BATCH_ITEMS) {
+      throw new IllegalArgumentException(
+          "a batch has at most " + Limits.MAX_BATCH_ITEMS + " items, not " + items);
+    }
   }
 
   private <R> CompletableFuture<R> answer(

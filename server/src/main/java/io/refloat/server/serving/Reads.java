@@ -43,19 +43,25 @@ public final class Reads {
   ReadReply read(ReadRequest request, TimeLimit limit) {
     var reply = ReadReply.newBuilder();
     long bytes = 0;
-    boolean hasRows = false;
+    boolean needsLease = false;
     for (int i = 0; i < request.getGetsCount(); i++) {
       Got got = bytes >= REPLY_BYTES ? FULL : limit.allows(i) ? get(request.getGets(i)) : LATE;
       bytes += got.getRow().getSerializedSize();
-      hasRows |= got.hasRow();
+      needsLease |= isFinal(got.getRefusal());
       reply.addResults(got);
     }
-    return !hasRows || lease.confirm() ? reply.build() : refuse(request, Refusals.NOT_HERE);
+    return !needsLease || lease.confirm() ? reply.build() : refuse(request, Refusals.NOT_HERE);
   }
 
   ScanReply scan(ScanRequest request) {
     ScanReply reply = page(request);
-    return reply.hasRefusal() || lease.confirm() ? reply : refuse(Refusals.NOT_HERE);
+    return !isFinal(reply.getRefusal()) || lease.confirm() ? reply : refuse(Refusals.NOT_HERE);
+  }
+
+  /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
+  private static boolean isFinal(Refusal refusal) {
+    return refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED
+        || refusal.getReason() == Refusal.Reason.INVALID;
   }
 
   static ReadReply refuse(ReadRequest request, Refusal refusal) {

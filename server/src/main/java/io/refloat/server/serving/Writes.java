@@ -5,6 +5,7 @@ import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.log.ReadLease;
 import io.refloat.server.upkeep.Upkeep;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.CorruptDataException;
@@ -22,11 +23,13 @@ public final class Writes {
   private final HostedShards shards;
   private final Host host;
   private final Upkeep upkeep;
+  private final ReadLease lease;
 
-  public Writes(HostedShards shards, Host host, Upkeep upkeep) {
+  public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease) {
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
+    this.lease = lease;
   }
 
   WriteReply write(WriteRequest request, TimeLimit limit) {
@@ -35,15 +38,24 @@ public final class Writes {
       attempts.add(limit.allows(i) ? begin(request, i) : new Refused(Refusals.OUT_OF_TIME));
     }
     host.log().commit();
+    // A replaced server may not have heard of a new family, so its verdict needs the lease.
+    boolean replaced = attempts.stream().anyMatch(Writes::isInvalid) && !lease.confirm();
     var reply = WriteReply.newBuilder();
     for (Attempt attempt : attempts) {
       reply.addOutcomes(
           switch (attempt) {
+            case Begun begun when replaced && isInvalid(begun) ->
+                ReplyWire.refused(Refusals.NOT_HERE);
             case Begun(CompletableFuture<Outcome> outcome) -> ReplyWire.outcome(outcome.join());
             case Refused(Refusal refusal) -> ReplyWire.refused(refusal);
           });
     }
     return reply.build();
+  }
+
+  private static boolean isInvalid(Attempt attempt) {
+    return attempt instanceof Begun begun
+        && begun.outcome().getNow(null) instanceof Outcome.Invalid;
   }
 
   private Attempt begin(WriteRequest request, int index) {

@@ -39,10 +39,12 @@ public final class Upkeep {
   private final MemoryGauge memory;
   private final Chores flushes;
   private final Chores compactions;
+  private final RetryBudget retryBudget;
   private volatile long neededLogOffset;
 
   public Upkeep(
       FlushThresholds thresholds,
+      long retryMemoryBytes,
       HostedShards shards,
       Host host,
       MemoryGauge memory,
@@ -52,6 +54,7 @@ public final class Upkeep {
     this.host = host;
     this.memory = memory;
     Lifetime lifetime = host.lifetime();
+    retryBudget = new RetryBudget(retryMemoryBytes, lifetime);
     flushes =
         new Chores("flush", AFTER_FAILED_FLUSH, lifetime, host.flushWanted(), counters.flushes());
     compactions =
@@ -89,6 +92,7 @@ public final class Upkeep {
       flushLargest(sights);
       flushOverdue(sights);
       compact(sights);
+      retryBudget.enforce(sights.stream().map(Sight::shard).toList());
       sights.forEach(sight -> sight.hosted().setOverload(overloadOf(sight)));
       host.flushWanted().await(LOOK_EVERY);
     }

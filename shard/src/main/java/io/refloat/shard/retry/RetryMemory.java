@@ -107,11 +107,15 @@ public final class RetryMemory {
     heapBytes += client.heapBytes();
   }
 
-  /** Lowest stamps go first, which raises the horizon least; a quarter goes, so that it is rare. */
+  /** A quarter goes, so that it is rare. */
   private void keepWithinCapacity() {
-    if (heapBytes <= capacityBytes) {
-      return;
+    if (heapBytes > capacityBytes) {
+      shrinkTo(capacityBytes - capacityBytes / 4);
     }
+  }
+
+  /** Lowest stamps go first, which raises the horizon least. */
+  public void shrinkTo(long bytes) {
     NavigableMap<Long, Long> bytesByStamp = new TreeMap<>();
     for (ClientOutcomes client : clients.values()) {
       bytesByStamp.merge(client.highestStamp(), (long) ClientOutcomes.OVERHEAD_BYTES, Long::sum);
@@ -120,7 +124,7 @@ public final class RetryMemory {
       }
     }
     long cutoff = -1;
-    for (long left = heapBytes; left > capacityBytes - capacityBytes / 4; ) {
+    for (long left = heapBytes; left > bytes; ) {
       Map.Entry<Long, Long> oldest = bytesByStamp.pollFirstEntry();
       cutoff = oldest.getKey();
       left -= oldest.getValue();
