@@ -81,6 +81,11 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
     return this;
   }
 
+  ClusterScenario splittingAtOnce() {
+    outside.splitsTakeAMoment = false;
+    return this;
+  }
+
   static RowKey key(String text) {
     return new RowKey(text.getBytes(StandardCharsets.UTF_8));
   }

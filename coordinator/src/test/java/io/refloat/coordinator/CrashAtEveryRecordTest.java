@@ -24,6 +24,7 @@ import io.refloat.procedure.testing.CrashHarness;
 import io.refloat.procedure.testing.CrashHarness.Report;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -121,17 +122,26 @@ class CrashAtEveryRecordTest {
     BiConsumer<ClusterScenario, ClusterState> recovered =
         (_, state) -> assertThat(layout(state, "t")).hasSize(3).doesNotContainValue("s3");
     Report report =
-        CrashHarness.check(
-            new ClusterDomain(), () -> new ClusterScenario(stay, trouble, recovered).losingS3());
+        underBothTimings(() -> new ClusterScenario(stay, trouble, recovered).losingS3());
     assertThat(report.rolledBack()).isZero();
   }
 
   private static Report check(
       Operation operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
-    Report report =
-        CrashHarness.check(
-            new ClusterDomain(), () -> new ClusterScenario(operation, trouble, completed));
-    assertThat(report.completed()).isPositive();
-    return report;
+    return underBothTimings(() -> new ClusterScenario(operation, trouble, completed));
+  }
+
+  /**
+   * Steps must be right whether or not they get to see a recovery. Reports the case that they do.
+   */
+  private static Report underBothTimings(Supplier<ClusterScenario> scenarios) {
+    Report unseen =
+        CrashHarness.check(new ClusterDomain(), () -> scenarios.get().splittingAtOnce());
+    Report seen = CrashHarness.check(new ClusterDomain(), scenarios);
+    assertThat(List.of(unseen, seen)).allMatch(report -> report.completed() > 0);
+    assertThat(unseen.rolledBack() == 0 || seen.rolledBack() > 0)
+        .as("missing a recovery is no new reason to roll back")
+        .isTrue();
+    return seen;
   }
 }

@@ -32,6 +32,9 @@ import java.util.random.RandomGenerator;
 public final class InstantWorld implements Environment, Network {
   public final World world = new World(this::nanos, new Random(1));
 
+  /** Otherwise a recovery is over before any waiting step has seen it. */
+  public boolean splitsTakeAMoment = true;
+
   private final Map<Address, StandIn> servers = new HashMap<>();
   private final List<Runnable> heldCalls = new ArrayList<>();
   private long nanos;
@@ -64,7 +67,7 @@ public final class InstantWorld implements Environment, Network {
       }
       case SplitLogRequest task -> {
         SplitLogReply pieces = server.splitLog(task);
-        answer(true, () -> reply.complete((R) pieces));
+        answer(splitsTakeAMoment, () -> reply.complete((R) pieces));
       }
       case AttendRequest attend ->
           answer(
