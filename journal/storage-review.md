@@ -28,7 +28,7 @@ real file system leave one. (`FenceFaultsTest.aPowerCutThatLeavesAHole...`)
 **Ratis never syncs the directory of its log** (3.3.0, from its source). POSIX lets a power cut take a new log file
 whole, on every member at once. A follower now syncs the directory before it acknowledges, and the leader before it
 applies, only when a file has been begun (`LogNames`). The data directory's own name is synced too. No test loses a
-name for real: `LogNamesTest` checks only when the sync is made.
+name for real: `LogNamesTest` checks only when the sync is made, and `strace` showed it on a lone leader.
 
 **A folder did not know whose it was.** We had feared that another catalog would delete a node's copies. That was
 mostly wrong: a catalog collects only ids of its own eras, which begin at a random one of 2^30. But a catalog that had
@@ -40,6 +40,10 @@ they carry on once the right one answers. A damaged record is written anew, beca
 
 The repair throttle, the scrubber's repair, and the bounds on waiting calls, streams and unacknowledged appends had no
 tests. They have now, and needed no fix.
+
+Afterwards `./refloat drill storage --shape small --seed 808333363` passed twice, in 69 and 59 s, at load averages of
+100 to 170 on 32 cores. A run before those, with the same seed, was cut off by a time limit after about 140 s and left
+no logs, so we do not know whether the machine or a hang was to blame.
 
 ## Examined, and found sound
 
