@@ -52,7 +52,28 @@ class OperationsTest {
           assertThat(cluster.map("t")).isEqualTo(before);
           var all = ListOperationsRequest.getDefaultInstance();
           assertThat(cluster.call(AdminGrpc.getListOperationsMethod(), all).getOperationsList())
+              .filteredOn(operation -> operation.getState() != Operation.State.ROLLED_BACK)
               .hasSize(1);
+        });
+  }
+
+  @Test
+  void aLateCopyOfARefusedRequestHasNoEffect() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          SubmitRequest.Builder drop = Ask.drop("u");
+          assertThatThrownBy(() -> cluster.submit(drop)).hasMessageStartingWith("NOT_FOUND");
+          cluster.complete(Ask.create("u", "b"));
+          cluster.restartCoordinator(0);
+
+          long id = cluster.call(AdminGrpc.getSubmitMethod(), drop.build()).getId();
+          Operation late = cluster.awaitEnd(id);
+          assertThat(late.getState()).isEqualTo(Operation.State.ROLLED_BACK);
+          assertThat(late.getReason()).isEqualTo("there is no table 'u'");
+          assertThat(cluster.map("u").getShardsList()).hasSize(2);
         });
   }
 

@@ -35,7 +35,11 @@ public final class AdminService {
     this.engine = engine;
   }
 
-  /** The token comes first: a retry must not be refused because its first try has succeeded. */
+  /**
+   * The token comes first: a retry must not be refused because its first try has succeeded. Nor may
+   * a late copy succeed where the first was refused, so a refusal uses up its token too, as an
+   * operation that is rolled back before its first step.
+   */
   public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
     String token = Requests.token(request);
     Duration deadline = Requests.deadline(request);
@@ -45,15 +49,14 @@ public final class AdminService {
             transaction -> {
               Optional<ProcedureId> earlier = transaction.submitted(token);
               if (earlier.isPresent()) {
-                return earlier.get();
+                return new Submission(earlier.get(), Optional.empty());
               }
               Optional<Refusal> refusal = operation.refusal(transaction.state());
-              if (refusal.isPresent()) {
-                throw statusOf(refusal.get()).asRuntimeException();
-              }
-              return transaction.submit(operation, token, deadline);
+              ProcedureId id = transaction.submit(operation, token, deadline);
+              refusal.ifPresent(it -> transaction.cancel(id, it.message()));
+              return new Submission(id, refusal);
             })
-        .thenApply(id -> SubmitReply.newBuilder().setId(id.value()).build());
+        .thenApply(Submission::reply);
   }
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
@@ -116,5 +119,14 @@ public final class AdminService {
           case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
         };
     return status.withDescription(refusal.message());
+  }
+
+  private record Submission(ProcedureId id, Optional<Refusal> refusal) {
+    SubmitReply reply() {
+      if (refusal.isPresent()) {
+        throw statusOf(refusal.get()).asRuntimeException();
+      }
+      return SubmitReply.newBuilder().setId(id.value()).build();
+    }
   }
 }
