@@ -3,7 +3,6 @@ package io.refloat.simulation;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -18,15 +17,19 @@ final class Scheduler {
 
   private final RandomGenerator random;
   private final List<Runnable> ready = new ArrayList<>();
-  private final TreeSet<Timer> timers =
-      new TreeSet<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::number));
+  private final TreeSet<Timer> timers = new TreeSet<>();
   private long now;
   private long timersMade;
   private long turnsAtThisInstant;
   private long digest;
   private @Nullable Halt halt;
 
-  private record Timer(long due, long number, Runnable action) {}
+  private record Timer(long due, long number, Runnable action) implements Comparable<Timer> {
+    @Override
+    public int compareTo(Timer other) {
+      return due == other.due ? Long.compare(number, other.number) : Long.compare(due, other.due);
+    }
+  }
 
   Scheduler(RandomGenerator random) {
     this.random = random;

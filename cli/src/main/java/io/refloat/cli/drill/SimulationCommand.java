@@ -23,6 +23,12 @@ final class SimulationCommand extends DrillSubcommand {
   @Option(names = "--seeds", paramLabel = "N", description = "From --seed on. Default: 20.")
   private int seeds = 20;
 
+  @Option(
+      names = "--failures",
+      paramLabel = "N",
+      description = "Stop when this many seeds have failed. Default: 10.")
+  private int failures = 10;
+
   @Option(names = "--log", paramLabel = "FILE", description = "Write what every node logs here.")
   private @Nullable Path log;
 
@@ -33,6 +39,6 @@ final class SimulationCommand extends DrillSubcommand {
     if (log != null) {
       Logging.toFile(log);
     }
-    return new SimulationDrill(seeds);
+    return new SimulationDrill(seeds, failures);
   }
 }

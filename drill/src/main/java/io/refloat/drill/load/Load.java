@@ -163,6 +163,15 @@ public final class Load implements AutoCloseable {
 
   /** Starts sending straight to a server for shards that it has now, whatever becomes of them. */
   public StraightTraffic sendStraightTo(String server, Network network) {
+    return startStraight(server, network, StraightTraffic.Mix.READS_AND_WRITES);
+  }
+
+  /** The same with reads alone. The rows are still written through the client. */
+  public StraightTraffic readStraightFrom(String server, Network network) {
+    return startStraight(server, network, StraightTraffic.Mix.READS);
+  }
+
+  private StraightTraffic startStraight(String server, Network network, StraightTraffic.Mix mix) {
     var targets = new ArrayList<StraightTraffic.Target>();
     ServerLocation found = null;
     for (ShardInfo shard : shards()) {
@@ -177,7 +186,7 @@ public final class Load implements AutoCloseable {
       throw new IllegalArgumentException(server + " has no shard of " + plan.table());
     }
     var traffic = new StraightTraffic(environment, network, found, targets, requests, ledger);
-    traffic.start(crew, this::shards);
+    traffic.start(crew, mix, this::shards);
     return traffic;
   }
 

@@ -56,6 +56,12 @@ public final class StraightTraffic {
   private final Queue<CompletableFuture<?>> waiting = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
 
+  /** What is sent straight. */
+  enum Mix {
+    READS,
+    READS_AND_WRITES
+  }
+
   /** A row, and the shard that held it at first. */
   record Target(long shardId, long row, OwnerCheck owners) {}
 
@@ -95,8 +101,8 @@ public final class StraightTraffic {
     stopped = true;
   }
 
-  void start(Crew crew, Supplier<List<ShardInfo>> map) {
-    crew.start("straight", () -> send(crew));
+  void start(Crew crew, Mix mix, Supplier<List<ShardInfo>> map) {
+    crew.start("straight", () -> send(crew, mix));
     crew.start(
         "straight-map",
         () -> {
@@ -108,11 +114,13 @@ public final class StraightTraffic {
         });
   }
 
-  private void send(Crew crew) throws InterruptedException {
+  private void send(Crew crew, Mix mix) throws InterruptedException {
     for (long turn = 1; !stopped && !crew.isStopping(); turn++) {
       Target target = targets.get((int) (turn % targets.size()));
       get(target);
-      put(target, turn);
+      if (mix == Mix.READS_AND_WRITES) {
+        put(target, turn);
+      }
       requests.put(target.row(), Shape.ONE_CELL, ledger.now());
       crew.sleep(GAP);
       requests.get(target.row(), ledger.now());

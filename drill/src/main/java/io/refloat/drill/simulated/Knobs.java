@@ -14,6 +14,7 @@ record Knobs(
     int shards,
     int writesPerSecond,
     Duration lease,
+    Duration silenceLimit,
     FlushThresholds flush,
     long snapshotEvery,
     Duration storageLatency,
@@ -28,6 +29,7 @@ record Knobs(
         oneOf(random, 1, 4, 12),
         oneOf(random, 40, 100, 250),
         Duration.ofMillis(oneOf(random, 0, 200, 200, 3_000)),
+        Duration.ofSeconds(oneOf(random, 1, 2)),
         new FlushThresholds(
             oneOf(random, 256, 16_384) << 10,
             oneOf(random, 32, 16_384) << 10,

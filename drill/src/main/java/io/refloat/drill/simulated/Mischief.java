@@ -1,10 +1,17 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.Goal;
+import io.refloat.coordinator.state.Image;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.Table;
 import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -18,6 +25,12 @@ final class Mischief {
   private static final Logger log = LoggerFactory.getLogger(Mischief.class);
   private static final List<Faults.Call> TRAPPED_CALLS = List.of(Faults.Call.values());
 
+  private static final List<Kind> AMBUSHES = List.of(Kind.KILL, Kind.PAUSE_BEFORE_AN_APPEND_IS_ANSWERED, Kind.MAROON);
+
+  /** These leave a server that may be replaced without knowing it, within the reach of clients. */
+  private static final Set<Kind> MAKE_ZOMBIES =
+      EnumSet.of(Kind.PAUSE, Kind.MAROON, Kind.PAUSE_AT_A_STORAGE_CALL, Kind.PAUSE_BEFORE_AN_APPEND_IS_ANSWERED);
+
   private enum Kind {
     KILL,
     PAUSE,
@@ -29,39 +42,40 @@ final class Mischief {
     FAIL_STORAGE,
     KILL_AT_A_STORAGE_CALL,
     PAUSE_AT_A_STORAGE_CALL,
+    PAUSE_BEFORE_AN_APPEND_IS_ANSWERED,
     JUMP_CLOCK,
     BAD_WEATHER
   }
 
   private final SimulatedStore store;
+  private final Knobs knobs;
   private final SimulatedNode driver;
   private final RandomGenerator random;
   private final Links links;
   private final List<Kind> kinds;
+  private final Temptation temptation;
+  private int faults;
+  private int ambushesLeft;
   private boolean over;
 
-  Mischief(SimulatedStore store) {
+  Mischief(SimulatedStore store, Knobs knobs, Temptation temptation) {
+    this.knobs = knobs;
     this.store = store;
+    this.temptation = temptation;
     driver = store.simulation.driver();
     random = store.simulation.random();
     links = store.simulation.links();
     Kind certain = oneOf(List.of(Kind.values()));
     kinds = Stream.of(Kind.values()).filter(it -> it == certain || random.nextBoolean()).toList();
+    ambushesLeft = oneOf(List.of(0, 2, 4));
   }
 
   /** Strikes for {@code length}, heals everything, and returns the number of faults. */
-  int run(Duration length, Duration usualGap) throws InterruptedException {
-    int faults = 0;
-    for (long start = driver.nanos(); driver.since(start).compareTo(length) < 0; faults++) {
-      Kind kind = oneOf(kinds);
-      List<? extends Member<?>> victims = victims();
-      Duration lasting = Duration.ofMillis(random.nextInt(oneOf(List.of(300, 3_000, 10_000))));
-      log.info("At {}: {} of {} for {}", store.simulation.elapsed(), kind, victims, lasting);
-      for (Member<?> victim : victims) {
-        Runnable undo = strike(kind, victim);
-        driver.after(lasting, () -> undoUnlessOver(undo));
-      }
-      driver.sleep(gap(usualGap));
+  int run(Duration length) throws InterruptedException {
+    for (long start = driver.nanos(); driver.since(start).compareTo(length) < 0; ) {
+      int longest = oneOf(List.of(300, 3_000, 10_000));
+      inflict(oneOf(kinds), victims(), Duration.ofMillis(1 + random.nextInt(longest)));
+      driver.sleep(gap(knobs.betweenFaults()));
     }
     over = true;
     links.heal();
@@ -71,11 +85,60 @@ final class Mischief {
     return faults;
   }
 
+  /**
+   * Strikes a shard's owner, or the coordinator, just as an operation closes a shard of {@code table}. That takes
+   * milliseconds, so faults that fall at random times hardly ever meet it.
+   */
+  void ambush(Image image, String table) {
+    for (Shard shard : image.shards()) {
+      boolean closing = shard.phase() == Phase.CLOSING && shard.goal() instanceof Goal.Closed;
+      if (closing && !over && ambushesLeft > 0 && isOf(table, shard, image) && random.nextBoolean()) {
+        ambushesLeft--;
+        inflict(oneOf(AMBUSHES), random.nextInt(3) == 0 ? store.active() : ownerOf(shard, image), knobs.silenceLimit().plusMillis(random.nextInt(1_500)));
+        return;
+      }
+    }
+  }
+
+  private static boolean isOf(String table, Shard shard, Image image) {
+    return image.tables().stream()
+        .map(Table.Head::schema)
+        .anyMatch(schema -> schema.table().equals(shard.table()) && schema.name().equals(table));
+  }
+
+  private List<? extends Member<?>> ownerOf(Shard shard, Image image) {
+    return image.servers().stream()
+        .filter(owner -> owner.incarnation().equals(shard.server()))
+        .flatMap(owner -> store.servers.stream().filter(it -> it.host.equals(owner.name())))
+        .toList();
+  }
+
+  private void inflict(Kind kind, List<? extends Member<?>> victims, Duration lasting) {
+    faults++;
+    log.info("At {}: {} of {} for {}", store.simulation.elapsed(), kind, victims, lasting);
+    for (Member<?> victim : victims) {
+      Runnable undo = strike(kind, victim);
+      driver.after(lasting, () -> unlessOver(undo));
+      if (MAKE_ZOMBIES.contains(kind) && lasting.compareTo(knobs.silenceLimit()) > 0) {
+        temptation.offer(victim.host, lasting);
+      }
+    }
+    // Whatever it was still holding back is then lost, where otherwise it would only be late.
+    if ((kind == Kind.STALL_STORAGE || kind == Kind.MAROON) && random.nextInt(3) == 0) {
+      driver.after(lasting.minusNanos(1), () -> unlessOver(() -> crash(victims)));
+    }
+  }
+
+  private void crash(List<? extends Member<?>> victims) {
+    log.info("At {}: {} crash before they are healed", store.simulation.elapsed(), victims);
+    victims.forEach(Member::kill);
+  }
+
   /** Often just long enough for the recovery from a kill, or from a silence, to be under way. */
   private Duration gap(Duration usual) {
     return switch (random.nextInt(5)) {
       case 0 -> Duration.ofMillis(random.nextInt(60));
-      case 1 -> Duration.ofMillis(random.nextInt(1_800, 2_300));
+      case 1 -> knobs.silenceLimit().plusMillis(random.nextInt(-200, 300));
       default -> Duration.ofMillis(random.nextLong(2 * usual.toMillis()));
     };
   }
@@ -108,6 +171,8 @@ final class Mischief {
       case FAIL_STORAGE -> victim.storageFailures = oneOf(List.of(0.01, 0.1, 0.5));
       case KILL_AT_A_STORAGE_CALL -> victim.trap = trap(victim::kill);
       case PAUSE_AT_A_STORAGE_CALL -> victim.trap = trap(() -> victim.process().pause());
+      case PAUSE_BEFORE_AN_APPEND_IS_ANSWERED ->
+          victim.trap = new Member.Trap(Faults.Call.APPEND, true, () -> victim.process().pause());
       case JUMP_CLOCK ->
           victim.process().jumpClock(Duration.ofSeconds(random.nextInt(-4_000, 4_000)));
       case BAD_WEATHER -> links.set(weather());
@@ -149,9 +214,9 @@ final class Mischief {
         Duration.ofMillis(oneOf(List.of(20, 500, 5_000))));
   }
 
-  private void undoUnlessOver(Runnable undo) {
+  private void unlessOver(Runnable action) {
     if (!over) {
-      undo.run();
+      action.run();
     }
   }
 

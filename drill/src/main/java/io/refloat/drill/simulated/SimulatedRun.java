@@ -74,8 +74,16 @@ public final class SimulatedRun {
   /** Throws an {@link AssertionError} that names the seed and the first broken promise. */
   public static Result of(long seed) {
     var tally = new AtomicReference<Tally>();
-    long digest = Simulation.run(seed, world -> tally.set(new SimulatedRun(seed, world).perform()));
-    return new Result(Objects.requireNonNull(tally.get()), digest);
+    try (var bugs = new LoggedBugs()) {
+      long digest =
+          Simulation.run(
+              seed,
+              world -> {
+                bugs.watch(world.driver());
+                tally.set(new SimulatedRun(seed, world).perform());
+              });
+      return new Result(Objects.requireNonNull(tally.get()), digest);
+    }
   }
 
   private Tally perform() throws InterruptedException {
@@ -85,7 +93,9 @@ public final class SimulatedRun {
     try (Load load = Load.create(driver, client, plan)) {
       startLoad(load);
       long from = load.now();
-      int faults = new Mischief(store).run(FAULTS_FOR, knobs.betweenFaults());
+      var mischief = new Mischief(store, knobs, new Temptation(load, driver));
+      watchdog.share(image -> mischief.ambush(image, plan.table()));
+      int faults = mischief.run(FAULTS_FOR);
       load.excuseOutages(new Window(from, load.now()));
       awaitStatus("every server and shard is back after healing", this::serves);
       load.stop();

@@ -73,6 +73,7 @@ final class SimulatedStore {
   private Coordinator startCoordinator(SimulatedNode node, SharedStorage storage) {
     var settings =
         CoordinatorSettings.of(node.host(), rackOf(node.host()), new Address(node.host(), PORT))
+            .withSilenceLimit(knobs.silenceLimit())
             .withSnapshotEvery(knobs.snapshotEvery());
     Coordinator coordinator = Coordinator.start(settings, node, node.network(), storage);
     // Nothing in the fault model may make one stop and wait for a human.

@@ -5,9 +5,7 @@ import io.refloat.drill.DrillRun;
 import io.refloat.drill.simulated.SimulatedRun.Tally;
 
 /** Simulates consecutive seeds, from the run's own on, one after another. */
-public record SimulationDrill(int seeds) implements Drill {
-  private static final int ENOUGH_FAILURES = 10;
-
+public record SimulationDrill(int seeds, int enoughFailures) implements Drill {
   /**
    * What the seeds did between them.
    *
@@ -21,7 +19,7 @@ public record SimulationDrill(int seeds) implements Drill {
     Tally total = Tally.NOTHING;
     long digest = 0;
     int done = 0;
-    for (int failures = 0; done < seeds && failures < ENOUGH_FAILURES; done++) {
+    for (int failures = 0; done < seeds && failures < enoughFailures; done++) {
       run.progress("seed %d, %d of %d".formatted(run.seed() + done, done + 1, seeds));
       try {
         SimulatedRun.Result result = SimulatedRun.of(run.seed() + done);

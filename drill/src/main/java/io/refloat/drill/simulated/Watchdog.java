@@ -1,20 +1,28 @@
 package io.refloat.drill.simulated;
 
 import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /** Checks the invariants at the end of docs/hazards.md, while a run goes on and when it is over. */
 final class Watchdog {
@@ -23,6 +31,8 @@ final class Watchdog {
 
   private final SimulatedStore store;
   private final SimulatedNode driver;
+  private final Map<ShardId, SequencedSet<Long>> flushers = new HashMap<>();
+  private Consumer<Image> onlooker = _ -> {};
 
   Watchdog(SimulatedStore store) {
     this.store = store;
@@ -32,6 +42,11 @@ final class Watchdog {
   /** Starts a thread that ends the run at the first broken invariant. */
   Thread start() {
     return driver.start("watchdog", this::watch);
+  }
+
+  /** Shows {@code onlooker} each state that is checked from now on. */
+  void share(Consumer<Image> onlooker) {
+    this.onlooker = onlooker;
   }
 
   /** Once no procedure is live, nothing may be left half done. */
@@ -60,15 +75,28 @@ final class Watchdog {
         Optional<Image> image = image();
         if (image.isPresent()) {
           require(Invariants.violations(image.get()));
+          image.get().shards().forEach(this::checkOneProcedureAtATime);
           Set<String> named = image.get().namedFiles();
           require(missing.stream().filter(named::contains).map(it -> it + " is missing").toList());
           missing = new TreeSet<>(named);
           missing.removeAll(stored());
+          onlooker.accept(image.get());
         }
         driver.sleep(EVERY);
       }
     } catch (InterruptedException _) {
       // That is how it is stopped.
+    }
+  }
+
+  /** A flush is asked for under the shard's lock, which its procedure keeps until it ends. */
+  private void checkOneProcedureAtATime(Shard shard) {
+    if (shard.goal() instanceof Goal.Flush(long procedure)) {
+      SequencedSet<Long> seen = flushers.computeIfAbsent(shard.id(), _ -> new LinkedHashSet<>());
+      seen.add(procedure);
+      if (seen.getLast() != procedure) {
+        require(List.of("the procedures " + seen + " work on " + shard.id() + " at once"));
+      }
     }
   }
 
