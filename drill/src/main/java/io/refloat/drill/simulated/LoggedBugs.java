@@ -31,7 +31,8 @@ final class LoggedBugs extends UnsynchronizedAppenderBase<ILoggingEvent> impleme
   @Override
   protected void append(ILoggingEvent event) {
     if (driver != null && event.getLevel().equals(Level.ERROR)) {
-      Throwable bug = event.getThrowableProxy() instanceof ThrowableProxy it ? it.getThrowable() : null;
+      Throwable bug =
+          event.getThrowableProxy() instanceof ThrowableProxy it ? it.getThrowable() : null;
       String message =
           "'%s' logged an error: %s: %s"
               .formatted(event.getThreadName(), event.getFormattedMessage(), bug);

@@ -25,11 +25,16 @@ final class Mischief {
   private static final Logger log = LoggerFactory.getLogger(Mischief.class);
   private static final List<Faults.Call> TRAPPED_CALLS = List.of(Faults.Call.values());
 
-  private static final List<Kind> AMBUSHES = List.of(Kind.KILL, Kind.PAUSE_BEFORE_AN_APPEND_IS_ANSWERED, Kind.MAROON);
+  private static final List<Kind> AMBUSHES =
+      List.of(Kind.KILL, Kind.PAUSE_BEFORE_AN_APPEND_IS_ANSWERED, Kind.MAROON);
 
   /** These leave a server that may be replaced without knowing it, within the reach of clients. */
   private static final Set<Kind> MAKE_ZOMBIES =
-      EnumSet.of(Kind.PAUSE, Kind.MAROON, Kind.PAUSE_AT_A_STORAGE_CALL, Kind.PAUSE_BEFORE_AN_APPEND_IS_ANSWERED);
+      EnumSet.of(
+          Kind.PAUSE,
+          Kind.MAROON,
+          Kind.PAUSE_AT_A_STORAGE_CALL,
+          Kind.PAUSE_BEFORE_AN_APPEND_IS_ANSWERED);
 
   private enum Kind {
     KILL,
@@ -86,15 +91,22 @@ final class Mischief {
   }
 
   /**
-   * Strikes a shard's owner, or the coordinator, just as an operation closes a shard of {@code table}. That takes
-   * milliseconds, so faults that fall at random times hardly ever meet it.
+   * Strikes a shard's owner, or the coordinator, just as an operation closes a shard of {@code
+   * table}. That takes milliseconds, so faults that fall at random times hardly ever meet it.
    */
   void ambush(Image image, String table) {
     for (Shard shard : image.shards()) {
       boolean closing = shard.phase() == Phase.CLOSING && shard.goal() instanceof Goal.Closed;
-      if (closing && !over && ambushesLeft > 0 && isOf(table, shard, image) && random.nextBoolean()) {
+      if (closing
+          && !over
+          && ambushesLeft > 0
+          && isOf(table, shard, image)
+          && random.nextBoolean()) {
         ambushesLeft--;
-        inflict(oneOf(AMBUSHES), random.nextInt(3) == 0 ? store.active() : ownerOf(shard, image), knobs.silenceLimit().plusMillis(random.nextInt(1_500)));
+        inflict(
+            oneOf(AMBUSHES),
+            random.nextInt(3) == 0 ? store.active() : ownerOf(shard, image),
+            knobs.silenceLimit().plusMillis(random.nextInt(1_500)));
         return;
       }
     }
