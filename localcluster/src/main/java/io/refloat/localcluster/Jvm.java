@@ -37,7 +37,12 @@ final class Jvm {
         Stream.of("/usr/bin/setsid", "/bin/setsid").map(Path::of).anyMatch(Files::isExecutable);
     var words = new ArrayList<>(command);
     words.addFirst(hasSetsid ? "setsid" : "nohup");
-    return new ProcessBuilder(words).redirectErrorStream(true);
+    return attached(words);
+  }
+
+  /** In this process's session. */
+  static ProcessBuilder attached(List<String> command) {
+    return new ProcessBuilder(command).redirectErrorStream(true);
   }
 
   private static String classPath() {

@@ -35,6 +35,7 @@ public final class LocalCluster {
   private final Map<String, OsProcess> processes = new ConcurrentHashMap<>();
   private final ReentrantLock launching = new ReentrantLock();
   private volatile Tuning tuning = Tuning.DEFAULTS;
+  private volatile boolean attached;
   private boolean retired;
 
   private LocalCluster(ClusterFolder folder) {
@@ -154,7 +155,8 @@ public final class LocalCluster {
       for (Node node : nodes) {
         if (process(node).isEmpty()) {
           requireFreePort(node);
-          processes.put(node.name(), launcher.launch(node));
+          processes.put(
+              node.name(), launcher.launch(node, attached ? Jvm::attached : Jvm::detached));
         }
       }
     } finally {
@@ -194,6 +196,14 @@ public final class LocalCluster {
   public void restart(Collection<Node> nodes) throws IOException, InterruptedException {
     kill(nodes);
     start(nodes);
+  }
+
+  /**
+   * For nodes that need not outlive this process. Linux may share the processors out by session,
+   * and among sixty busy sessions the one that generates the load would get half a core.
+   */
+  void keepNodesInThisSession() {
+    attached = true;
   }
 
   /** Kills every node, and lets no other thread start one afterwards. */

@@ -6,13 +6,14 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Starts a node with the {@code refloat run} command that an operator would type. */
 record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
   private static final String MAIN_CLASS = "io.refloat.cli.Main";
 
-  OsProcess launch(Node node) throws IOException {
+  OsProcess launch(Node node, Function<List<String>, ProcessBuilder> session) throws IOException {
     Files.createDirectories(folder.data(node));
     Files.createDirectories(folder.logs());
     List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
@@ -22,7 +23,7 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
     command.addAll(tuning.jvmOptionsOf(node));
     command.add(MAIN_CLASS);
     command.addAll(arguments(node));
-    ProcessBuilder builder = Jvm.detached(command);
+    ProcessBuilder builder = session.apply(command);
     builder.environment().putAll(tuning.environment());
     Process process =
         builder

@@ -26,6 +26,7 @@ public final class ThrowawayCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "refloat-");
     cluster = LocalCluster.openOrCreate(folder, shape);
+    cluster.keepNodesInThisSession();
     Files.createDirectories(cluster.logs());
     reaper = startReaper(cluster.folder());
     Runtime.getRuntime().addShutdownHook(onExit);
