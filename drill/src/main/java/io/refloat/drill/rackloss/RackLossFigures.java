@@ -3,15 +3,18 @@ package io.refloat.drill.rackloss;
 import static io.refloat.drill.stage.Units.millis;
 import static io.refloat.drill.stage.Units.seconds;
 
+import io.refloat.drill.history.Call;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.stage.Units;
 import io.refloat.localcluster.Node;
 import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.control.InspectReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +24,7 @@ import java.util.stream.IntStream;
  * @param unflushedBytes as the lost servers counted it, just before the fault
  * @param unsplitBytes the log that had to be split after the fault
  * @param backlogAbsorbedS from the fault until every request due in the blackout was answered
+ * @param writesPerSBefore what was really acknowledged in the last seconds before the fault
  * @param p99BeforeMs of all requests, in the last seconds before the fault
  * @param p99AfterMs the same, in the last seconds before the rack was brought back
  */
@@ -36,6 +40,7 @@ public record RackLossFigures(
     double bystanderLongestMs,
     long healthyEvicted,
     double backlogAbsorbedS,
+    long writesPerSBefore,
     double p99BeforeMs,
     double p99AfterMs,
     Phases phases,
@@ -87,6 +92,7 @@ public record RackLossFigures(
         millis(bystanders.longest()),
         healthyEvicted,
         seconds(untilAllAnswered(blackout.window(), report)),
+        writesPerSecondUntil(blackout.faultNanos(), report),
         millis(p99Until(blackout.faultNanos(), report)),
         millis(p99Until(returnNanos, report)),
         Phases.of(blackout),
@@ -108,10 +114,16 @@ public record RackLossFigures(
     return Duration.ofNanos(last.get() - blackout.from());
   }
 
-  /** Of the calls that returned in the {@link #SAMPLE} before {@code end}. */
   private static Duration p99Until(long end, LoadReport report) {
-    return report
-        .latencies(call -> call.returned() < end && call.returned() >= end - SAMPLE.toNanos())
-        .percentile(99);
+    return report.latencies(returnedJustBefore(end)).percentile(99);
+  }
+
+  private static long writesPerSecondUntil(long end, LoadReport report) {
+    Latencies writes = report.latencies(returnedJustBefore(end).and(call -> call.kind().writes()));
+    return Units.perSecond(writes.count() - writes.failed(), SAMPLE);
+  }
+
+  private static Predicate<Call> returnedJustBefore(long end) {
+    return call -> call.returned() < end && call.returned() >= end - SAMPLE.toNanos();
   }
 }
