@@ -70,7 +70,8 @@ ones (reasoned, not built).
 - Values of 10 MB kill a 256 MB server, which can die again once restarted. It died within 2 s of beginning its first compaction.
   A compaction holds a block of each of up to 12 files, packed and unpacked, and two run at once: up to 48 times the largest
   value. That is read from the code, not from a heap dump. The cure is to record each file's largest block and choose inputs by
-  memory. Until then a server needs a heap of about 100 times the largest value.
+  memory. Until then a server refuses, with a clear error, a value over a 96th of its heap. That does not protect a small
+  server that inherits a large one's shards.
 - A caller that is not our client can leave the header out, or send 64 MB at once.
 
 ## Two changes reviewed

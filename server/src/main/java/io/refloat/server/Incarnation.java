@@ -59,7 +59,10 @@ final class Incarnation {
     commands = new Commands(shards, host, new Opener(context, memory, lifetime, counters));
     splitter = new LogSplitter(process.storage(), settings.splitBytes(), lifetime, counters);
     var lease = new ReadLease(log, settings.lease(), lifetime);
-    desk = new DataService.Desk(new Writes(shards, host, upkeep, lease), new Reads(shards, lease));
+    desk =
+        new DataService.Desk(
+            new Writes(shards, host, upkeep, lease, settings.largestValueBytes()),
+            new Reads(shards, lease));
     heartbeats = new Heartbeats(number, process.coordinator(), host, shards);
   }
 

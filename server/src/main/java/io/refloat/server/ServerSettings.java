@@ -73,6 +73,11 @@ public record ServerSettings(
     return spareBytes() / 8;
   }
 
+  /** Compactions hold a few blocks of each of their files, and one value can be a whole block. */
+  long largestValueBytes() {
+    return Math.max(heapBytes / 96, 1 << 20);
+  }
+
   long splitBytes() {
     return spareBytes() / 3;
   }

@@ -31,6 +31,24 @@ class ExcessTest {
   private static final int CLIENTS = 1_000;
 
   @Test
+  void aSmallServerRefusesAValueThatItCouldNotCompact() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(256 << 20));
+          ShardRecord shard = bed.newShardOn(server);
+          assertThat(
+                  server
+                      .write(bed.changes.put(shard, "r", "v".repeat(3 << 20)))
+                      .getRefusal()
+                      .getMessage())
+              .contains("heap allows values of at most");
+          assertThat(server.write(bed.changes.put(shard, "r", "v".repeat(2 << 20))).hasRefusal())
+              .isFalse();
+        });
+  }
+
+  @Test
   void aCrowdOfClientsCannotFillTheHeapWithTheRetryMemoryOfManyShards() {
     Testbed.run(
         1,

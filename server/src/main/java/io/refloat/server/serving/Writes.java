@@ -1,5 +1,6 @@
 package io.refloat.server.serving;
 
+import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
@@ -13,6 +14,7 @@ import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Outcome;
 import io.refloat.storage.StorageException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,12 +26,14 @@ public final class Writes {
   private final Host host;
   private final Upkeep upkeep;
   private final ReadLease lease;
+  private final long largestValue;
 
-  public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease) {
+  public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease, long largestValue) {
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
     this.lease = lease;
+    this.largestValue = largestValue;
   }
 
   WriteReply write(WriteRequest request, TimeLimit limit) {
@@ -64,6 +68,7 @@ public final class Writes {
     }
     try {
       Change change = RequestWire.change(request, index);
+      requireRoomForValues(request.getChanges(index).getMutationsList());
       return switch (Route.find(shards, request.getChanges(index).getShardId(), change.row())) {
         case Route.Elsewhere(Refusal refusal) -> new Refused(refusal);
         case Route.Here here -> {
@@ -80,6 +85,16 @@ public final class Writes {
     } catch (RuntimeException | Error e) {
       host.lifetime().endByBug(e); // the change may be half made
       return new Refused(Refusals.UNCERTAIN);
+    }
+  }
+
+  private void requireRoomForValues(List<Mutation> mutations) {
+    for (Mutation mutation : mutations) {
+      if (mutation.getPut().getValue().size() > largestValue) {
+        throw new InvalidRequestException(
+            "this server's heap allows values of at most %d bytes; a heap of 1 GiB allows any"
+                .formatted(largestValue));
+      }
     }
   }
 
