@@ -35,7 +35,7 @@ paused leader therefore starts from what was last believed, and gives every node
 ## Figures
 
 `./refloat bench catalog` commits 2 million files to three member processes with 2 GB heaps, and then
-times the rest. Its one full run so far was on 32 cores at a load average of 140-200, so it shows that
+times the rest. Its first full run was on 32 cores at a load average of 140-200, so it shows that
 the catalog works at that size, and little about speed. **It missed the 10 s for a restart.**
 
 | | |
@@ -62,6 +62,20 @@ same time at a load average of about 100:
 | in parallel | 10.2 s | 12.3 s | 2.7 s |
 
 A member that is only a little behind now also keeps its own snapshot rather than copying another's.
-The benchmark has not been run since these two changes, nor on a quiet machine.
+After these two changes, and on a quiet machine, the restart took 6.0 and 6.1 s
+([benchmarks](../docs/benchmarks.md)).
 
 By hand, on a local cluster: a leader frozen for 67 s followed again within 3 s of waking.
+
+## A deposed leader that held its own lock for five seconds
+
+On the quiet machine, five of ten frozen leaders took 4.8-5.1 s to replace, and the rest about 0.6 s.
+Our first guess was that the leader before was loading its snapshot again, since a wiped member takes
+just as long. It was wrong. Thread dumps taken during the wait showed the woken leader stepping down
+under the server's lock, where Ratis waits up to 5 s for the senders to end, and a `Replicator` waiting
+for that lock to report the higher term that it had been told. Ratis then logs "Failed to step down".
+Until then the member neither votes nor follows, so with the next leader frozen there was no majority.
+
+The sender's thread no longer takes that lock. It queues the news directly, and after a failed batch
+lets another thread wait for the lock. The race has no test of its own: it did not show in five
+changes of leader on a busy machine with 1,000 files, and the full benchmark has not been run again.

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * Sends the leader's log to one follower, a batch at a time; Ratis builds the batches and decides
  * what is committed. Unlike Ratis's own sender it is never late to wake, does not take a slow disk
  * for a lost follower, and sends no snapshots.
+ *
+ * <p>Its thread must never take the server's lock: a leader that steps down holds that lock while
+ * it waits, for up to five seconds, for its senders to end.
  */
 final class Replicator extends LogAppenderBase {
   private static final Logger log = LoggerFactory.getLogger(Replicator.class);
@@ -69,7 +73,7 @@ final class Replicator extends LogAppenderBase {
           work.await(Duration.ofMillis(getHeartbeatWaitTimeMs()));
         }
       } catch (IOException | RuntimeException e) {
-        // A batch may also fail because the leader is stepping down, which it does under this lock.
+        // A batch may also fail because the leader is stepping down.
         if (stillRunsOnceSettled()) {
           onLogFailure.accept(e);
         }
@@ -105,10 +109,23 @@ final class Replicator extends LogAppenderBase {
     return peers.environment().since(lastProgressNanos).compareTo(STUCK_DISK) > 0;
   }
 
-  private boolean stillRunsOnceSettled() {
-    synchronized (getServer()) {
-      return isRunning();
+  /** Another thread waits for the server's lock, so that this one can still be interrupted. */
+  private boolean stillRunsOnceSettled() throws InterruptedException {
+    if (!isRunning()) {
+      return false;
     }
+    var settled = new CountDownLatch(1);
+    peers
+        .environment()
+        .start(
+            "catalog-settling",
+            () -> {
+              synchronized (getServer()) {
+                settled.countDown();
+              }
+            });
+    settled.await();
+    return isRunning();
   }
 
   private void sendBatch() throws IOException, InterruptedException {
@@ -128,7 +145,8 @@ final class Replicator extends LogAppenderBase {
       case SUCCESS -> matched(request, reply);
       case INCONSISTENCY -> goBackTo(reply.getNextIndex());
       case NOT_LEADER, UNRECOGNIZED -> {
-        onFollowerTerm(reply.getTerm());
+        // The inherited onFollowerTerm takes the server's lock, only to queue this event.
+        getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
         peers.environment().sleep(RETRY_AFTER);
       }
     }
