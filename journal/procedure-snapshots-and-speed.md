@@ -35,5 +35,8 @@ Two seconds from a snapshot, in a warm JVM, left too little of the 3 s for a res
 blocks of 256 KB ahead, rather than 1 MB at a time, and are due every 100,000 records rather than 250,000.
 
 The longest query took 75 to 312 ms in these runs, but behind 4,000 clients on a saturated core, and young collections
-alone took up to 324 ms. So the 100 ms is not shown yet. The benchmark now ends with a light load, to measure it;
-that part has run only with a state of 1,000 records, which says nothing about snapshots.
+alone took up to 324 ms. So the benchmark now ends with a light load, to measure what snapshots delay.
+
+On a quiet machine (one run, in [benchmarks](../docs/benchmarks.md)) the rates were 271, 292 and 328 with none blocked,
+and 256, 294 and 292 with 10,000. The longest query took 59 ms, and 41 ms under the light load. A restart from a
+snapshot took 0.23 s, and replaying 10 million records 4.3 s. The misses above were mostly the busy machine.

@@ -46,3 +46,7 @@ left to ask. It costs a wait while a third node is down, and lets some double fa
 3,061 fences and 23 faults. The longest stall was 175 ms for a paused rack, but 1,239 ms for a paused node and 1,541 ms
 for a wiped rack, and fence p99 was 967 ms. Those miss the targets of 500 and 100 ms, and we did not separate the
 machine's share from ours. Before repair existed the same seed lost data, as bad disks added up.
+
+On a quiet machine the same seed gave stalls of 119 ms for a paused node and 109 ms for a paused rack, and a fence p99 of
+90 ms, so most of it was the machine's. One other seed of two still missed the fence's target
+([benchmarks](../docs/benchmarks.md)).
