@@ -1,10 +1,5 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.coordinator.state.Assignment.Phase;
-import io.refloat.coordinator.state.Goal;
-import io.refloat.coordinator.state.Image;
-import io.refloat.coordinator.state.Shard;
-import io.refloat.coordinator.state.Table;
 import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.Faults;
@@ -91,38 +86,26 @@ final class Mischief {
   }
 
   /**
-   * Strikes a shard's owner, or the coordinator, just as an operation closes a shard of {@code
-   * table}. That takes milliseconds, so faults that fall at random times hardly ever meet it.
+   * Strikes a server, or the coordinator, as the order to close a shard leaves or while it is being
+   * carried out. That takes milliseconds, so faults that fall at random times hardly ever meet it.
    */
-  void ambush(Image image, String table) {
-    for (Shard shard : image.shards()) {
-      boolean closing = shard.phase() == Phase.CLOSING && shard.goal() instanceof Goal.Closed;
-      if (closing
-          && !over
-          && ambushesLeft > 0
-          && isOf(table, shard, image)
-          && random.nextBoolean()) {
-        ambushesLeft--;
-        inflict(
-            oneOf(AMBUSHES),
-            random.nextInt(3) == 0 ? store.active() : ownerOf(shard, image),
-            knobs.silenceLimit().plusMillis(random.nextInt(1_500)));
-        return;
-      }
+  void ambush(String owner) {
+    if (ambushesLeft == 0 || random.nextInt(3) > 0) {
+      return;
     }
-  }
-
-  private static boolean isOf(String table, Shard shard, Image image) {
-    return image.tables().stream()
-        .map(Table.Head::schema)
-        .anyMatch(schema -> schema.table().equals(shard.table()) && schema.name().equals(table));
-  }
-
-  private List<? extends Member<?>> ownerOf(Shard shard, Image image) {
-    return image.servers().stream()
-        .filter(owner -> owner.incarnation().equals(shard.server()))
-        .flatMap(owner -> store.servers.stream().filter(it -> it.host.equals(owner.name())))
-        .toList();
+    ambushesLeft--;
+    Kind kind = oneOf(AMBUSHES);
+    List<? extends Member<?>> victims =
+        random.nextInt(3) == 0
+            ? store.active()
+            : store.servers.stream().filter(server -> server.host.equals(owner)).toList();
+    Duration lasting = knobs.silenceLimit().plusMillis(random.nextInt(1_500));
+    Runnable spring = () -> unlessOver(() -> inflict(kind, victims, lasting));
+    if (random.nextBoolean()) {
+      spring.run();
+    } else {
+      driver.after(Duration.ofNanos(random.nextLong(4 * knobs.storageLatency().toNanos())), spring);
+    }
   }
 
   private void inflict(Kind kind, List<? extends Member<?>> victims, Duration lasting) {

@@ -94,7 +94,7 @@ public final class SimulatedRun {
       startLoad(load);
       long from = load.now();
       var mischief = new Mischief(store, knobs, new Temptation(load, driver));
-      watchdog.share(image -> mischief.ambush(image, plan.table()));
+      store.wiretap.onClose(plan.table(), mischief::ambush);
       int faults = mischief.run(FAULTS_FOR);
       load.excuseOutages(new Window(from, load.now()));
       awaitStatus("every server and shard is back after healing", this::serves);

@@ -27,6 +27,7 @@ final class SimulatedStore {
   final MemoryStorage storage;
   final List<Member<Coordinator>> coordinators;
   final List<Member<StorageServer>> servers;
+  final Wiretap wiretap = new Wiretap();
   private final Knobs knobs;
 
   SimulatedStore(Simulation simulation, Knobs knobs) {
@@ -75,7 +76,8 @@ final class SimulatedStore {
         CoordinatorSettings.of(node.host(), rackOf(node.host()), new Address(node.host(), PORT))
             .withSilenceLimit(knobs.silenceLimit())
             .withSnapshotEvery(knobs.snapshotEvery());
-    Coordinator coordinator = Coordinator.start(settings, node, node.network(), storage);
+    Coordinator coordinator =
+        Coordinator.start(settings, node, wiretap.on(node.network()), storage);
     // Nothing in the fault model may make one stop and wait for a human.
     node.start("watch for a stop", () -> coordinator.stopped().join());
     return coordinator;

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 
 /** Checks the invariants at the end of docs/hazards.md, while a run goes on and when it is over. */
 final class Watchdog {
@@ -32,7 +31,6 @@ final class Watchdog {
   private final SimulatedStore store;
   private final SimulatedNode driver;
   private final Map<ShardId, SequencedSet<Long>> flushers = new HashMap<>();
-  private Consumer<Image> onlooker = _ -> {};
 
   Watchdog(SimulatedStore store) {
     this.store = store;
@@ -42,11 +40,6 @@ final class Watchdog {
   /** Starts a thread that ends the run at the first broken invariant. */
   Thread start() {
     return driver.start("watchdog", this::watch);
-  }
-
-  /** Shows {@code onlooker} each state that is checked from now on. */
-  void share(Consumer<Image> onlooker) {
-    this.onlooker = onlooker;
   }
 
   /** Once no procedure is live, nothing may be left half done. */
@@ -80,7 +73,6 @@ final class Watchdog {
           require(missing.stream().filter(named::contains).map(it -> it + " is missing").toList());
           missing = new TreeSet<>(named);
           missing.removeAll(stored());
-          onlooker.accept(image.get());
         }
         driver.sleep(EVERY);
       }
