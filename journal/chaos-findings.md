@@ -17,3 +17,19 @@ Gets stood in the same queue. The busy machine started it, but any slow storage 
 **Fix.** A read that has waited 1 s for its turn is refused with a retry hint, at no cost. A batch of gets now counts
 its own time limit from its turn: counted from arrival, a long queue would leave it one get a call.
 `ReadBacklogTest` sends 3,000 slow scans at once: the last answer came after 116 s of virtual time, and now within 5 s.
+
+## Runs so far
+
+On 32 cores shared with other work, at load averages of 45 to 340. The drill's own needs were measured at about 6 cores
+(half of that in restarted JVMs) and 3 to 4 GB.
+
+| seed | minutes | faults | operations | acknowledged writes | result |
+|---|---|---|---|---|---|
+| 1935260887 | 2 | 36 | 652 | 80,810 | passed |
+| 702749394 | 7 | 86 | 1,115 | 250,177 | passed |
+| 504352576 | 4, stopped early | | | 51,144 | finding 1 |
+| 2146425043 | 5 | 55 | 1,166 | 183,005 | passed, after that fix |
+| 1170148523 | 10 | 147 | 3,169 | 369,878 | passed, after that fix |
+
+Not a violation, but close: at the end of a storm the last shard still took up to 34 s to answer. In the
+one such case that was read, a loss of the whole cluster, about half went on starting JVMs and half on the clients' backlog.

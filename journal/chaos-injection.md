@@ -24,8 +24,9 @@ unsynced bytes from the page cache and vouches for them without a sync, loses th
 
 ## Storms
 
-A storm is 10 to 50 s of faults, up to four at once, each 0.3 to 25 s long. Kinds come off a shuffled deck. Four faults
-in five wait up to 2 s for a recovery, an operation or a takeover; `faults_during` says how many found one. The seed
+A storm is 10 to 50 s of faults, about four at once at most, each 0.3 to 25 s long. Kinds come off a shuffled deck. Four faults
+in five wait up to 2 s for a recovery, an operation or a takeover; `faults_during` says how many found one. Waiting
+alone put only 1 fault of 55 into a recovery in one run, so now a server is killed to bring one about. The seed
 fixes the draws, but not the timing, so a failure is studied from its logs: `drill.log` has every fault with its time.
 
 Within a storm only one file node and its rack's catalog member may lose synced bytes. Between storms the cluster must

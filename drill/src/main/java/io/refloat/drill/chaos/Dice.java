@@ -58,6 +58,11 @@ final class Dice {
     return new Fault(harm, victims, length, losses(harm, victims), amount);
   }
 
+  Fault briefDeathOfAServer() {
+    List<Node> victim = victims(Target.SERVER, List.of());
+    return new Fault(Harm.KILL, victim, SHORTEST_FAULT, List.of(), Duration.ZERO);
+  }
+
   /** Each order of magnitude is as likely as another. */
   Duration between(Duration least, Duration most) {
     double exponent =

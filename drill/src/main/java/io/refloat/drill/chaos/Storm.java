@@ -63,7 +63,7 @@ final class Storm {
     while (load.now() < end && run.violations().isEmpty()) {
       pass(parts.dice().between(SHORTEST_GAP, LONGEST_GAP), () -> false);
       pass(length, () -> parts.troubles().inForce().size() < MOST_AT_ONCE);
-      pass(LONGEST_AMBUSH, ambush());
+      lieInWait();
       strike(parts.dice().fault(weakDisks));
     }
     while (!damage.leavesEnoughToServe()) {
@@ -79,9 +79,13 @@ final class Storm {
     return damage.spoiltTheDiskOf(node);
   }
 
-  private BooleanSupplier ambush() {
+  /** Recoveries are too brief to be met by chance, so a server is killed to bring one about. */
+  private void lieInWait() throws IOException, InterruptedException {
     Moment moment = parts.dice().anyOf(AMBUSHES);
-    return () -> parts.lookout().sees(moment);
+    if (moment == Moment.RECOVERY && !parts.lookout().sees(moment)) {
+      strike(parts.dice().briefDeathOfAServer());
+    }
+    pass(LONGEST_AMBUSH, () -> parts.lookout().sees(moment));
   }
 
   private void strike(Fault fault) throws IOException, InterruptedException {
