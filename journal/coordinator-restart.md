@@ -55,3 +55,17 @@ So the changes touch fewer objects. They came from the profile, and have not bee
 
 Not built: decoding on a second thread (at most the 8%), and touching the shards of a whole batch first so that their
 misses overlap, which is what I would try next.
+
+## Where it stands: two of the three targets are missed on a busy machine
+
+`./refloat drill coordinator-restart`, after these changes, on 32 cores shared with builds and other clusters. In brackets
+is the coordinator's processor time on all threads. Every check of the state passed, and the create deposed nobody.
+
+| entries written and read | load average | no snapshot (15 s) | from a snapshot (3 s) | takeover (3 s) |
+|---|---|---|---|---|
+| 10,041,559, seed 449602485 | 35-60 | **32.1 s** (66 s): over the brief's 30 s, so the drill failed | 4.9 s (16 s) | 2.5 s (5.6 s) |
+| 627,397, `--entries 600000` | 55 | 4.7 s (15 s) | 5.2 s (16 s) | 2.9 s (5.2 s) |
+
+Writing the 10 million took under five minutes this time. The 4.9 s are 0.7 to start the JVM, 2.5 to load the snapshot, 0.6
+for the entries after it, 1.0 to fence the log and resume, and 0.2 for the operation. A first heap of 1 GB took some 15% off
+loading the snapshot in two noisy pairs of runs, and huge pages nothing; neither was adopted.
