@@ -28,6 +28,9 @@ final class Watchdog {
   private static final Duration EVERY = Duration.ofMillis(100);
   private static final Duration ANSWER_WITHIN = Duration.ofMillis(300);
 
+  /** Far more than a run needs. Procedures that undo each other's work write so many at once. */
+  private static final long MOST_RECORDS = 200_000;
+
   private final SimulatedStore store;
   private final SimulatedNode driver;
   private final Map<ShardId, SequencedSet<Long>> flushers = new HashMap<>();
@@ -65,6 +68,7 @@ final class Watchdog {
     Set<String> missing = Set.of();
     try {
       while (true) {
+        checkNoneRunsAway();
         Optional<Image> image = image();
         if (image.isPresent()) {
           require(Invariants.violations(image.get()));
@@ -78,6 +82,14 @@ final class Watchdog {
       }
     } catch (InterruptedException _) {
       // That is how it is stopped.
+    }
+  }
+
+  private void checkNoneRunsAway() {
+    for (Member<Coordinator> member : store.coordinators) {
+      if (member.running().filter(it -> it.status().recordsWritten() > MOST_RECORDS).isPresent()) {
+        require(List.of(member + " writes records without end"));
+      }
     }
   }
 
