@@ -39,7 +39,8 @@ one sample of how rare a catch is. A seed takes about a second. Without a bug, s
 
 ## The file service, in real processes
 
-One run each, with seed 1, on a 32-core machine with a load average near 60. The module's tests were not tried.
+One run each, with seed 1, on a 32-core machine with a load average near 60. Without a bug both drills pass with
+that seed. The module's tests were not tried.
 
 | bug | check | the drill ran for | what showed it |
 |---|---|---|---|
