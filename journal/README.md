@@ -1,0 +1,62 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, what was chosen, and the wrong guesses.
+Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md](../docs/benchmarks.md) has quiet ones.
+
+## Where we started
+
+- [The main job, and the number](00-main-job.md)
+- [The choices that we started from](01-starting-design.md)
+- [Plain blocking code that still repeats from a seed](simulation-blocking-code.md)
+
+## Shared storage
+
+- [One format for logs and files, checked by length alone](storage-segment-format.md)
+- [Model checking the fence](storage-spin-models.md)
+- [Leaving a slow copy](storage-leaving-a-slow-copy.md)
+- [A catalog member whose disk has gone back in time](catalog-old-disks.md)
+- [How the catalog uses Apache Ratis](catalog-ratis.md)
+- [Repair](catalog-repair.md)
+
+## Procedures and the coordinator
+
+- [Procedures: snapshots, and speed](procedure-snapshots-and-speed.md)
+- [Procedures: what a step is](procedure-steps.md)
+- [The procedure log: taking over](procedure-takeover.md)
+- [Who opens and closes shards](coordinator-assignment.md)
+- [Deciding that a server is dead](coordinator-failure-detection.md)
+- [Sharing out a recovery](coordinator-recovery.md)
+- [Coordinator: how long a restart takes](coordinator-restart.md)
+- [The coordinator's state](coordinator-state.md)
+
+## Servers, shards and the client
+
+- [A backlog that never drained](server-backlog-collapse.md)
+- [A server gives up rather than repairs](server-incarnations.md)
+- [Splitting a log by shard (design A)](server-log-splitting.md)
+- [The read lease: when it starts, and when it is checked](server-read-lease.md)
+- [The server's write path: one log, one queue, no timer](server-write-path.md)
+- [Sorted files, compaction, and reading past the dead](shard-files.md)
+- [Replay and the memory table](shard-replay.md)
+- [A shard's write path: nothing visible before it is durable, yet no waiting on a hot row](shard-write-path.md)
+- [The client: whose timeout is the blackout, and how far back a shard remembers](client-retries.md)
+
+## Recovery as a whole
+
+- [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
+
+## Tools
+
+- [Starting quickly, and building only when needed](cli-launcher.md)
+- [A local cluster: finding processes, choosing ports, leaving nothing behind](localcluster-processes.md)
+
+## Checking, and what it found
+
+- [The history checker: make the workload easy, so that the check can be exact](checker-design.md)
+- [The storage drill: checking the file service from outside](storage-drill.md)
+- [What chaos has found](chaos-findings.md)
+- [Chaos: how the faults are injected](chaos-injection.md)
+- [Can the checks fail? Planted bugs](planted-bugs.md)
+- [Why shards stayed away after faults had healed](liveness-after-faults.md)
+- [An independent review of the file service](storage-review.md)
+- [An independent review of the store](store-review.md)
