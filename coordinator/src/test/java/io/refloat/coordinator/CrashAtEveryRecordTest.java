@@ -122,26 +122,31 @@ class CrashAtEveryRecordTest {
     BiConsumer<ClusterScenario, ClusterState> recovered =
         (_, state) -> assertThat(layout(state, "t")).hasSize(3).doesNotContainValue("s3");
     Report report =
-        underBothTimings(() -> new ClusterScenario(stay, trouble, recovered).losingS3());
+        underBothTimings(() -> new ClusterScenario(stay, trouble, recovered).losingS3(), false);
     assertThat(report.rolledBack()).isZero();
   }
 
   private static Report check(
       Operation operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
-    return underBothTimings(() -> new ClusterScenario(operation, trouble, completed));
+    boolean undoneOnlyIfSeen = operation instanceof MergeShards && trouble != Trouble.CANCEL;
+    return underBothTimings(
+        () -> new ClusterScenario(operation, trouble, completed), undoneOnlyIfSeen);
   }
 
   /**
    * Steps must be right whether or not they get to see a recovery. Reports the case that they do.
+   *
+   * @param undoneOnlyIfSeen whether the operation rolls back only on seeing a shard in recovery
    */
-  private static Report underBothTimings(Supplier<ClusterScenario> scenarios) {
+  private static Report underBothTimings(
+      Supplier<ClusterScenario> scenarios, boolean undoneOnlyIfSeen) {
     Report unseen =
         CrashHarness.check(new ClusterDomain(), () -> scenarios.get().splittingAtOnce());
     Report seen = CrashHarness.check(new ClusterDomain(), scenarios);
     assertThat(List.of(unseen, seen)).allMatch(report -> report.completed() > 0);
-    assertThat(unseen.rolledBack() == 0 || seen.rolledBack() > 0)
-        .as("missing a recovery is no new reason to roll back")
-        .isTrue();
+    assertThat(unseen.rolledBack() > 0)
+        .as("whether any run rolls back when recoveries are missed")
+        .isEqualTo(seen.rolledBack() > 0 && !undoneOnlyIfSeen);
     return seen;
   }
 }
