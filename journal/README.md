@@ -56,6 +56,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The storage drill: checking the file service from outside](storage-drill.md)
 - [What chaos has found](chaos-findings.md)
 - [Chaos: how the faults are injected](chaos-injection.md)
+- [The independent check of the promises](promise-check.md)
 - [Can the checks fail? Planted bugs](planted-bugs.md)
 - [Why shards stayed away after faults had healed](liveness-after-faults.md)
 - [An independent review of the file service](storage-review.md)

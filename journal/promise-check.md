@@ -1,0 +1,78 @@
+# The independent check of the promises
+
+Made after the round's last fixes, by a reviewer who wrote none of the product. **It failed.** All six runs broke a promise
+about time, from two bugs. None showed a lost write, a doubled one or a wrong answer. The aim was two hours of faults; a run
+stops at its first violation, so there were 48 minutes.
+
+## The runs, at `da7b58b`
+
+`REFLOAT_JAVA_OPTS=-Xmx1g ./refloat drill chaos --minutes 20 --json --seed N`, six side by side on fresh seeds. They shared 32
+cores with a sweep of the simulation, at a load average of 214 (326 at most). That is far from how anyone should run a
+store, and it is what brought the second bug out.
+
+| seed | faults until | faults | operations completed, rolled back | acknowledged writes | result |
+|---|---|---|---|---|---|
+| 1775665968 | 96 s | 24 | 596, 227 | 162,426 | a file node never rejoined: finding 1 |
+| 1544772943 | 292 s | 55 | 423, 154 | 174,908 | a shard took 69.8 s: finding 2 |
+| 1534166402 | 589 s | 142 | 790, 313 | 361,179 | the client gave up at 70 s: finding 2 |
+| 374168754 | 598 s | 136 | 885, 336 | 370,506 | the same |
+| 1700223392 | 637 s | 155 | 762, 271 | 389,176 | the same |
+| 1363319537 | 659 s | 127 | 796, 294 | 393,662 | a shard took 61.1 s: finding 2 |
+| all | 2,872 s | 639 | 4,252, 1,595 | 1,851,857 | |
+
+Faults: 225 kills, 82 pauses, 27 partitions, 29 one-way and 27 partial ones, 27 lossy links; 28 slow, 27 full, 29 corrupt, 27 wiped
+and 27 rolled-back disks; 27 power cuts, 29 losses of the whole cluster, 28 clock jumps. No kind was left out. 165 struck during a
+recovery, 265 during a takeover and 365 during an operation. Power cuts took back 994 unsynced writes. For 656 s the faults left too
+little to serve with, and outages were excused. One catalog member stopped on a full disk and had to be started again.
+
+Two more seeds (138278721, 1893527372) were stopped by hand after two minutes, to free the machine, and count for nothing.
+The first reported a dead catalog member as it was being stopped, which we put down to the stop.
+
+## What each check covered
+
+The names are those of [the list of promises](../docs/promises.md).
+
+| promise | what exercised it | result |
+|---|---|---|
+| `LATEST_WRITE`, `EXACTLY_ONCE`, `ATOMIC_ROW`, `COMPLETE_SCAN` | every put, delete, check-and-put, increment, get and scan; a scan of the table before and after a last power cut (which seed 1775665968 did not reach) | held |
+| `ONE_WRITER` | writes and reads sent straight to servers, whatever the map said | held |
+| `WHOLE_OPERATIONS` | bursts of conflicting operations, with cancels and deadlines | held |
+| `VALID_REQUEST`, `DECIDED` | every reply, every row | held |
+| `BACK_IN_TIME` | every request; a probe of each shard at the end of each storm | **broken in five runs** |
+| the cluster becomes whole with no human | the wait after each storm | **broken in one run** |
+
+Not covered here: the 30 s restart, the stuck lock, a pause as long as 90 s, recovery at scale, and separate machines.
+
+## Finding 1: a connection that never finishes its handshake
+
+`file-node-3` ran, but a new catalog leader did not hear from it in three minutes. That member had lost power, silently, 0.4 s after
+an earlier start. If a peer vanishes between accepting a connection and gRPC's greeting, the channel stays "connecting" for ever:
+there is no limit on the handshake, and keep-alive runs only while there are calls. Any role, or a client, could lose a peer this way.
+
+No dump was taken of that node, so the link to this run rests on the timing. The bug itself is easily shown: accept one connection and
+stay mute, then start a real listener on the port. Calls failed for all of 50 s. With keep-alive allowed without calls, on both
+sides, they got through after 19.7 s.
+
+## Finding 2: a read holds its turn while it waits for the lease
+
+In each case the servers were back in 6 to 35 s, and the remaining 29 to 64 s went on "reads are queueing up". For seed 1534166402 that is
+over 60 s from detection, so it breaks the brief and not only our stricter rule.
+
+Thread dumps of four such servers showed 98 to 408 reads waiting for one of 8 turns. On three of them, 6 to 8 of the holders were
+parked in `ReadLease.confirm`. Once an append takes longer than the 200 ms lease, the lease has always lapsed, so every read keeps its
+turn for a whole append: under 40 calls a second, and each scan is a call. The fourth server's reads were waiting for blocks from
+storage. Slow storage would do the same on an idle machine. The cure is to confirm after giving up the turn, so that all waiters share one append.
+
+The dumps were taken while seeds 1700223392 and 374168754 were already 45 s or more into the wait that failed them.
+**A wrong first guess**, from reading the code: that scans crowded out gets, and refused reads lost their place.
+
+## Fault tests that were changed
+
+| change | verdict |
+|---|---|
+| `bc582f8`, a catalog that lost all its disks | As strict, and more: every copy must still stay, and the file must read back after a restore. Nodes no longer join such a catalog, so the rule for unknown copies is left to `NamespaceTest` and `aNewLeaderKeepsTheCopiesOfAFileThatIsStillBeingWritten` |
+| `dd6e13b`, both timings of a crash at every record | Stricter than its parent, but not quite as strict as the first version: under the old timing nothing demanded a rollback any more. Counts showed that only a merge that meets a death differs between the timings. `1f3347f` demands the rest again |
+| `817d4f9`, corrupt disks moved out of `Saboteur` | The same faults, draws and checks |
+| `724e8fd`, fewer excuses | Stricter: it only takes nodes off the list of those that excuse an outage |
+| `5dc223d`, a kill to bring a recovery about | Stricter: more faults, the same limits |
+| `6fb675d`, the last fault is held; copies are remade after 8 s | Stricter in both aims, with no limit changed. One doubt: had serving wrongly depended on repair, the usual 60 s would have shown it and 8 s may not. It also changed what a seed draws, so the seed that had failed before it cannot be repeated |
