@@ -44,6 +44,9 @@ public final class GrpcNetwork implements Network {
   /** gRPC's own back-off grows to two minutes, which would hide a node that has come back. */
   private static final Duration RECONNECT_EVERY = Duration.ofMillis(50);
 
+  /** gRPC waits for ever on a connection that was accepted and then never spoke. */
+  private static final Duration REPLACE_SILENT_AFTER = Duration.ofSeconds(10);
+
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
@@ -77,6 +80,8 @@ public final class GrpcNetwork implements Network {
         (value, failure) -> {
           if (reply.isCancelled()) {
             call.cancel("abandoned by the caller", null);
+          } else {
+            peers.computeIfAbsent(to, Peer::new).callEnded(failure);
           }
         });
     return reply;
@@ -154,6 +159,9 @@ public final class GrpcNetwork implements Network {
     final ManagedChannel channel;
     private volatile long lastReconnectNanos = System.nanoTime();
 
+    private volatile boolean silent;
+    private volatile long silentSinceNanos;
+
     Peer(Address address) {
       channel =
           NettyChannelBuilder.forAddress(
@@ -167,6 +175,20 @@ public final class GrpcNetwork implements Network {
               .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
               .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
               .build();
+    }
+
+    /** Has the next call connect anew once all have timed out for long. Those in flight go on. */
+    void callEnded(@Nullable Throwable failure) {
+      if (failure == null
+          || Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED) {
+        silent = false;
+      } else if (!silent) {
+        silentSinceNanos = System.nanoTime();
+        silent = true;
+      } else if (System.nanoTime() - silentSinceNanos > REPLACE_SILENT_AFTER.toNanos()) {
+        silent = false;
+        channel.enterIdle();
+      }
     }
 
     void reconnectIfDue() {
