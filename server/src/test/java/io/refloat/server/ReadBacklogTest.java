@@ -43,6 +43,22 @@ class ReadBacklogTest {
   }
 
   @Test
+  void whenAppendsAreSlowerThanTheLeaseAllWaitingReadsShareOne() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          server.put(shard, "r", "v");
+          var slowly = new Fate.Succeed(ofMillis(250), ofMillis(250));
+          server.storage().inject(Faults.on(Call.APPEND, "", slowly));
+          bed.sleep(Duration.ofSeconds(2));
+
+          var scans = Stream.generate(() -> server.scanLater(shard)).limit(1_000).toList();
+
+          assertThat(scans).allMatch(scan -> scan.join().getRowsCount() == 1);
+        });
+  }
+
+  @Test
   void aCrowdOfReadsOnAColdShardFetchesEachBlockOnce() {
     Testbed.runWithShard(
         1,

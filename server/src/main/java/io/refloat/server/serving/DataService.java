@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The door for clients: gives each request that there is room for a thread, and refuses the rest.
  */
 public final class DataService {
+  private static final int SMALL_REPLY_BYTES = 8 << 10;
+
   private final Supplier<@Nullable Desk> current;
   private final Environment environment;
   private final Tally tally;
@@ -33,8 +35,10 @@ public final class DataService {
   private final Admission writing;
   private final Admission reading;
 
-  /** A read's size is not known beforehand, so its memory is bounded by taking turns. */
-  private final Semaphore readTurns;
+  // A read's size is not known beforehand, so its memory is bounded by taking turns. Gets have
+  // their own, or each batch of them would stand behind every waiting scan.
+  private final Semaphore getTurns;
+  private final Semaphore scanTurns;
 
   /** What one incarnation offers to clients. */
   public record Desk(Writes writes, Reads reads) {}
@@ -54,7 +58,9 @@ public final class DataService {
     arrivingBytes = 2 * requestBytes;
     writing = new Admission(requestBytes);
     reading = new Admission(requestBytes / 2);
-    readTurns = new Semaphore(Math.clamp(2 * requestBytes / Reads.REPLY_BYTES, 8, 256), true);
+    int turns = Math.clamp(requestBytes / Reads.REPLY_BYTES, 4, 128);
+    getTurns = new Semaphore(turns, true);
+    scanTurns = new Semaphore(turns, true);
   }
 
   public void addTo(Routes routes) {
@@ -83,13 +89,14 @@ public final class DataService {
     checkBatch(request.getGetsCount());
     return answerInTurn(
             request,
+            getTurns,
             desk -> desk.reads().read(request, TimeLimit.fromNow(environment)),
             refusal -> Reads.refuse(request, refusal))
         .thenApply(tally::count);
   }
 
   private CompletableFuture<ScanReply> scan(ScanRequest request) {
-    return answerInTurn(request, desk -> desk.reads().scan(request), Reads::refuse)
+    return answerInTurn(request, scanTurns, desk -> desk.reads().scan(request), Reads::refuse)
         .thenApply(tally::count);
   }
 
@@ -97,17 +104,14 @@ public final class DataService {
    * A read that has waited too long for its turn is refused. Were it served, the queue could grow
    * until every caller had given up and asked again before its turn came, and never shrink.
    */
-  private <R> CompletableFuture<R> answerInTurn(
-      Message request, Function<Desk, R> serve, Function<Refusal, R> refuse) {
+  private <R extends Message> CompletableFuture<R> answerInTurn(
+      Message request,
+      Semaphore turns,
+      Function<Desk, Reads.Unconfirmed<R>> serve,
+      Function<Refusal, R> refuse) {
     var wait = TimeLimit.fromNow(environment);
     return answer(
-        request,
-        reading,
-        desk ->
-            inTurn(
-                () ->
-                    wait.hasPassed() ? refuse.apply(Refusals.WAITED_TOO_LONG) : serve.apply(desk)),
-        refuse);
+        request, reading, desk -> inTurn(turns, wait, () -> serve.apply(desk), refuse), refuse);
   }
 
   /** Even a refusal is many times the size of an empty item, so such a batch gets just one. */
@@ -137,12 +141,28 @@ public final class DataService {
         work -> environment.start("request", work));
   }
 
-  private <R> R inTurn(Supplier<R> read) {
-    readTurns.acquireUninterruptibly();
+  /**
+   * A small reply gives its turn back before it waits for the lease. When appends are slower than
+   * the lease every read must wait for one, and this way they all share it.
+   */
+  private static <R extends Message> R inTurn(
+      Semaphore turns,
+      TimeLimit wait,
+      Supplier<Reads.Unconfirmed<R>> read,
+      Function<Refusal, R> refuse) {
+    Reads.Unconfirmed<R> reply;
+    turns.acquireUninterruptibly();
     try {
-      return read.get();
+      if (wait.hasPassed()) {
+        return refuse.apply(Refusals.WAITED_TOO_LONG);
+      }
+      reply = read.get();
+      if (reply.bytes() > SMALL_REPLY_BYTES) {
+        return reply.confirmOr(refuse);
+      }
     } finally {
-      readTurns.release();
+      turns.release();
     }
+    return reply.confirmOr(refuse);
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.server.serving;
 
+import com.google.protobuf.Message;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -17,6 +18,7 @@ import io.refloat.shard.model.Selection;
 import io.refloat.storage.StorageException;
 import java.util.Collections;
 import java.util.concurrent.CancellationException;
+import java.util.function.Function;
 
 /**
  * Gets and scans. The lease is confirmed after the data has been read, never before: the server may
@@ -40,7 +42,27 @@ public final class Reads {
     this.lease = lease;
   }
 
-  ReadReply read(ReadRequest request, TimeLimit limit) {
+  /** A reply that may go to the client only if the lease is confirmed from now on. */
+  final class Unconfirmed<R extends Message> {
+    private final R reply;
+    private final boolean needsLease;
+
+    private Unconfirmed(R reply, boolean needsLease) {
+      this.reply = reply;
+      this.needsLease = needsLease;
+    }
+
+    int bytes() {
+      return reply.getSerializedSize();
+    }
+
+    /** May wait for an append. */
+    R confirmOr(Function<Refusal, R> refuse) {
+      return !needsLease || lease.confirm() ? reply : refuse.apply(Refusals.NOT_HERE);
+    }
+  }
+
+  Unconfirmed<ReadReply> read(ReadRequest request, TimeLimit limit) {
     var reply = ReadReply.newBuilder();
     long bytes = 0;
     boolean needsLease = false;
@@ -50,12 +72,12 @@ public final class Reads {
       needsLease |= isFinal(got.getRefusal());
       reply.addResults(got);
     }
-    return !needsLease || lease.confirm() ? reply.build() : refuse(request, Refusals.NOT_HERE);
+    return new Unconfirmed<>(reply.build(), needsLease);
   }
 
-  ScanReply scan(ScanRequest request) {
+  Unconfirmed<ScanReply> scan(ScanRequest request) {
     ScanReply reply = page(request);
-    return !isFinal(reply.getRefusal()) || lease.confirm() ? reply : refuse(Refusals.NOT_HERE);
+    return new Unconfirmed<>(reply, isFinal(reply.getRefusal()));
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
