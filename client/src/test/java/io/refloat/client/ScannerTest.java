@@ -9,9 +9,12 @@ import io.refloat.client.ScriptedCluster.Server;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.simulation.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScannerTest {
@@ -33,6 +36,31 @@ class ScannerTest {
             owner = serverOfCells(cluster);
           }
           assertThat(seen).isEqualTo(CELLS);
+        });
+  }
+
+  @Test
+  void aBacklogOfScansWaitsInTheClient() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server server = serverOfCells(cluster);
+          var arrivals = new ArrayList<Duration>();
+          server.onScan =
+              request -> {
+                arrivals.add(simulation.elapsed());
+                return page(request);
+              };
+          server.node.pause();
+          Table table = cluster.table();
+          var pages =
+              Stream.generate(() -> table.scan(Scan.all()).nextPageAsync()).limit(500).toList();
+          simulation.driver().sleep(Duration.ofSeconds(1));
+          server.node.resume();
+          pages.forEach(CompletableFuture::join);
+
+          assertThat(arrivals).hasSize(500).filteredOn(arrivals.getFirst()::equals).hasSize(64);
         });
   }
 

@@ -17,16 +17,20 @@ import java.util.function.Function;
 
 /** The three kinds of request, and how a batch of each goes on the wire. */
 enum Kind {
-  WRITE(4_096),
-  GET(256),
-  SCAN(1);
+  WRITE(4_096, 256),
+  GET(256, 32),
+  SCAN(1, 64);
 
   /** Only for a lost message: a change of owner is learned from the map, not from a timeout. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   final int maxBatch;
 
-  Kind(int maxBatch) {
+  /** In flight to one server. A backlog waits in the client, where it keeps its order. */
+  final int maxCalls;
+
+  Kind(int maxBatch, int maxCalls) {
+    this.maxCalls = maxCalls;
     this.maxBatch = maxBatch;
   }
 

@@ -14,13 +14,15 @@ import java.util.Queue;
  */
 final class Lane {
   private static final int USUAL_CALLS = 2;
-  private static final int MAX_CALLS = 256;
   private static final int FULL_BATCH_BYTES = 2 << 20;
 
   /** A backlog waits here. In the server it would take memory, time out, and be sent again. */
   private static final int MAX_SENT_BYTES = 8 * FULL_BATCH_BYTES;
 
-  /** How long a slow call may hold up those behind it. */
+  /**
+   * How long each slow call may hold up those behind it. It adds up, or a server that is slow from
+   * too many calls would be sent ever more.
+   */
   private static final Duration PATIENCE = Duration.ofMillis(10);
 
   final Key key;
@@ -79,9 +81,9 @@ final class Lane {
 
   private boolean maySend(long nowNanos) {
     boolean full = queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
-    boolean heldUp = nowNanos - lastSentNanos > PATIENCE.toNanos();
+    boolean heldUp = nowNanos - lastSentNanos > PATIENCE.toNanos() * (calls - 1);
     return !queue.isEmpty()
         && sentBytes < MAX_SENT_BYTES
-        && (calls < USUAL_CALLS || (calls < MAX_CALLS && (full || heldUp)));
+        && (calls < USUAL_CALLS || (calls < key.kind().maxCalls && (full || heldUp)));
   }
 }
