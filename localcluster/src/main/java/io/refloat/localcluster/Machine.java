@@ -3,6 +3,7 @@ package io.refloat.localcluster;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The machine that a cluster's nodes share, and each node's part of it. */
 public record Machine(int cores, long memoryMib) {
@@ -21,9 +22,15 @@ public record Machine(int cores, long memoryMib) {
     int processors = Math.min(cores, Math.clamp(2L * cores / alike, 4, 8));
     return List.of(
         "-XX:ActiveProcessorCount=" + processors,
+        "-XX:TieredStopAtLevel=" + (isCrowdedBy(shape) ? 1 : 4),
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=50",
         "-Xmx" + heapMib(role, alike) + "m");
+  }
+
+  /** Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once. */
+  private boolean isCrowdedBy(ClusterShape shape) {
+    return Stream.of(Role.values()).mapToInt(shape::count).sum() > cores;
   }
 
   /** Upper limits. In all they come to under two thirds of the memory, where that is enough. */
