@@ -44,9 +44,6 @@ public final class GrpcNetwork implements Network {
   /** gRPC's own back-off grows to two minutes, which would hide a node that has come back. */
   private static final Duration RECONNECT_EVERY = Duration.ofMillis(50);
 
-  /** gRPC waits for ever on a connection that was accepted and then never spoke. */
-  private static final Duration REPLACE_SILENT_AFTER = Duration.ofSeconds(10);
-
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
@@ -80,8 +77,6 @@ public final class GrpcNetwork implements Network {
         (value, failure) -> {
           if (reply.isCancelled()) {
             call.cancel("abandoned by the caller", null);
-          } else {
-            peers.computeIfAbsent(to, Peer::new).callEnded(failure);
           }
         });
     return reply;
@@ -102,6 +97,7 @@ public final class GrpcNetwork implements Network {
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .permitKeepAliveWithoutCalls(true)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .addServices(streaming)
             .fallbackHandlerRegistry(registryOf(routes))
@@ -159,9 +155,6 @@ public final class GrpcNetwork implements Network {
     final ManagedChannel channel;
     private volatile long lastReconnectNanos = System.nanoTime();
 
-    private volatile boolean silent;
-    private volatile long silentSinceNanos;
-
     Peer(Address address) {
       channel =
           NettyChannelBuilder.forAddress(
@@ -173,22 +166,10 @@ public final class GrpcNetwork implements Network {
               .maxInboundMessageSize(MAX_MESSAGE_BYTES)
               .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
               .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+              // The handshake has no time limit of its own, and no call exists until it has ended.
+              .keepAliveWithoutCalls(true)
               .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
               .build();
-    }
-
-    /** Has the next call connect anew once all have timed out for long. Those in flight go on. */
-    void callEnded(@Nullable Throwable failure) {
-      if (failure == null
-          || Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED) {
-        silent = false;
-      } else if (!silent) {
-        silentSinceNanos = System.nanoTime();
-        silent = true;
-      } else if (System.nanoTime() - silentSinceNanos > REPLACE_SILENT_AFTER.toNanos()) {
-        silent = false;
-        channel.enterIdle();
-      }
     }
 
     void reconnectIfDue() {
