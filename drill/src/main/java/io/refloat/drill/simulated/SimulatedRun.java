@@ -16,6 +16,8 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -102,8 +104,7 @@ public final class SimulatedRun {
       comeToRest();
       load.scanAll();
 
-      store.all().forEach(Member::kill);
-      store.all().forEach(Member::revive);
+      restartEverything();
       comeToRest();
       LoadReport report = load.verify();
       if (!report.violations().isEmpty()) {
@@ -128,6 +129,20 @@ public final class SimulatedRun {
         .forEach(server -> load.sendStraightTo(server, driver.network()));
     load.startTraffic();
     load.startOperations(knobs.betweenOperations());
+  }
+
+  /** A coordinator that has only just resumed looks at rest: it has not yet heard of the deaths. */
+  private void restartEverything() throws InterruptedException {
+    List<Long> before = incarnationsIn(client.admin().status());
+    store.all().forEach(Member::kill);
+    store.all().forEach(Member::revive);
+    awaitStatus(
+        "every server has joined again",
+        status -> Collections.disjoint(before, incarnationsIn(status)));
+  }
+
+  private static List<Long> incarnationsIn(ClusterStatus status) {
+    return status.getServersList().stream().map(ServerStatus::getIncarnation).toList();
   }
 
   /** With no operation left there is no lock left either, or the drops would wait for ever. */
