@@ -33,5 +33,5 @@ group commits. Each node was started in a session of its own, this kernel shares
 generator had one share among more than a hundred. Latency counts from when a request was due, so the starvation did
 show, as a p99 of 78 s; but nothing said that the load had not been applied.
 
-Now a throwaway cluster's nodes stay in the drill's session, and the drill reports `writes_per_s_before`. No limit,
+Now a throwaway cluster's nodes stay in the drill's session, and the drill reports `live_writes_per_s`. No limit,
 timing, workload or seed of the drill was changed.

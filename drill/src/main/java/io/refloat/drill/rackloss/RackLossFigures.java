@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * @param unflushedBytes as the lost servers counted it, just before the fault
  * @param unsplitBytes the log that had to be split after the fault
  * @param backlogAbsorbedS from the fault until every request due in the blackout was answered
- * @param writesPerSBefore what was really acknowledged in the last seconds before the fault
+ * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
  * @param p99BeforeMs of all requests, in the last seconds before the fault
  * @param p99AfterMs the same, in the last seconds before the rack was brought back
  */
@@ -40,7 +40,7 @@ public record RackLossFigures(
     double bystanderLongestMs,
     long healthyEvicted,
     double backlogAbsorbedS,
-    long writesPerSBefore,
+    long liveWritesPerS,
     double p99BeforeMs,
     double p99AfterMs,
     Phases phases,
