@@ -33,3 +33,16 @@ On 32 cores shared with other work, at load averages of 45 to 340. The drill's o
 
 Not a violation, but close: at the end of a storm the last shard still took up to 34 s to answer. In the
 one such case that was read, a loss of the whole cluster, about half went on starting JVMs and half on the clients' backlog.
+
+## 2 and 3. A handshake without end, and reads that held their turn for the lease
+
+Both came from [the independent check](promise-check.md), which has the evidence. Keep-alive now runs without calls
+(`GrpcNetworkTest`), and a small reply gives its turn back before it waits for the lease (`ReadBacklogTest`). The second
+shows that the cause given for finding 1, read from the code, was only half of it. Gets also got turns of their own, and a
+client now has at most 64 scans in flight to a server; those came from a first guess, and stay as bounds.
+
+## A failure of the simulation that was the simulation's
+
+Nine of 5,000 seeds at `5537dd9` (219500411 is one) ended in "nobody is recovering incarnation 1". After the final
+restart a new coordinator had said that all was at rest, before it had heard of the deaths, and the check ran a
+millisecond into their recoveries. The run now first waits until every server has joined again. All nine pass with it.

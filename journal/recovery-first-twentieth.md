@@ -35,3 +35,20 @@ show, as a p99 of 78 s; but nothing said that the load had not been applied.
 
 Now a throwaway cluster's nodes stay in the drill's session, and the drill reports `live_writes_per_s`. No limit,
 timing, workload or seed of the drill was changed.
+
+## On a quiet machine it was no better, and the load is still not reached
+
+We expected a quiet machine to take about 10 s. At `2e1dfc9` the same seed took 51.1 s, with all 32 cores busy *before*
+the fault and only 16,000 of the 100,000 writes a second acknowledged. So the shared machine had not been the whole story.
+
+Sixty JVMs first meet traffic ten seconds before the fault, and in an earlier sample each had spent 12 to 16 s in its
+optimising compiler. Two changes went in together, so we cannot say what each gave:
+
+- A local cluster with more nodes than cores runs without that compiler.
+- The client no longer starts a further call every 10 ms to a server that is slow; the wait grows with the calls in flight.
+
+At `1c417b9` the seed took 30.5 s from detection (one run, nothing else running): the split went from 43 s to 17 s, and
+opening from 8 s to 13 s. That is slack against the promise, and no more. **The live load was still 13,000 writes a
+second, and the generator never caught up**, so the bystander figures at this shape measure its lateness. We do not know
+whether the limit is the servers' cost for each small call or the one lock in the client's `Router`, held by a thread
+that has lost its core. That is the first thing to profile before any work on the blackout.
