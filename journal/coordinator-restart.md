@@ -69,3 +69,6 @@ is the coordinator's processor time on all threads. Every check of the state pas
 Writing the 10 million took under five minutes this time. The 4.9 s are 0.7 to start the JVM, 2.5 to load the snapshot, 0.6
 for the entries after it, 1.0 to fence the log and resume, and 0.2 for the operation. A first heap of 1 GB took some 15% off
 loading the snapshot in two noisy pairs of runs, and huge pages nothing; neither was adopted.
+
+On a quiet machine (seed 1562898895, 10,042,044 entries) the three took **16.2 s** (35 s), 2.7 s (11 s) and 2.1 s (3.3 s):
+only the full replay still misses its target. See [the benchmarks](../docs/benchmarks.md#coordinator-restart).
