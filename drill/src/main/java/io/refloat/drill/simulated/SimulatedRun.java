@@ -105,7 +105,6 @@ public final class SimulatedRun {
       load.scanAll();
 
       restartEverything();
-      comeToRest();
       LoadReport report = load.verify();
       if (!report.violations().isEmpty()) {
         throw new AssertionError(report.violations().getFirst());
@@ -134,11 +133,16 @@ public final class SimulatedRun {
   /** A coordinator that has only just resumed looks at rest: it has not yet heard of the deaths. */
   private void restartEverything() throws InterruptedException {
     List<Long> before = incarnationsIn(client.admin().status());
+    long start = driver.nanos();
     store.all().forEach(Member::kill);
     store.all().forEach(Member::revive);
     awaitStatus(
         "every server has joined again",
         status -> Collections.disjoint(before, incarnationsIn(status)));
+    comeToRest();
+    if (driver.since(start).compareTo(PROGRESS_WITHIN) > 0) {
+      throw new AssertionError("coming to rest after a restart took " + driver.since(start));
+    }
   }
 
   private static List<Long> incarnationsIn(ClusterStatus status) {
