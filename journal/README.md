@@ -43,6 +43,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 ## Recovery as a whole
 
+- [The baseline](recovery-baseline.md)
 - [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
 
 ## Tools
@@ -56,8 +57,9 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The storage drill: checking the file service from outside](storage-drill.md)
 - [What chaos has found](chaos-findings.md)
 - [Chaos: how the faults are injected](chaos-injection.md)
-- [The independent check of the promises](promise-check.md)
 - [Can the checks fail? Planted bugs](planted-bugs.md)
 - [Why shards stayed away after faults had healed](liveness-after-faults.md)
 - [An independent review of the file service](storage-review.md)
 - [An independent review of the store](store-review.md)
+- [The independent check of the promises](promise-check.md)
+- [The promises on separate machines](promise-separate-machines.md)
