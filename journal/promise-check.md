@@ -2,7 +2,8 @@
 
 Made after the round's last fixes, by a reviewer who wrote none of the product. **It failed.** All six runs broke a promise
 about time, from two bugs. None showed a lost write, a doubled one or a wrong answer. The aim was two hours of faults; a run
-stops at its first violation, so there were 48 minutes.
+stops at its first violation, so there were 48 minutes. [After the fixes](#again-at-4b32e7e), two runs of three passed,
+and the other found a third bug. No build has yet had two clean hours.
 
 ## The runs, at `da7b58b`
 
@@ -66,6 +67,31 @@ storage. Slow storage would do the same on an idle machine. The cure is to confi
 The dumps were taken while seeds 1700223392 and 374168754 were already 45 s or more into the wait that failed them.
 **A wrong first guess**, from reading the code: that scans crowded out gets, and refused reads lost their place.
 
+## Again, at `4b32e7e`
+
+With both bugs fixed: `--minutes 10`, three side by side, beside the project's tests, at a load average of 100 to 160. That is milder
+than before, and a seed does not fix the timing, so the regression tests say more about the two fixes than these runs do.
+
+| seed | faults | operations completed, rolled back | acknowledged writes | longest wait | result |
+|---|---|---|---|---|---|
+| 1775665968 | 161 | 1,247, 462 | 378,272 | 20.8 s | **failed**: finding 3 |
+| 1534166402 | 162 | 1,055, 396 | 377,720 | 36.1 s | passed |
+| 1435700487, fresh | 137 | 990, 328 | 384,252 | 26.7 s | passed |
+| all | 460 | 3,292, 1,186 | 1,140,244 | | |
+
+Faults: 161 kills, 60 pauses, 19 partitions, 20 one-way and 20 partial ones, 20 lossy links; 19 slow, 20 full, 21 corrupt, 20 wiped
+and 19 rolled-back disks; 21 power cuts, 20 losses of the whole cluster, 20 clock jumps. Every promise about data and about time held.
+(Three runs begun with the wrong length, one on seed 1544772943, were stopped within 20 s. Stopping a drill makes it report violations.)
+
+## Finding 3: a closed connection is reported as a bug
+
+As the whole cluster was killed, nine requests failed with `INTERNAL`, "channel closed", which breaks `VALID_REQUEST`. Three
+operations were being followed at that moment, so the record has no end for them, and `WHOLE_OPERATIONS` was reported too.
+
+gRPC gives `UNKNOWN`, not `UNAVAILABLE`, for a write to a socket that has just closed. `ActiveCoordinator` retries only `UNAVAILABLE`
+and `CANCELLED`, and hands anything else to the caller. That is read from the code and the message, and was not reproduced.
+The proposed cure is for `GrpcNetwork` to call it `UNAVAILABLE`. It was not fixed in the commit that was checked.
+
 ## Fault tests that were changed
 
 | change | verdict |
@@ -76,3 +102,4 @@ The dumps were taken while seeds 1700223392 and 374168754 were already 45 s or m
 | `724e8fd`, fewer excuses | Stricter: it only takes nodes off the list of those that excuse an outage |
 | `5dc223d`, a kill to bring a recovery about | Stricter: more faults, the same limits |
 | `6fb675d`, the last fault is held; copies are remade after 8 s | Stricter in both aims, with no limit changed. One doubt: had serving wrongly depended on repair, the usual 60 s would have shown it and 8 s may not. It also changed what a seed draws, so the seed that had failed before it cannot be repeated |
+| `4b32e7e`, the simulation waits for servers to rejoin | A right fix for a race in the test, but it gave the cluster 60 s twice where it had had 60 s once. `061610e` restores the one limit, and with it the test is as strict |
