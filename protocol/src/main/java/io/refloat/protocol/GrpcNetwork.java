@@ -117,6 +117,16 @@ public final class GrpcNetwork implements Network {
     peers.values().forEach(peer -> peer.channel.shutdownNow());
   }
 
+  /** A connection that closes under a write is UNKNOWN to gRPC, and as broken as any to us. */
+  static Status failureOf(Status status) {
+    if (status.getCode() == Status.Code.UNKNOWN && status.getCause() instanceof IOException) {
+      return Status.UNAVAILABLE
+          .withDescription(status.getDescription())
+          .withCause(status.getCause());
+    }
+    return status.isOk() ? Status.INTERNAL.withDescription("no reply") : status;
+  }
+
   private static MutableHandlerRegistry registryOf(Routes routes) {
     var services = new HashMap<String, ServerServiceDefinition.Builder>();
     for (Routes.Route<?, ?> route : routes.all()) {
@@ -199,8 +209,7 @@ public final class GrpcNetwork implements Network {
       if (status.isOk() && message != null) {
         reply.complete(message);
       } else {
-        Status failure = status.isOk() ? Status.INTERNAL.withDescription("no reply") : status;
-        reply.completeExceptionally(failure.asRuntimeException());
+        reply.completeExceptionally(failureOf(status).asRuntimeException());
       }
     }
   }

@@ -1,8 +1,10 @@
 package io.refloat.protocol;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.Status;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +38,17 @@ class GrpcNetworkTest {
         await().atMost(Duration.ofSeconds(60)).until(() -> answers(network, restarted.address()));
       }
     }
+  }
+
+  @Test
+  void aConnectionThatClosesUnderACallIsUnavailableAndMayHaveCarriedIt() {
+    Status closed =
+        Status.UNKNOWN.withDescription("channel closed").withCause(new ClosedChannelException());
+
+    Status failure = GrpcNetwork.failureOf(closed);
+
+    assertThat(failure.getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+    assertThat(Network.neverSent(failure.asRuntimeException())).isFalse();
   }
 
   private static boolean answers(Network network, Address peer) {
