@@ -46,3 +46,27 @@ client now has at most 64 scans in flight to a server; those came from a first g
 Nine of 5,000 seeds at `5537dd9` (219500411 is one) ended in "nobody is recovering incarnation 1". After the final
 restart a new coordinator had said that all was at rest, before it had heard of the deaths, and the check ran a
 millisecond into their recoveries. The run now first waits until every server has joined again. All nine pass with it.
+
+## 4. A closed connection was reported as a bug
+
+Finding 3 of the independent check. gRPC gives `UNKNOWN` for a write to a socket that has just closed; since `980cd63`
+we call that `UNAVAILABLE`, and retry. Afterwards seed 1775665968 passed four minutes (84 faults); it had failed in a run of ten.
+
+## 5. NOT FIXED: a coordinator cut off from the catalog alone stays active
+
+**Seen** at `980cd63`, with `--minutes 4 --seed 1563313899`: a shard was offline for 70 s, until the cut was healed. This
+breaks the brief's 60 s. No write was reported lost.
+
+**Cause**, from the logs. The active coordinator could reach the servers and the file nodes, but no catalog member. Appends
+need no catalog, so its own log went on and the standby saw no reason to take over. But a fence does need it, so
+`DeadLogs` logged "Cannot fence logs/19 yet" and kept trying.
+
+**Proposed cure.** A coordinator whose fence has failed for some seconds should resign, as one cut off from the servers
+does, and not stand again until it has reached the catalog. The simulation missed this because it fails a node's storage
+as a whole; it needs a fault that spares appends.
+
+## The simulation, after findings 2 and 3
+
+At `4b32e7e`, seeds 330000000 to 330009999 had no violation: 215,697 faults, 992,484 operations and 47 million acknowledged writes.
+
+    seq 330000000 500 330009999 | xargs -P 10 -I{} ./refloat drill simulation --seed {} --seeds 500

@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `061610e`, tagged `baseline`, recovers by the brief's own method (design A): fence, split by shard to storage, replay.
+Commit `980cd63`, tagged `baseline`, recovers by the brief's own method (design A): fence, split by shard to storage, replay.
 Later work is measured against it. [docs/benchmarks.md](../docs/benchmarks.md) has the machine, seeds and phases.
 
 | `./refloat drill ...` | figure | at commit |
@@ -11,7 +11,7 @@ Later work is measured against it. [docs/benchmarks.md](../docs/benchmarks.md) h
 | the same, `--with-coordinator` | 35.9 s | `2e1dfc9` |
 | `steady` | 222,000 and 311,000 batched rows a second; 8,900 and 10,000 single ones | `2e1dfc9`, `1f3347f` |
 
-Only the 30.5 s run has the baseline's own product code. The others lack its last fixes, which changed how the client paces
+The 30.5 s run has all of the baseline's product code but one status code. The others lack its last fixes, which changed how the client paces
 its calls and how reads wait for the lease, so time the baseline again beside whatever is compared with it.
 
 ## Where the time goes
