@@ -52,7 +52,7 @@ millisecond into their recoveries. The run now first waits until every server ha
 Finding 3 of the independent check. gRPC gives `UNKNOWN` for a write to a socket that has just closed; since `980cd63`
 we call that `UNAVAILABLE`, and retry. Afterwards seed 1775665968 passed four minutes (84 faults); it had failed in a run of ten.
 
-## 5. NOT FIXED: a coordinator cut off from the catalog alone stays active
+## 5. A coordinator cut off from the catalog alone stayed active
 
 **Seen** at `980cd63`, with `--minutes 4 --seed 1563313899`: a shard was offline for 70 s, until the cut was healed. This
 breaks the brief's 60 s. No write was reported lost.
@@ -61,9 +61,13 @@ breaks the brief's 60 s. No write was reported lost.
 need no catalog, so its own log went on and the standby saw no reason to take over. But a fence does need it, so
 `DeadLogs` logged "Cannot fence logs/19 yet" and kept trying.
 
-**Proposed cure.** A coordinator whose fence has failed for some seconds should resign, as one cut off from the servers
-does, and not stand again until it has reached the catalog. The simulation missed this because it fails a node's storage
-as a whole; it needs a fault that spares appends.
+**Fix.** The active coordinator asks storage for the generation once a second. After 6 s with no answer, every entry
+of its log asks to be relieved. A standby counts that as silence, but only while it can reach the catalog itself
+(`StorageProbe`, `TakeoverTest`).
+
+The first idea was to resign when a fence kept failing. It was not built: when the catalog is down for everyone, nobody
+could succeed the one that resigned, and clients would lose the shard map for nothing. It would also have waited for a
+death before it acted. Asking through the log needs no link between the coordinators.
 
 ## The simulation, after findings 2 and 3
 

@@ -10,13 +10,14 @@ import java.util.zip.CRC32C;
  * the rest, a version, and then the fields in order.
  *
  * @param index the number of entries before it in all logs
+ * @param asksForRelief whether the writer would have a standby take over, if one is able to
  */
-public record Entry(long index, String writer, ByteBuffer batch) {
+public record Entry(long index, String writer, boolean asksForRelief, ByteBuffer batch) {
   /** The most bytes in a writer's name. */
   public static final int MAX_WRITER_BYTES = 255;
 
-  private static final byte VERSION = 1;
-  private static final int FIXED_BYTES = Integer.BYTES + 1 + Long.BYTES + 1;
+  private static final byte VERSION = 2;
+  private static final int FIXED_BYTES = Integer.BYTES + 1 + Long.BYTES + 1 + 1;
 
   public byte[] encode() {
     byte[] name = writer.getBytes(UTF_8);
@@ -24,6 +25,7 @@ public record Entry(long index, String writer, ByteBuffer batch) {
     out.putInt(0)
         .put(VERSION)
         .putLong(index)
+        .put((byte) (asksForRelief ? 1 : 0))
         .put((byte) name.length)
         .put(name)
         .put(batch.duplicate());
@@ -41,9 +43,10 @@ public record Entry(long index, String writer, ByteBuffer batch) {
           "it has version " + version + ", and we read only " + VERSION);
     }
     long index = in.getLong();
+    boolean asksForRelief = in.get() != 0;
     var name = new byte[Byte.toUnsignedInt(in.get())];
     in.get(name);
-    return new Entry(index, new String(name, UTF_8), in);
+    return new Entry(index, new String(name, UTF_8), asksForRelief, in);
   }
 
   private static int checksum(byte[] entry) {

@@ -18,6 +18,8 @@ public final class Replica<S, C, E> implements AutoCloseable {
   /** What a read found in the log of {@link #generation}. */
   public enum Found {
     PROGRESS,
+    /** Progress, and the writer asks to be relieved. */
+    PLEA,
     NOTHING,
     END
   }
@@ -152,6 +154,7 @@ public final class Replica<S, C, E> implements AutoCloseable {
   }
 
   private Found apply(List<byte[]> entries) {
+    Found found = Found.PROGRESS;
     for (byte[] bytes : entries) {
       Entry entry = Entry.decode(bytes);
       if (entry.index() != position.index()) {
@@ -160,8 +163,9 @@ public final class Replica<S, C, E> implements AutoCloseable {
       }
       onRecords.accept(ledger.replay(entry.batch()));
       position = new Position(generation, nextEntry() + 1, entry.index() + 1, entry.writer());
+      found = entry.asksForRelief() ? Found.PLEA : Found.PROGRESS;
     }
-    return Found.PROGRESS;
+    return found;
   }
 
   private void noteGap(RuntimeException failure) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class GroupCommit<E> {
   private final LogWriter log;
   private final String writerName;
   private final Signal onAnswer;
+  private final BooleanSupplier asksForRelief;
   private final Ledger<?, ?, E> ledger;
 
   /** Held to add to the queue and to count it. Only the core's thread takes from it. */
@@ -44,11 +46,16 @@ final class GroupCommit<E> {
 
   private record Append<E>(Batch<E> batch, long sentAt, CompletableFuture<Long> answer) {}
 
-  GroupCommit(Context<?, ?, E> context, Claim<?, ?, E> claim, Signal onAnswer) {
+  GroupCommit(
+      Context<?, ?, E> context,
+      Claim<?, ?, E> claim,
+      Signal onAnswer,
+      BooleanSupplier asksForRelief) {
     this.environment = context.environment();
     this.log = claim.log();
     this.writerName = context.settings().name();
     this.onAnswer = onAnswer;
+    this.asksForRelief = asksForRelief;
     this.nextIndex = claim.index();
     this.ledger = claim.ledger();
     this.loggedClock = ledger.clock();
@@ -134,7 +141,8 @@ final class GroupCommit<E> {
   }
 
   private void send(Batch<E> batch) {
-    byte[] entry = new Entry(nextIndex, writerName, ByteBuffer.wrap(batch.bytes())).encode();
+    var records = ByteBuffer.wrap(batch.bytes());
+    byte[] entry = new Entry(nextIndex, writerName, asksForRelief.getAsBoolean(), records).encode();
     lastSentAt = environment.nanos();
     CompletableFuture<Long> answer = log.append(entry);
     nextIndex++;

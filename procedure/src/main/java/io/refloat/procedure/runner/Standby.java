@@ -130,6 +130,8 @@ final class Standby<S, C, E> {
         silence = Duration.ZERO;
         yield false;
       }
+      // The writer cannot reach all of storage. That counts against it only while we can.
+      case PLEA -> !anotherHasClaimed() && hasWaitedEnough(environment.since(start));
       case NOTHING -> hasWaitedEnough(environment.since(start));
       case END -> isVacant(replica);
     };

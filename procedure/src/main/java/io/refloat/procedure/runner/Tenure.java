@@ -30,6 +30,7 @@ final class Tenure<S, C, E> {
   private final Claim<S, C, E> claim;
   private final Signal signal;
   private final Inbox<S, C, E> inbox;
+  private final StorageProbe probe;
   private final GroupCommit<E> commits;
   private final Leader<S, C, E> leader;
 
@@ -45,15 +46,17 @@ final class Tenure<S, C, E> {
     this.claim = claim;
     this.signal = new Signal(environment);
     this.inbox = new Inbox<>(claim.generation(), signal::raise);
-    this.commits = new GroupCommit<>(context, claim, signal);
     this.leader = leaders.apply(inbox);
+    this.probe = new StorageProbe(context);
+    this.commits = new GroupCommit<>(context, claim, signal, probe::isCutOff);
     this.clockOffset = claim.ledger().clock() - environment.nanos();
   }
 
   /** Returns when the generation is over. {@code onActive} is called once the leader has begun. */
   void run(Consumer<Engine<S, C, E>> onActive, Runnable onInactive) throws InterruptedException {
     String ending = "its process is stopping";
-    try (var snapshotter = new Snapshotter<>(context, claim)) {
+    try (probe;
+        var snapshotter = new Snapshotter<>(context, claim)) {
       var core =
           new Core<>(claim.ledger(), leader, (where, bug) -> log.error("A bug in {}", where, bug));
       ending = serve(core, snapshotter, onActive);

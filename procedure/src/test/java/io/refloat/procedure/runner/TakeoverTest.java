@@ -207,6 +207,59 @@ class TakeoverTest {
         });
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aProcessThatCanOnlyAppendIsRelievedByOneThatCanDoMore(long seed) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member active = fleet.startActive("a");
+          Member standby = fleet.startStandby("b");
+
+          leaveOnlyOpenLogs(active);
+          fleet.pass(ofSeconds(15));
+
+          assertThat(standby.isActive()).isTrue();
+          assertThat(standby.notes()).containsExactly("by a");
+          fleet.pass(ofSeconds(90));
+          assertThat(standby.generation()).isEqualTo(2);
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aProcessThatCanOnlyAppendStaysActiveWhileNobodyCanDoMore(long seed) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member active = fleet.startActive("a");
+          Member standby = fleet.startStandby("b");
+
+          List.of(active, standby).forEach(TakeoverTest::leaveOnlyOpenLogs);
+          fleet.pass(ofSeconds(90));
+
+          assertThat(active.isActive()).isTrue();
+          active.note("still served");
+          assertThat(fleet.storage.generation(Fleet.LAYOUT.counter())).isEqualTo(1);
+        });
+  }
+
+  /** As when a process is cut off from the file service's catalog. */
+  private static void leaveOnlyOpenLogs(Member member) {
+    member
+        .storage()
+        .inject(
+            (call, _) -> {
+              if (call == Call.APPEND || call == Call.READ_LOG) {
+                return Fate.PROMPT;
+              }
+              member.node().sleep(ofSeconds(15));
+              return new Fate.Refuse();
+            });
+  }
+
   static Stream<Arguments> pointsOfATakeover() {
     return Stream.of(Call.CREATE_LOG, Call.ADVANCE_GENERATION, Call.FENCE, Call.APPEND)
         .flatMap(call -> Stream.of(Arguments.of(call, true), Arguments.of(call, false)));
