@@ -52,7 +52,7 @@ public final class CatalogNode implements AutoCloseable {
               network,
               environment);
       closers.push(member::close);
-      var service = new CatalogService(member, environment);
+      var service = new CatalogService(member, network, environment);
       var routes = new Routes();
       member.addRoutesTo(routes);
       service.addTo(routes);

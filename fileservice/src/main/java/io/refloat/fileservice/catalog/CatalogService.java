@@ -3,12 +3,14 @@ package io.refloat.fileservice.catalog;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.client.Contact;
 import io.refloat.fileservice.catalog.group.Member;
 import io.refloat.fileservice.catalog.group.Member.Duties;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AdvanceGenerationReply;
 import io.refloat.protocol.files.CatalogAdminGrpc;
@@ -24,22 +26,29 @@ import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
 import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.group.Command;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the catalog's clients while this member leads, and turns them away otherwise. */
+/**
+ * Answers the catalog's clients while this member leads. Otherwise it turns them away, unless they
+ * ask it to relay a call to the leader.
+ */
 final class CatalogService {
   private static final int MAX_LISTED = 10_000;
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(3);
 
   private final Member member;
+  private final Network network;
   private final Environment environment;
   private volatile @Nullable Leader current;
 
-  CatalogService(Member member, Environment environment) {
+  CatalogService(Member member, Network network, Environment environment) {
     this.member = member;
+    this.network = network;
     this.environment = environment;
   }
 
@@ -55,6 +64,7 @@ final class CatalogService {
   void addTo(Routes routes) {
     routes.add(
         CatalogAdminGrpc.getLocateMethod(), _ -> CompletableFuture.completedFuture(locate()));
+    addRelay(routes, CatalogAdminGrpc.getLocateMethod());
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
     add(routes, CatalogAdminGrpc.getReplaceMethod(), Leader::replace);
     add(routes, CatalogGrpc.getHeartbeatMethod(), Leader::heartbeat);
@@ -108,6 +118,7 @@ final class CatalogService {
   }
 
   private <Q, R> void add(Routes routes, MethodDescriptor<Q, R> method, Handler<Q, R> handler) {
+    addRelay(routes, method);
     routes.addBlocking(
         method,
         environment,
@@ -124,6 +135,19 @@ final class CatalogService {
         });
   }
 
+  private <Q, R> void addRelay(Routes routes, MethodDescriptor<Q, R> method) {
+    routes.add(
+        Contact.relayed(method),
+        request -> {
+          Address leader =
+              member
+                  .leader()
+                  .orElseThrow(
+                      Status.UNAVAILABLE.withDescription("no leader is known")::asRuntimeException);
+          return network.call(leader, method, request, RELAY_TIMEOUT);
+        });
+  }
+
   private @Nullable Leader ready() {
     Leader leader = current;
     return leader != null && leader.isReady() ? leader : null;
@@ -134,7 +158,8 @@ final class CatalogService {
     return LocateReply.newBuilder()
         .setTerm(member.term())
         .setLeading(leader != null)
-        .setCatalog(leader == null ? 0 : leader.catalogId())
+        .setCatalog(leader == null ? member.catalogId() : leader.catalogId())
+        .setLeader(member.leader().map(Address::toString).orElse(""))
         .addAllMembers(member.roster().everyone().stream().map(Address::toString).toList())
         .build();
   }

@@ -58,6 +58,22 @@ class CatalogGroupTest {
     }
   }
 
+  /** The other members still hear such a leader, so no election will ever help the client. */
+  @Test
+  void aClientThatIsCutOffFromTheLeaderAloneIsServedThroughAFollower() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address leader = catalog.leader();
+      catalog.cables().cut((from, to, _) -> to.equals(leader) && !catalog.members().contains(from));
+
+      catalog.create("relayed");
+      assertThat(catalog.names()).containsExactly("relayed");
+      assertThat(catalog.newClient().id(PATIENCE)).isEqualTo(catalog.client().id(PATIENCE));
+
+      catalog.stop(leader);
+      catalog.create("under-the-next-leader");
+    }
+  }
+
   @Test
   void aMemberWhoseEntriesWerePurgedCopiesTheLeadersFilesEvenIfTheThirdIsDown() {
     try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(20)).startAll()) {

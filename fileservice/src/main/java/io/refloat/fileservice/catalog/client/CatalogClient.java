@@ -104,7 +104,7 @@ public final class CatalogClient {
 
     R run() throws InterruptedException {
       do {
-        Address leader = finder.leader();
+        Contact leader = finder.leader();
         R reply = leader == null ? null : tryAt(leader);
         if (reply != null) {
           return reply;
@@ -123,8 +123,9 @@ public final class CatalogClient {
           lastFailure);
     }
 
-    private @Nullable R tryAt(Address leader) throws InterruptedException {
-      CompletableFuture<R> reply = network.call(leader, method, request, ONE_TRY);
+    private @Nullable R tryAt(Contact leader) throws InterruptedException {
+      CompletableFuture<R> reply =
+          network.call(leader.member(), leader.nameFor(method), request, ONE_TRY);
       var over = new Signal(environment);
       reply.whenComplete((value, failure) -> over.raise());
       try {
@@ -138,7 +139,7 @@ public final class CatalogClient {
       }
       return switch (reply.state()) {
         case SUCCESS -> reply.resultNow();
-        case FAILED -> failed(leader, reply.exceptionNow());
+        case FAILED -> failed(leader.member(), reply.exceptionNow());
         case CANCELLED, RUNNING -> null;
       };
     }

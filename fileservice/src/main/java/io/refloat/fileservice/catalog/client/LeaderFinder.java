@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * A client's belief about who leads the catalog. It asks all members at once, so a silent one
  * delays nothing, and all of the client's calls share the one search. It follows one catalog for
  * life: any other would take our files for absent.
+ *
+ * <p>A leader that its followers hear is never replaced, though no client may reach it. While it
+ * does not answer us, one of those followers stands in for it.
  */
 final class LeaderFinder {
   private static final Logger log = LoggerFactory.getLogger(LeaderFinder.class);
@@ -34,12 +37,13 @@ final class LeaderFinder {
   private final Environment environment;
   private final List<Address> seeds;
   private final Set<Address> beingAsked = new HashSet<>();
+  private final Set<Address> unreachable = new HashSet<>();
   private final Set<Signal> waiting = new LinkedHashSet<>();
   private List<Address> learned = List.of();
   private int catalog;
   private @Nullable String wrongCatalog;
   private long term;
-  private @Nullable Address leader;
+  private @Nullable Contact leader;
   private long lastSearchNanos;
 
   LeaderFinder(Network network, Environment environment, List<Address> seeds, int catalog) {
@@ -53,7 +57,7 @@ final class LeaderFinder {
     this.lastSearchNanos = environment.nanos() - BETWEEN_SEARCHES.toNanos();
   }
 
-  @Nullable Address leader() {
+  @Nullable Contact leader() {
     askAllUnlessAskedWithin(REFRESH_EVERY);
     synchronized (this) {
       return leader;
@@ -70,12 +74,12 @@ final class LeaderFinder {
     return Optional.ofNullable(wrongCatalog);
   }
 
-  synchronized boolean knowsOtherThan(Address member) {
-    return leader != null && !leader.equals(member);
+  synchronized boolean knowsOtherThan(Contact contact) {
+    return leader != null && !leader.equals(contact);
   }
 
   synchronized void doubt(Address member) {
-    if (member.equals(leader)) {
+    if (leader != null && leader.member().equals(member)) {
       leader = null;
     }
   }
@@ -133,22 +137,35 @@ final class LeaderFinder {
 
   private synchronized void heard(Address member, @Nullable LocateReply reply) {
     beingAsked.remove(member);
-    if (reply != null && reply.getLeading() && !acceptsCatalog(member, reply.getCatalog())) {
+    if (reply == null) {
+      unreachable.add(member);
+      return;
+    }
+    unreachable.remove(member);
+    boolean serves = reply.getLeading() || isNeededAsRelay(reply);
+    if (serves && !acceptsCatalog(member, reply.getCatalog())) {
       doubt(member);
       return;
     }
     // A deposed leader may not know it yet, and is believed only for want of a better.
-    if (reply == null || (reply.getTerm() < term && leader != null)) {
+    if (reply.getTerm() < term && leader != null) {
       return;
     }
-    if (reply.getLeading() || (leader == null && reply.getTerm() >= term)) {
+    if (serves || (leader == null && reply.getTerm() >= term)) {
       learned = reply.getMembersList().stream().map(Address::parse).toList();
     }
-    if (reply.getLeading()) {
+    if (serves) {
       term = reply.getTerm();
-      leader = member;
+      leader = new Contact(member, !reply.getLeading());
       waiting.forEach(Signal::raise);
     }
+  }
+
+  private synchronized boolean isNeededAsRelay(LocateReply follower) {
+    return (leader == null || unreachable.contains(leader.member()))
+        && follower.getCatalog() != CatalogClient.ANY_CATALOG
+        && !follower.getLeader().isEmpty()
+        && unreachable.contains(Address.parse(follower.getLeader()));
   }
 
   private synchronized boolean acceptsCatalog(Address member, int theirs) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,16 @@ public final class Member implements AutoCloseable {
   /** Fails with {@code UNAVAILABLE} until the member has joined. */
   public long term() {
     return joined().term();
+  }
+
+  /** Whom it takes for the leader, perhaps itself. Fails as {@link #term} does. */
+  public Optional<Address> leader() {
+    return joined().leader();
+  }
+
+  /** 0 until it has applied the catalog's first era. Fails as {@link #term} does. */
+  public int catalogId() {
+    return joined().catalogId();
   }
 
   public Roster roster() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -99,6 +100,14 @@ final class Replica implements AutoCloseable {
 
   Roster roster() {
     return RaftNames.rosterOf(division.getRaftConf());
+  }
+
+  Optional<Address> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftNames::addressOf);
+  }
+
+  int catalogId() {
+    return machine.state().namespace().firstEra();
   }
 
   Position last() {
