@@ -242,6 +242,25 @@ class FailureDetectionTest {
         });
   }
 
+  /** With every server dead there is nobody whose silence could show that it is cut off. */
+  @Test
+  void aCoordinatorThatNoServerCanRejoinGivesWay() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          String cutOff = cluster.active().node().host();
+          cluster.servers.forEach(server -> server.node.kill());
+          untilFound(cluster, 4);
+          for (int i = 0; i < 4; i++) {
+            cluster.simulation.links().cut(cluster.servers.get(i).name, cutOff);
+            cluster.restartServer(i);
+          }
+          assertThat(cluster.awaitRecovered(4)).isLessThan(A_WHILE);
+        });
+  }
+
   @Test
   void halfOfTheServersGoingSilentAreFoundAsQuicklyAsOne() {
     SimulatedCluster.run(

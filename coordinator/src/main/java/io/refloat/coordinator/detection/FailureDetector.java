@@ -43,6 +43,7 @@ public final class FailureDetector {
   private long lastHeardNobody;
   private long lastHeardAnybody;
   private boolean hasHeardMost;
+  private boolean hasLostAny;
   private boolean inDoubt;
   private long pardonedUntil;
   private boolean storageStalled;
@@ -80,6 +81,7 @@ public final class FailureDetector {
   }
 
   public void forget(Incarnation server) {
+    hasLostAny = true;
     joiningSince.remove(server);
     live.remove(server);
   }
@@ -169,7 +171,7 @@ public final class FailureDetector {
     }
     inDoubt = !heardMost;
     lastHeardNobody = heard == 0 && inDoubt ? clock : lastHeardNobody;
-    lastHeardAnybody = heard > 0 || !inDoubt ? clock : lastHeardAnybody;
+    lastHeardAnybody = heard > 0 || (!inDoubt && !hasLostAny) ? clock : lastHeardAnybody;
   }
 
   /** If a few can be heard all along while most stay silent, then in the end most are dead. */
@@ -184,7 +186,8 @@ public final class FailureDetector {
 
   /**
    * A coordinator that has lost most servers lets another try. One that never heard most of them is
-   * probably that other, and stays for as long as it hears anyone.
+   * probably that other, and stays for as long as it hears anyone. So does one whose servers are
+   * all dead, since they may be trying in vain to join it.
    */
   private boolean isCutOff() {
     return hasHeardMost
