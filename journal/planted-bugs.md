@@ -79,7 +79,8 @@ after a silence and after a takeover.
 A refusal now uses up its token, as an operation rolled back before its first step, so it is also listed among the
 operations (`OperationsTest.aLateCopyOfARefusedRequestHasNoEffect`). We did not build the alternative, a client that
 says "unknown" whenever it has sent twice: it would give up an answer that the coordinator can keep true. A refusal for
-overload still records nothing, so the same race remains open there.
+overload cannot be recorded, so there the client does say "unknown" (`AdminTest`). It says so even after one attempt,
+since a caller may have sent the same token before. Submitting the token again settles it.
 
 The lesson: read what a catch says. This one would have gone into the table as a success.
 

@@ -73,7 +73,8 @@ public class RefloatException extends RuntimeException {
     }
     Status status = Status.fromThrowable(failure);
     Code code = codeOf(status.getCode());
-    boolean unsure = code == Code.TIMED_OUT || code == Code.INTERNAL;
+    // An overloaded coordinator records nothing, so a copy still on its way may yet be accepted.
+    boolean unsure = code == Code.TIMED_OUT || code == Code.OVERLOADED || code == Code.INTERNAL;
     return of(
         code,
         changes && unsure,

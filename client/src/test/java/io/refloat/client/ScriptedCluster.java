@@ -10,6 +10,8 @@ import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.admin.SubmitReply;
+import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.data.Change;
@@ -33,6 +35,7 @@ final class ScriptedCluster {
   private static final Address COORDINATOR = new Address("coordinator", 1);
 
   final SimulatedNode coordinator;
+  Function<SubmitRequest, CompletableFuture<SubmitReply>> onSubmit = _ -> new CompletableFuture<>();
   private final Simulation simulation;
   private final WatchMapReply.Builder news =
       WatchMapReply.newBuilder().setSchema(TableSchema.newBuilder().setId(1).setName("t"));
@@ -45,6 +48,7 @@ final class ScriptedCluster {
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
+            .add(AdminGrpc.getSubmitMethod(), request -> onSubmit.apply(request))
             .add(AdminGrpc.getWatchMapMethod(), this::watch);
     coordinator.network().listen(COORDINATOR, routes);
   }
