@@ -49,9 +49,10 @@ Two things were untested and proved right: the refusal of operation 100,001, wit
 
 ## Left open
 
-- Replay checks that an epoch's edits have no gap, but not where they begin and end. It would notice a lost first or
-  last piece only if the record of a piece held its counters. No path that loses one was found, so the format was
-  left alone: this is a missing second line of defence.
+- Replay checks that an epoch's edits have no gap, and that the edit before its first piece is no later than the latest
+  checkpoint in the shard's files (`ReplayTest`). That misses a lost first piece if a compaction has since written a
+  later checkpoint. A lost last piece, or only piece, is never noticed: nothing records where an epoch ended, and that
+  takes new formats. No path that loses a piece was found: this is a missing second line of defence.
 - A message of 64 MB is parsed before any limit applies, and tiny items take far more as objects. There is no
   authentication either: a hostile peer can exhaust a node's heap, or fill the coordinator's 100,000 waiting requests.
 - Reads of very large cells are bounded one by one, but not all together in bytes. Nor are queued creations of tables.

@@ -79,9 +79,11 @@ final class Replay {
     long fit = opening.replayMemoryBytes() / 2 / Math.clamp(largest, 1, usualWindow);
     int atOnce = Math.clamp(fit, 1, Fetches.MOST_AT_ONCE);
     var fetches = new Fetches<>(context.environment(), pieces, this::begin, atOnce);
+    Sequence filed =
+        recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     for (LogPiece piece : pieces) {
       try {
-        replay(piece, fetches.next());
+        replay(piece, fetches.next(), filed);
       } catch (CorruptDataException e) {
         throw new CorruptDataException("log piece " + piece.path() + " at " + piece.offset(), e);
       }
@@ -104,10 +106,10 @@ final class Replay {
     return new Begun(file, file.read(piece.offset(), (int) Math.min(usualWindow, piece.bytes())));
   }
 
-  private void replay(LogPiece piece, Begun begun) {
+  private void replay(LogPiece piece, Begun begun, Sequence filed) {
     long end = piece.offset() + piece.bytes();
     var strand = new Strand(piece.epoch(), piece.range().intersect(opening.range()));
-    var progress = new Progress(strand, piece.offset());
+    var progress = new Progress(strand, piece.offset(), filed);
     int window = usualWindow;
     while (progress.offset < end) {
       FileMaker.check(cancelled);
@@ -154,12 +156,17 @@ final class Replay {
     private static final long NONE_YET = 0;
 
     private final Strand strand;
+
+    /** No file holds a later edit than this. */
+    private final Sequence filed;
+
     private long offset;
     private long edits;
     private long counter;
 
-    Progress(Strand strand, long offset) {
+    Progress(Strand strand, long offset, Sequence filed) {
       this.strand = strand;
+      this.filed = filed;
       this.offset = offset;
       this.counter = lastCounters.getOrDefault(strand, NONE_YET);
     }
@@ -174,7 +181,9 @@ final class Replay {
       if (edit.epoch() != strand.epoch().value()) {
         throw new CorruptDataException("it has an edit of another epoch, " + edit.epoch());
       }
-      if (counter != NONE_YET && edit.counter() != counter + 1) {
+      if (counter == NONE_YET) {
+        requireFiledBefore(edit);
+      } else if (edit.counter() != counter + 1) {
         throw new CorruptDataException("edit " + edit.counter() + " follows edit " + counter);
       }
       counter = edit.counter();
@@ -182,6 +191,14 @@ final class Replay {
       edits++;
       if (edit.isIn(strand.range())) {
         history.add(building.add(edit));
+      }
+    }
+
+    /** An epoch counts from 1, so whatever came before its first piece must have been flushed. */
+    private void requireFiledBefore(EditScanner first) {
+      long previous = first.counter() - 1;
+      if (previous > 0 && filed.isBefore(new Sequence(first.epoch(), previous))) {
+        throw new CorruptDataException("edit " + previous + " is in no file and no earlier piece");
       }
     }
   }

@@ -118,6 +118,26 @@ class ReplayTest {
   }
 
   @Test
+  void aMissingFirstPieceStopsTheOpening() {
+    assertRefusedWithoutItsFirstPiece(crashAfter(21), "edit 7 is in no file");
+  }
+
+  @Test
+  void aMissingFirstPieceAfterAFlushStopsTheOpening() throws InterruptedException {
+    shard.write("r", put("f:a", "filed"));
+    shard.flush();
+
+    assertRefusedWithoutItsFirstPiece(crashAfter(21), "edit 8 is in no file");
+  }
+
+  private void assertRefusedWithoutItsFirstPiece(ShardRecord whole, String complaint) {
+    ShardRecord lacking = whole.withPieces(whole.pieces().stream().skip(1).toList());
+    assertThatThrownBy(() -> cluster.open(lacking))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining(complaint);
+  }
+
+  @Test
   void aPieceOfAnotherEpochStopsTheOpening() {
     ShardRecord record = crashAfter(3);
     LogPiece piece = cluster.storePiece(new Epoch(99), KeyRange.ALL, shard.log());
