@@ -79,3 +79,14 @@ Until then the member neither votes nor follows, so with the next leader frozen 
 The sender's thread no longer takes that lock. It queues the news directly, and after a failed batch
 lets another thread wait for the lock. The race has no test of its own: it did not show in five
 changes of leader on a busy machine with 1,000 files, and the full benchmark has not been run again.
+
+## A leader that stopped on a full disk
+
+In 27 full disks of the chaos drill, one member's process ended and had to be started again. We took it for a missing
+feature, but a member already rejoins after a failed write. Filling the disks of three real members in turn, under
+writes, killed 2 of the first 12 leaders and showed why. Ratis closes its log when a write fails, its committing thread
+may then find the log closed and throw, and an exception that nobody catches ends a node's process, by design.
+
+Ratis's threads now run in a group of their own (`RatisThreads`), where such a death fails that run of Ratis. The
+member then rejoins as after any failure: with backoff, and through the [check for an old disk](catalog-old-disks.md).
+An `Error` still ends the process. The chaos drill used to excuse an exit after a full disk, and now reports it.

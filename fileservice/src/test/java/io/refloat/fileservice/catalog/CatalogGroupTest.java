@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog;
 import static io.refloat.fileservice.catalog.LocalCatalog.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
@@ -87,6 +88,29 @@ class CatalogGroupTest {
       catalog.create("needs-a-majority");
       assertThat(catalog.names()).containsAll(names);
       assertThat(catalog.diskOf(behind).resolve("raft-1")).doesNotExist();
+    }
+  }
+
+  /** On a full disk that happens only by a race, so the death is reported as the JVM would. */
+  @Test
+  void aLeaderRejoinsWhenAThreadOfRatisDiesOfItsClosedLog() {
+    try (var catalog = LocalCatalog.started(root, 1)) {
+      catalog.create("before");
+      String prefix = "_" + catalog.leader().port() + "@";
+      Thread committer =
+          Thread.getAllStackTraces().keySet().stream()
+              .filter(it -> it.getName().contains(prefix))
+              .filter(it -> it.getName().endsWith("LeaderStateImpl"))
+              .findAny()
+              .orElseThrow();
+
+      committer
+          .getUncaughtExceptionHandler()
+          .uncaughtException(committer, new IllegalStateException("the log is closed"));
+
+      await().atMost(PATIENCE).until(() -> !committer.isAlive());
+      catalog.create("after");
+      assertThat(catalog.names()).containsExactly("after", "before");
     }
   }
 

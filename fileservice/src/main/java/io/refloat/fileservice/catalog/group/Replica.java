@@ -66,6 +66,7 @@ final class Replica implements AutoCloseable {
             .setStateMachine(machine)
             .setProperties(RaftTuning.of(folder, members.size(), snapshotEvery))
             .setParameters(new Transport(peers, failure::set).asParameters())
+            .setThreadGroup(new RatisThreads(failure::set))
             .build();
     try {
       server.start();
