@@ -13,7 +13,6 @@ import java.util.Map;
  * @param longestWaitS for the last shard at the end of a storm, with the bearable faults held
  * @param unsyncedWritesLost taken back by losses of power
  * @param disksRefused the corrupt disks that a node would not run on, and that had to be replaced
- * @param exitsOnFullDisks how often a node stopped for a full disk, and had to be started again
  */
 record ChaosFigures(
     int faults,
@@ -25,5 +24,4 @@ record ChaosFigures(
     double excusedS,
     double longestWaitS,
     long unsyncedWritesLost,
-    int disksRefused,
-    int exitsOnFullDisks) {}
+    int disksRefused) {}

@@ -104,7 +104,6 @@ final class Season {
     run.step("waiting for repair");
     catalog.awaitRepair(boots);
     troubles.checkForExits();
-    troubles.allHealed();
   }
 
   private void restartEverything() throws IOException, InterruptedException {
@@ -141,7 +140,6 @@ final class Season {
         seconds(tally.totalExcused()),
         seconds(tally.longestWait()),
         troubles.unsyncedWritesLost(),
-        corrupt.refused(),
-        troubles.exitsOnFullDisks());
+        corrupt.refused());
   }
 }

@@ -29,9 +29,7 @@ final class Troubles {
   private final RandomGenerator random;
   private final List<Fault> inForce = new ArrayList<>();
   private final Set<Node> down = new HashSet<>();
-  private final Set<Node> hadFullDisk = new HashSet<>();
   private long unsyncedWritesLost;
-  private int exitsOnFullDisks;
 
   Troubles(
       DrillRun run,
@@ -54,10 +52,6 @@ final class Troubles {
     return unsyncedWritesLost;
   }
 
-  int exitsOnFullDisks() {
-    return exitsOnFullDisks;
-  }
-
   void begin(Fault fault) throws IOException, InterruptedException {
     inForce.add(fault);
     hardware.suffer(inForce);
@@ -67,7 +61,6 @@ final class Troubles {
     }
     switch (fault.harm()) {
       case POWER_LOSS, CLUSTER_LOSS -> unsyncedWritesLost += hardware.losePower(victims, random);
-      case FULL_DISK -> hadFullDisk.addAll(victims);
       case WIPED_DISK -> {
         for (Node victim : victims) {
           cluster.disk(victim).wipe();
@@ -111,11 +104,6 @@ final class Troubles {
     }
   }
 
-  /** Every node runs and no fault is in force, so earlier ones explain no exit from now on. */
-  void allHealed() {
-    hadFullDisk.clear();
-  }
-
   private boolean noteExits() throws IOException {
     List<Node> exited = nodes(node -> !down.contains(node) && cluster.process(node).isEmpty());
     for (Node node : exited) {
@@ -123,9 +111,6 @@ final class Troubles {
       if (corrupt.nodes().contains(node)) {
         log.info("{} will not run on its corrupt disk, and gets a new one", node);
         corrupt.replaceRefused(List.of(node));
-      } else if (hadFullDisk.remove(node)) {
-        log.info("{} has stopped for its full disk", node);
-        exitsOnFullDisks++;
       } else {
         run.violations().add(node + " exited by itself: " + cluster.lastWords(node));
       }
