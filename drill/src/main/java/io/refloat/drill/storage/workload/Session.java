@@ -1,12 +1,15 @@
 package io.refloat.drill.storage.workload;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.refloat.drill.Violations;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,6 +27,7 @@ final class Session implements AutoCloseable {
   private final List<SharedStorage> clients;
   private final Ledger ledger = new Ledger();
   private final CountDownLatch stop = new CountDownLatch(1);
+  private final Set<Thread> running = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   /** Not from the seed, which may be used twice on one cluster. */
@@ -104,14 +108,31 @@ final class Session implements AutoCloseable {
 
   /** The same on a new thread. */
   Thread start(Object subject, Work work) {
-    return Thread.ofVirtual().name(subject.toString()).start(() -> check(subject, work));
+    return Thread.ofVirtual()
+        .name(subject.toString())
+        .start(() -> checkUnlessClosed(subject, work));
   }
 
+  /** Ends every thread, whichever other thread started it, and waits until they have ended. */
   @Override
   public void close() {
     closed = true;
     stop();
+    running.forEach(Thread::interrupt);
     clients.forEach(SharedStorage::close);
+    running.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, settings.patience()));
+  }
+
+  /** A thread is listed before it looks, so that {@link #close} sees it or it sees that. */
+  private void checkUnlessClosed(Object subject, Work work) {
+    running.add(Thread.currentThread());
+    try {
+      if (!closed) {
+        check(subject, work);
+      }
+    } finally {
+      running.remove(Thread.currentThread());
+    }
   }
 
   interface Work {

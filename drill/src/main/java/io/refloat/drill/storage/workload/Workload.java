@@ -114,7 +114,6 @@ public final class Workload implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
     session.close();
   }
 

@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -141,6 +142,29 @@ class WorkloadTest {
       workload.verifyEverything(new SplittableRandom(2));
       assertThat(violations.list()).anyMatch(line -> line.contains(victim + " is not listed"));
     }
+  }
+
+  @Test
+  void closingWaitsForTheThreadsThatOtherThreadsStarted() {
+    var readers = new AtomicInteger();
+    Lie endless =
+        _ -> {
+          readers.incrementAndGet();
+          try {
+            Thread.sleep(LONG);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+          readers.decrementAndGet();
+          return new LogReader.End();
+        };
+
+    try (var _ =
+        start(() -> lying(SharedStorage.class, honest.connect(environment), "next", endless))) {
+      await().atMost(LONG).until(() -> readers.get() > QUICK.writers() / 2);
+    }
+
+    assertThat(readers).hasValue(0);
   }
 
   private void expectCaught(String method, Lie lie, String complaint) {
