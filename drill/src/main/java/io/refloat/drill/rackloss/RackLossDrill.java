@@ -67,16 +67,16 @@ public final class RackLossDrill implements Drill {
       List<ServerStatus> before = stage.admin().status().getServersList();
       backlog.build(run, stage);
       stage.load().startTraffic();
-      stage.pass(calm(), "live traffic before the fault");
+      run.pass(calm(), "live traffic before the fault");
 
       Blackout blackout = lose(run, stage, lost);
       if (blackout.fromDetection().compareTo(PROMISED) > 0) {
         run.violations().add("a shard was offline " + blackout.fromDetection() + " from detection");
       }
-      stage.pass(calm(), "live traffic without the rack");
+      run.pass(calm(), "live traffic without the rack");
       long returnNanos = stage.load().now();
       cluster.start(cluster.layout().nodes());
-      stage.pass(AFTER_THE_RETURN, "the rack is back");
+      run.pass(AFTER_THE_RETURN, "the rack is back");
       long evicted = healthyEvicted(stage, before, lost);
 
       LoadReport report = stage.verify();

@@ -111,11 +111,6 @@ public final class Stage implements AutoCloseable {
     return run.verify(load);
   }
 
-  /** Lets {@code time} pass, and shows how much of it is left. */
-  public void pass(Duration time, String doing) throws InterruptedException {
-    run.pass(time, doing);
-  }
-
   public static void await(String what, BooleanSupplier condition) throws InterruptedException {
     awaitValue(what, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
   }

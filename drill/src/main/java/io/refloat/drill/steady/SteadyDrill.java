@@ -65,9 +65,9 @@ public final class SteadyDrill implements Drill {
       Totals single = writeFlatOut(stage, SINGLE, plan.rowBytes());
 
       stage.load().startTraffic();
-      stage.pass(length, "warming up on open-loop traffic");
+      run.pass(length, "warming up on open-loop traffic");
       long from = stage.load().now();
-      stage.pass(length, "open-loop traffic");
+      run.pass(length, "open-loop traffic");
       var window = new Window(from, stage.load().now());
 
       LoadReport report = stage.verify();

@@ -62,7 +62,7 @@ public final class ZombieDrill implements Drill {
       Node zombie = stage.servers().get(new Random(run.seed()).nextInt(stage.servers().size()));
       stage.load().startTraffic();
       StraightTraffic straight = stage.load().sendStraightTo(zombie.name(), stage.network());
-      stage.pass(CALM, "live traffic");
+      run.pass(CALM, "live traffic");
 
       Figures figures = haunt(run, stage, zombie, straight);
       if (figures.repliesFromZombie() == 0) {
@@ -87,7 +87,7 @@ public final class ZombieDrill implements Drill {
     long pausedNanos = System.nanoTime();
     long sentBefore = straight.sent();
 
-    stage.pass(pause, zombie + " is paused in the middle of a flush");
+    run.pass(pause, zombie + " is paused in the middle of a flush");
     Stage.await("its log is fenced", () -> isFenced(stage, incarnation));
     long repliesBefore = straight.replies();
     stage.cluster().resume(List.of(zombie));
@@ -95,7 +95,7 @@ public final class ZombieDrill implements Drill {
 
     run.step(zombie + " has woken");
     Stage.await("it has joined again", () -> stage.inspect(zombie).getIncarnation() > incarnation);
-    stage.pass(CALM, zombie + " has joined again");
+    run.pass(CALM, zombie + " has joined again");
     fill.get();
     return new Figures(
         seconds(paused), straight.sent() - sentBefore, straight.replies() - repliesBefore);
