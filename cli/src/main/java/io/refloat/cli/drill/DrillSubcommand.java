@@ -44,7 +44,17 @@ public abstract class DrillSubcommand extends Subcommand {
     Drill drill = drill();
     DrillRun.Venue venue = venue();
     output().note("Seed " + seed);
-    Verdict verdict = new DrillRun(seed, venue, new Terminal(output())).judge(drill);
+    var stop = new StopSignal(() -> output().failure("the drill was stopped, and has no verdict"));
+    Verdict verdict;
+    try (stop) {
+      verdict = new DrillRun(seed, venue, new Terminal(output())).judge(drill);
+    }
+    if (!stop.came()) {
+      report(verdict);
+    }
+  }
+
+  private void report(Verdict verdict) {
     output().result(resultOf(verdict), () -> text(verdict));
     if (!verdict.ok()) {
       String logs = verdict.logs().isEmpty() ? "" : " (see " + verdict.logs().getLast() + ")";

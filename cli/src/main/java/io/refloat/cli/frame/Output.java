@@ -101,7 +101,8 @@ public final class Output {
     }
   }
 
-  synchronized void failure(String message) {
+  /** Says why there is no result. A command that can do so throws {@link CommandFailure}. */
+  public synchronized void failure(String message) {
     String line = message.strip().replaceAll("\\s*\\R\\s*", " ");
     finish(Map.of("error", line));
     note("refloat: " + line);

@@ -1,12 +1,22 @@
 package io.refloat.cli.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
+import io.refloat.cli.frame.Commands;
+import io.refloat.cli.frame.Logging;
+import io.refloat.cli.frame.Output;
 import io.refloat.drill.Drill;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine.Command;
 
 class DrillSubcommandTest {
@@ -60,11 +70,47 @@ class DrillSubcommandTest {
     assertThat(drill.err()).contains("a planted bug");
   }
 
+  @Test
+  void aDrillThatIsStoppedUnwindsAndGivesNoVerdict(@TempDir Path folder) throws Exception {
+    Path log = folder.resolve("log");
+    Process drill = ChildJvm.start(log, Endless.class, "--json");
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> Files.readString(log).contains("begun"));
+    } finally {
+      drill.destroy();
+    }
+
+    assertThat(drill.waitFor()).isNotZero();
+    assertThat(log)
+        .content()
+        .contains("the drill was stopped", "faults undone")
+        .doesNotContain("\"ok\"", "has vanished");
+  }
+
   private static Invocation run(Drill drill) {
     return Invocation.of(new StandIn(drill), "--seed", "7", "--json");
   }
 
   private record Figures(double fenceP99Ms) {}
+
+  static final class Endless {
+    public static void main(String[] arguments) {
+      Logging.forCommand();
+      Drill drill =
+          run -> {
+            try {
+              System.out.println("begun");
+              Thread.sleep(Duration.ofMinutes(2));
+              return FINDINGS;
+            } finally {
+              run.violations().add("a node has vanished");
+              System.out.println("faults undone");
+            }
+          };
+      System.exit(
+          new Commands(new StandIn(drill), List.of(), Output.standard()).execute(arguments));
+    }
+  }
 
   @Command(name = "stand-in")
   private static final class StandIn extends DrillSubcommand {
