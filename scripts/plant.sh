@@ -14,6 +14,17 @@ list_planted() {
   done
 }
 
+# Fails, naming each one, if the code has changed under any patch.
+check_planted() {
+  local patch status=0
+  for patch in "$planted"/*.patch; do
+    (cd "$root" && git apply --check "$patch") && continue
+    echo "dev: drill/planted/${patch##*/} no longer applies; plant its bug afresh" >&2
+    status=1
+  done
+  return $status
+}
+
 # Arguments after the name replace the patch's own check. Succeeds only if the bug is caught.
 plant() {
   local patch=$planted/$1.patch build check
