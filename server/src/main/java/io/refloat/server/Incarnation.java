@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Incarnation {
   private final long number;
   private final Lifetime lifetime;
+  private final WriteAheadLog log;
   private final HostedShards shards = new HostedShards();
   private final MemoryGauge memory;
   private final Upkeep upkeep;
@@ -45,7 +46,7 @@ final class Incarnation {
     lifetime =
         new Lifetime(
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
-    var log = new WriteAheadLog(writer, lifetime);
+    log = new WriteAheadLog(writer, lifetime);
     var host = new Host(lifetime, log, new FileReports(number, process.coordinator(), lifetime));
     var context =
         new ShardContext(
@@ -66,10 +67,14 @@ final class Incarnation {
     heartbeats = new Heartbeats(number, process.coordinator(), host, shards);
   }
 
-  /** Begins to heartbeat, which asks for shards, and returns when the incarnation is over. */
+  /**
+   * Begins to heartbeat, which asks for shards, and returns when the incarnation is over. The log
+   * must take an entry first, or a server that was evicted for its log would get its shards back.
+   */
   void live() throws InterruptedException {
     try {
-      lifetime.startDedicated("heartbeat", heartbeats::beatUntilOver);
+      log.commitFresh()
+          .thenRun(() -> lifetime.startDedicated("heartbeat", heartbeats::beatUntilOver));
       lifetime.awaitEnd();
     } finally {
       lifetime.end("the server is stopping");

@@ -68,6 +68,26 @@ class LifeCycleTest {
         });
   }
 
+  /** Hazard 34: being the emptiest server, it would be given the shards that it has just lost. */
+  @Test
+  void aServerThatStillCannotLogDoesNotAskForShardsAgain() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          long first = server.incarnation();
+          var appends = new Gate(Call.APPEND, "");
+          server.storage().inject(appends);
+          bed.coordinator.dismissed.add(first);
+
+          bed.sleep(ofSeconds(10));
+
+          assertThat(bed.coordinator.joins).hasSize(2);
+          assertThat(server.incarnation()).isEqualTo(first);
+          appends.open();
+          bed.await("it asks for shards", () -> server.incarnation() > first);
+        });
+  }
+
   @Test
   void servingNeedsNoCoordinator() {
     Testbed.runWithShard(

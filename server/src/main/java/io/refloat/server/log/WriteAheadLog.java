@@ -71,7 +71,7 @@ public final class WriteAheadLog {
    * Commits an entry, empty if need be, that is sent only after this call began. The result is true
    * once it is durable, or false if the incarnation is over.
    */
-  CompletableFuture<Boolean> commitFresh() {
+  public CompletableFuture<Boolean> commitFresh() {
     Entry entry = next;
     entry.awaited = true;
     work.raise();
