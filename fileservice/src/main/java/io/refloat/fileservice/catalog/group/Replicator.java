@@ -37,15 +37,13 @@ final class Replicator extends LogAppenderBase {
   private static final Logger log = LoggerFactory.getLogger(Replicator.class);
   private static final Duration RETRY_AFTER = Duration.ofMillis(50);
   private static final Duration SLOW_REPLY = Duration.ofMillis(100);
-  private static final Duration STUCK_DISK = Duration.ofSeconds(3);
 
   private final Peers peers;
   private final Consumer<Exception> onLogFailure;
   private final Address follower;
   private final Signal work;
+  private final DiskWatch ownDisk = new DiskWatch();
   private boolean reachable = true;
-  private long lastFlushed = Long.MIN_VALUE;
-  private long lastProgressNanos;
 
   Replicator(
       RaftServer.Division server,
@@ -65,7 +63,7 @@ final class Replicator extends LogAppenderBase {
   public void run() throws InterruptedException {
     while (isRunning()) {
       try {
-        if (ownDiskIsStuck()) {
+        if (ownDiskHoldsBack()) {
           peers.environment().sleep(RETRY_AFTER);
         } else if (shouldSendAppendEntries()) {
           sendBatch();
@@ -97,16 +95,13 @@ final class Replicator extends LogAppenderBase {
     return CallId.getComparator();
   }
 
-  /**
-   * Ratis commits nothing that the leader has not synced, so such a one must let itself be deposed.
-   */
-  private boolean ownDiskIsStuck() {
-    long flushed = getRaftLog().getFlushIndex();
-    if (flushed != lastFlushed || flushed + 1 >= getRaftLog().getNextIndex()) {
-      lastFlushed = flushed;
-      lastProgressNanos = peers.environment().nanos();
-    }
-    return peers.environment().since(lastProgressNanos).compareTo(STUCK_DISK) > 0;
+  private boolean ownDiskHoldsBack() {
+    var indexes =
+        new DiskWatch.Indexes(
+            getRaftLog().getNextIndex() - 1,
+            getRaftLog().getFlushIndex(),
+            getFollower().getMatchIndex());
+    return ownDisk.holdsBack(indexes, peers.environment().nanos());
   }
 
   /** Another thread waits for the server's lock, so that this one can still be interrupted. */
