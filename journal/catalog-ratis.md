@@ -77,8 +77,9 @@ for that lock to report the higher term that it had been told. Ratis then logs "
 Until then the member neither votes nor follows, so with the next leader frozen there was no majority.
 
 The sender's thread no longer takes that lock. It queues the news directly, and after a failed batch
-lets another thread wait for the lock. The race has no test of its own: it did not show in five
-changes of leader on a busy machine with 1,000 files, and the full benchmark has not been run again.
+lets another thread wait for the lock. The race did not show in five changes of leader on a busy
+machine with 1,000 files, so `ReplicatorTest` does not wait for it: it holds the lock itself, and
+demands that the sender go on or end. The full benchmark has not been run again.
 
 ## A leader that stopped on a full disk
 
@@ -89,4 +90,7 @@ may then find the log closed and throw, and an exception that nobody catches end
 
 Ratis's threads now run in a group of their own (`RatisThreads`), where such a death fails that run of Ratis. The
 member then rejoins as after any failure: with backoff, and through the [check for an old disk](catalog-old-disks.md).
+With that, 115 full disks (108 of them a leader's) ended no process, though the thread died 43 times. The script was a
+throwaway; `CatalogGroupTest` checks the rejoining.
+
 An `Error` still ends the process. The chaos drill used to excuse an exit after a full disk, and now reports it.
