@@ -7,7 +7,8 @@ whole-system drills against each. All are caught now. Seven were not at first, a
     ./dev plant no-fence         patches a scratch copy, runs that bug's check, and succeeds if the check fails
     ./dev plant no-fence drill simulation --seed 500 --seeds 50      another check
 
-The bugs are patches in `drill/planted`; the product has no switch for any of them.
+The bugs are patches in `drill/planted`; the product has no switch for any of them. `./dev test` checks that each
+still applies.
 
 ## The simulation
 

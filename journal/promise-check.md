@@ -24,10 +24,12 @@ store, and it is what brought the second bug out.
 Faults: 225 kills, 82 pauses, 27 partitions, 29 one-way and 27 partial ones, 27 lossy links; 28 slow, 27 full, 29 corrupt, 27 wiped
 and 27 rolled-back disks; 27 power cuts, 29 losses of the whole cluster, 28 clock jumps. No kind was left out. 165 struck during a
 recovery, 265 during a takeover and 365 during an operation. Power cuts took back 994 unsynced writes. For 656 s the faults left too
-little to serve with, and outages were excused. One catalog member stopped on a full disk and had to be started again.
+little to serve with, and outages were excused. One catalog member stopped on a full disk and had to be started again
+([since fixed](catalog-ratis.md#a-leader-that-stopped-on-a-full-disk)).
 
 Two more seeds (138278721, 1893527372) were stopped by hand after two minutes, to free the machine, and count for nothing.
-The first reported a dead catalog member as it was being stopped, which we put down to the stop.
+The first reported a dead catalog member as it was being stopped, which we put down to the stop. A drill that is
+stopped now says so, and gives no verdict.
 
 ## What each check covered
 
