@@ -15,8 +15,8 @@ shaded gRPC stack and a second TLS set-up, and ends the JVM if its port is taken
 cut single calls, and lets a follower take votes and appends in turn; Ratis checks the term and appends
 in two steps. The sender (`Replicator`) is ours too. It sends one batch at a time, and asks a slow
 follower for its term so that a slow sync is not taken for a lost majority. It falls silent if the
-leader's own disk makes no progress for 3 s, since Ratis would lead for ever and commit nothing; that
-last path has no test.
+leader's own disk makes no progress for 3 s, since Ratis would lead for ever and commit nothing; or
+[sooner, if a follower outpaces it](liveness-one-link-at-a-time.md).
 
 **Snapshots.** Ratis takes them on the thread that applies the log. Ours freezes the map, which copies
 nothing, and another thread reads it out a thousand names at a time; a value is set aside only if it

@@ -1,0 +1,56 @@
+# One link at a time
+
+Every violation that [chaos](chaos-findings.md) had found was about time, and a soak meets a given partial partition
+rarely. So an independent review took each pair of roles and asked what happens when only that link is cut, for good.
+It read the code, and then ran a throwaway variant of `./refloat drill chaos`: one chosen fault is held, a server is
+killed, every shard must answer; then the active coordinator and a server are killed, and every shard must answer again.
+
+## 1. The catalog's leader, cut off from one role
+
+Its followers still hear it, so it is never replaced, and they turned callers away. Without it servers cannot commit a
+split log, and coordinators cannot fence. Without the file nodes' heartbeats it calls them all dead, and no copy can be
+placed. The test in `CatalogGroupTest` got no answer in 60 s.
+
+**Fix.** When the leader has not answered a client's search within 2 s, and a follower names it, the client sends its
+calls through that follower (`Contact`). A relayed call has a name of its own, so there is one hop at most, and a
+follower still refuses a caller that has not checked which catalog it belongs to. Such a leader cannot repair copies on
+file nodes that it cannot reach; that waits for the healing.
+
+Not built: having the leader step down. It cannot tell clients that are cut off from clients that have nothing to ask.
+
+## 2. A server, cut off from the file nodes
+
+Reading passed this one: the server is evicted in 4 s, and we guessed that it would stay away for 10 s while it tried
+to make a log. The run showed it back within a second, and evicted again every 5 to 9 s. Shards were offline for 48 s and
+then **70 s** (load average about 200 on 32 cores). Each new incarnation looked healthy for its first second and was the
+emptiest server, so, by the placement rule, it was first in line for the orphans of the last.
+
+**Fix.** An incarnation sends its first heartbeat, which is what asks for shards, only once its log has taken an entry
+(`LifeCycleTest`).
+
+## 3. A coordinator whose servers are all dead, cut off from them
+
+It gives way when live servers fall silent. With none alive there was no silence, and restarted servers could not reach
+it to join. The test in `FailureDetectionTest` waited 60 s in vain.
+
+**Fix.** One that has lost servers and hears none for 10 s gives way too. The price is a new generation every 10 s or so
+while every server is down.
+
+## 4. A catalog leader whose disk is slow, but not stuck
+
+It fell silent only after 3 s without a sync. At 2 s a sync it would lead for ever, a change would take 2 to 4 s against
+the client's 3 s for one try, and a takeover with a recovery makes about a dozen in a row. That is read from the code: we
+have no run that shows a violation. A first test used a hook of Ratis that turned out to run only once, so it slowed nothing.
+
+**Fix.** It falls silent after 0.5 s towards a follower that already has what it has not synced (`DiskWatch`). A plain
+lower limit would depose every leader when all disks are slow. With syncs of 2.2 s it was replaced within 2.3 s, and the
+last shard took 7 and 9 s.
+
+## Still open, from reading
+
+- **A client that is cut off from one server, or from the active coordinator alone,** waits until its timeout. Nothing
+  relays for it, and nobody is evicted on a client's word. Chaos never cuts a client's links.
+- **A file node that is cut off from the other file nodes** can block a fence, if every copy's node has restarted and it
+  holds the one longest copy: the sealer chooses that length, and no other node can fetch it.
+- **A standby that is cut off from the file nodes** cannot read the log, and claims a generation now and then. It cannot
+  finish, so it costs the healthy coordinator a takeover each time.
