@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
  * </pre>
  */
 record ClusterFolder(Path root) {
+  private static final int TRIES_TO_DELETE = 3;
   private static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -35,9 +36,16 @@ record ClusterFolder(Path root) {
     }
   }
 
+  /** Tries again, because a drill that is being stopped deletes its own files meanwhile. */
   static void deleteTree(Path tree) throws IOException {
-    if (Files.exists(tree)) {
-      MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+    for (int tries = 1; Files.exists(tree); tries++) {
+      try {
+        MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+      } catch (IOException e) {
+        if (tries >= TRIES_TO_DELETE) {
+          throw e;
+        }
+      }
     }
   }
 
