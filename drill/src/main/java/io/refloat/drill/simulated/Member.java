@@ -6,7 +6,9 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class Member<T> {
   private static final Duration STALL_POLL = Duration.ofMillis(50);
   private static final Duration AN_INSTANT = Duration.ofNanos(1);
+
+  /** How long the file service's client keeps trying. */
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(15);
+
+  /** Following a log is not among them, since a reader must ask for each new segment. */
+  private static final Set<Faults.Call> NEED_NO_CATALOG =
+      EnumSet.of(Faults.Call.APPEND, Faults.Call.READ_FILE);
 
   final String host;
   private final Simulation simulation;
@@ -31,6 +40,9 @@ final class Member<T> {
 
   /** Whether its calls to storage hang. */
   boolean storageStalled;
+
+  /** Whether those of its calls to storage that need the catalog hang, and then fail. */
+  boolean catalogCut;
 
   @Nullable Trap trap;
 
@@ -84,6 +96,7 @@ final class Member<T> {
   void heal() {
     storageFailures = 0;
     storageStalled = false;
+    catalogCut = false;
     trap = null;
     revive();
   }
@@ -91,6 +104,12 @@ final class Member<T> {
   private Faults.Fate fateOf(SimulatedNode caller, Faults.Call call, String name)
       throws InterruptedException {
     while (storageStalled) {
+      caller.sleep(STALL_POLL);
+    }
+    for (long start = caller.nanos(); catalogCut && !NEED_NO_CATALOG.contains(call); ) {
+      if (caller.since(start).compareTo(CATALOG_PATIENCE) >= 0) {
+        return new Faults.Fate.Refuse();
+      }
       caller.sleep(STALL_POLL);
     }
     Trap armed = trap;

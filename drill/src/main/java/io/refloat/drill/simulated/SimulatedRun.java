@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One seed: load, operations and faults; healing, after which everything must come to rest by
  * itself; a full scan; a restart of everything; another scan; and the check of the whole record.
+ * Some seeds then go on to a {@link CatalogCut}.
  */
 public final class SimulatedRun {
   private static final Logger log = LoggerFactory.getLogger(SimulatedRun.class);
@@ -38,6 +39,9 @@ public final class SimulatedRun {
 
   /** Waiting for the coordinator's slow sweep costs as much as the rest, so few seeds do it. */
   private static final int SEEDS_PER_SWEEP = 16;
+
+  /** So does a cut that outlasts the limit on an outage. */
+  private static final int SEEDS_PER_CATALOG_CUT = 4;
 
   private static final Duration SWEPT_WITHIN = Duration.ofMinutes(11);
 
@@ -69,7 +73,7 @@ public final class SimulatedRun {
     knobs = Knobs.draw(simulation.random());
     log.info("Seed {} has {}", seed, knobs);
     store = new SimulatedStore(simulation, knobs);
-    client = store.connect();
+    client = store.connect(knobs.clientTimeout());
     watchdog = new Watchdog(store);
   }
 
@@ -106,8 +110,10 @@ public final class SimulatedRun {
 
       restartEverything();
       LoadReport report = load.verify();
-      if (!report.violations().isEmpty()) {
-        throw new AssertionError(report.violations().getFirst());
+      requireNoViolation(report);
+      if (seed % SEEDS_PER_CATALOG_CUT == 1) {
+        requireNoViolation(new CatalogCut(store, knobs).run());
+        comeToRest();
       }
       watching.interrupt();
       if (seed % SEEDS_PER_SWEEP == 0) {
@@ -115,6 +121,12 @@ public final class SimulatedRun {
       }
       long operations = report.operationsThat(TableCall.Ending.COMPLETED);
       return new Tally(report.acknowledgedWrites(), faults, operations);
+    }
+  }
+
+  private static void requireNoViolation(LoadReport report) {
+    if (!report.violations().isEmpty()) {
+      throw new AssertionError(report.violations().getFirst());
     }
   }
 

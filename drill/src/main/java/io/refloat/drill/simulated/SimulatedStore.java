@@ -12,6 +12,7 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -56,9 +57,9 @@ final class SimulatedStore {
   }
 
   /** A client on the simulation's driver. */
-  RefloatClient connect() {
+  RefloatClient connect(Duration timeout) {
     SimulatedNode driver = simulation.driver();
-    var options = ClientOptions.DEFAULT.withTimeout(knobs.clientTimeout());
+    var options = ClientOptions.DEFAULT.withTimeout(timeout);
     return RefloatClient.connect(addresses(), options, driver.network(), driver);
   }
 
