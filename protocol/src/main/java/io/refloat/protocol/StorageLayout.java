@@ -9,6 +9,9 @@ public final class StorageLayout {
   public static final String SORTED_FILES = "sorted/";
   public static final String SPLIT_OUTPUTS = "split/";
 
+  /** A counter that is never raised, and is read only to see whether storage answers. */
+  public static final String PROBED_COUNTER = "probe";
+
   private StorageLayout() {}
 
   /** The write-ahead log of one incarnation of a server. */

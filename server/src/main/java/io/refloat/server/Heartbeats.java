@@ -22,14 +22,21 @@ final class Heartbeats {
   private final ActiveCoordinator coordinator;
   private final Host host;
   private final HostedShards shards;
+  private final StorageProbe probe;
   private final Environment environment;
   private long loadsReportedNanos;
 
-  Heartbeats(long incarnation, ActiveCoordinator coordinator, Host host, HostedShards shards) {
+  Heartbeats(
+      long incarnation,
+      ActiveCoordinator coordinator,
+      Host host,
+      HostedShards shards,
+      StorageProbe probe) {
     this.incarnation = incarnation;
     this.coordinator = coordinator;
     this.host = host;
     this.shards = shards;
+    this.probe = probe;
     this.environment = host.lifetime().environment();
     this.loadsReportedNanos = environment.nanos();
   }
@@ -39,7 +46,8 @@ final class Heartbeats {
       var request =
           HeartbeatRequest.newBuilder()
               .setIncarnation(incarnation)
-              .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()));
+              .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
+              .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
       if (beat % BEATS_PER_LOAD_REPORT == 0) {
         addLoads(request);
       }

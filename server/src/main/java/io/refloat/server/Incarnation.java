@@ -36,6 +36,7 @@ final class Incarnation {
   private final Commands commands;
   private final LogSplitter splitter;
   private final DataService.Desk desk;
+  private final StorageProbe probe;
   private final Heartbeats heartbeats;
   private final AtomicLong highestGeneration = new AtomicLong();
 
@@ -64,7 +65,8 @@ final class Incarnation {
         new DataService.Desk(
             new Writes(shards, host, upkeep, lease, settings.largestValueBytes()),
             new Reads(shards, lease));
-    heartbeats = new Heartbeats(number, process.coordinator(), host, shards);
+    probe = new StorageProbe(process.storage(), lifetime);
+    heartbeats = new Heartbeats(number, process.coordinator(), host, shards, probe);
   }
 
   /**
@@ -75,6 +77,7 @@ final class Incarnation {
     try {
       log.commitFresh()
           .thenRun(() -> lifetime.startDedicated("heartbeat", heartbeats::beatUntilOver));
+      lifetime.start("storage-probe", probe::probeUntilOver);
       lifetime.awaitEnd();
     } finally {
       lifetime.end("the server is stopping");

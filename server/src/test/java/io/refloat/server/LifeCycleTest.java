@@ -8,6 +8,7 @@ import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.server.Testbed.Gate;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,23 @@ class LifeCycleTest {
           assertThat(bed.coordinator.heartbeats).hasSizeBetween(19, 21);
           assertThat(bed.coordinator.heartbeats.getLast().getLogStalledMillis())
               .isGreaterThan(3_500);
+        });
+  }
+
+  /** Hazard 34: appends need no catalog, so the log does not show that it is lost. */
+  @Test
+  void heartbeatsTellOfALostCatalogUntilItAnswersAgain() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          server.storage().inject(Faults.on(Call.READ_GENERATION, "", new Faults.Fate.Refuse()));
+          bed.sleep(ofSeconds(10));
+          assertThat(bed.coordinator.heartbeats.getLast().getCatalogUnansweredMillis())
+              .isGreaterThan(7_000);
+
+          server.storage().inject(Faults.NONE);
+          bed.sleep(ofSeconds(3));
+          assertThat(bed.coordinator.heartbeats.getLast().getCatalogUnansweredMillis()).isZero();
         });
   }
 

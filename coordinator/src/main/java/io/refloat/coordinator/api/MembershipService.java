@@ -114,10 +114,13 @@ public final class MembershipService {
       rates.put(new ShardId(load.getShardId()), Math.max(load.getRequestsPerSecond(), 0));
     }
     var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
+    var unanswered =
+        Duration.ofMillis(Integer.toUnsignedLong(request.getCatalogUnansweredMillis()));
     var living = new CompletableFuture<Boolean>();
     engine.post(
         transaction -> {
           roomForHeartbeats.release();
+          detector.heardOfCatalog(server, unanswered);
           living.complete(heard(transaction, server, stalled, rates));
         });
     return living.thenCompose(

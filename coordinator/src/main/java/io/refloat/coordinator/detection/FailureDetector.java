@@ -10,8 +10,8 @@ import java.util.TreeMap;
  *
  * <p>Three things keep it from blaming the innocent. Its clock hardly moves while the coordinator
  * is paused. Silence is not held against anyone while most servers are silent, since then the
- * coordinator has more likely been cut off. And a stalled log is not held against anyone while
- * shared storage as a whole is stalled.
+ * coordinator has more likely been cut off. And a stalled log or a lost catalog is not held against
+ * anyone while the coordinator or most servers have the same trouble.
  */
 public final class FailureDetector {
   /** How often {@link #tick} should be called. */
@@ -33,6 +33,9 @@ public final class FailureDetector {
   /** Connections come back slowly after a partition, as TCP's retries have backed off. */
   private static final long LONGEST_GRACE = Duration.ofSeconds(5).toNanos();
 
+  /** For this long after it has answered the coordinator, the catalog counts as being there. */
+  private static final long CATALOG_SEEN_FOR = Duration.ofSeconds(3).toNanos();
+
   private final Map<Incarnation, Watch> live = new TreeMap<>();
   private final Map<Incarnation, Long> joiningSince = new TreeMap<>();
   private final long silenceLimit;
@@ -48,6 +51,9 @@ public final class FailureDetector {
   private long pardonedUntil;
   private boolean storageStalled;
   private boolean mostHeartbeat;
+  private long catalogSeenUntil;
+  private int withoutCatalog;
+  private boolean mostReachCatalog;
 
   /** What a tick has found: causes of death, and whether another coordinator would do better. */
   public record Verdict(Map<Incarnation, String> dead, boolean cutOff) {}
@@ -59,6 +65,7 @@ public final class FailureDetector {
     long stalledFor;
     long lastHeartbeat;
     long muteFor;
+    final CatalogReach catalog = new CatalogReach();
   }
 
   public FailureDetector(Duration silenceLimit, long nowNanos) {
@@ -104,16 +111,38 @@ public final class FailureDetector {
     }
   }
 
-  /** Whether it has been heard from lately, and is able to log. Only such servers get work. */
-  public boolean isResponsive(Incarnation server) {
+  /** A heartbeat says how long the server's probe of the catalog has been overdue. */
+  public void heardOfCatalog(Incarnation server, Duration unanswered) {
     Watch watch = live.get(server);
-    return watch != null && isRecent(watch) && (!watch.stalled || storageStalled);
+    if (watch != null) {
+      watch.catalog.report(unanswered);
+    }
   }
 
-  /** Whether it is gone, or half way to being declared dead. */
+  /** Whether any server has lost the catalog, so that it matters if the coordinator has it. */
+  boolean isCatalogInQuestion() {
+    return withoutCatalog > 0;
+  }
+
+  void catalogAnswered() {
+    catalogSeenUntil = clock + CATALOG_SEEN_FOR;
+  }
+
+  /** Whether it has been heard from lately, and can use storage. Only such servers get work. */
+  public boolean isResponsive(Incarnation server) {
+    Watch watch = live.get(server);
+    return watch != null
+        && isRecent(watch)
+        && (!watch.stalled || storageStalled)
+        && !watch.catalog.callsForAvoiding();
+  }
+
+  /** Whether it is gone, or well on its way to being declared dead. */
   public boolean isSuspect(Incarnation server) {
     Watch watch = live.get(server);
-    return watch == null || clock - watch.lastHeard > silenceLimit / 2;
+    return watch == null
+        || clock - watch.lastHeard > silenceLimit / 2
+        || watch.catalog.callsForAvoiding();
   }
 
   /** False while any server's failure to do its work is more likely not its own fault. */
@@ -133,12 +162,15 @@ public final class FailureDetector {
           boolean toBlame = isRecent(watch) && canBlameServers();
           watch.stalledFor = toBlame && watch.stalled ? watch.stalledFor + passed : 0;
           watch.muteFor = toBlame && mostHeartbeat && isMute(watch) ? watch.muteFor + passed : 0;
+          watch.catalog.pass(passed, clock < catalogSeenUntil, toBlame && mostReachCatalog);
           if (isSilent(watch)) {
             dead.put(server, "silent for " + (clock - watch.lastHeard) / 1_000_000 + " ms");
           } else if (watch.stalledFor > STALL_LIMIT) {
             dead.put(server, "cannot write its log");
           } else if (watch.muteFor > MUTE_LIMIT) {
             dead.put(server, "it sends no heartbeats");
+          } else if (watch.catalog.callsForEviction()) {
+            dead.put(server, "cannot reach the catalog");
           }
         });
     joiningSince.forEach(
@@ -154,12 +186,15 @@ public final class FailureDetector {
     int heard = 0;
     int stalled = 0;
     int mute = 0;
+    withoutCatalog = 0;
     for (Watch watch : live.values()) {
       heard += isRecent(watch) ? 1 : 0;
       stalled += isRecent(watch) && watch.stalled ? 1 : 0;
       mute += isRecent(watch) && isMute(watch) ? 1 : 0;
+      withoutCatalog += isRecent(watch) && watch.catalog.isLost() ? 1 : 0;
     }
     mostHeartbeat = 2 * mute <= heard;
+    mostReachCatalog = 2 * withoutCatalog <= heard;
     storageStalled = 2 * stalled > heard || ownLogStalled.compareTo(STALLED) >= 0;
     boolean heardMost = 2 * heard >= live.size();
     if (heardMost) {

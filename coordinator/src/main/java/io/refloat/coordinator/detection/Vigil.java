@@ -1,5 +1,6 @@
 package io.refloat.coordinator.detection;
 
+import io.refloat.coordinator.core.Answer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.recovery.RecoverServer;
@@ -8,6 +9,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.StorageLayout;
 import java.time.Duration;
 
 /** Feeds the {@link FailureDetector} during one term, and carries out its verdicts. */
@@ -18,6 +20,7 @@ public final class Vigil {
   private final FailureDetector detector;
   private long probedNanos;
   private boolean probing;
+  private boolean askingCatalog;
 
   public Vigil(Term term, FailureDetector detector) {
     this.term = term;
@@ -44,9 +47,26 @@ public final class Vigil {
     verdict
         .dead()
         .forEach((server, cause) -> RecoverServer.declareDead(transaction, server, cause));
+    if (detector.isCatalogInQuestion() && !askingCatalog) {
+      probeCatalog();
+    }
     if (verdict.cutOff()) {
       term.engine().resign("it cannot hear most of the servers");
     }
+  }
+
+  /** Evicting a server for want of the catalog helps only if the coordinator can fence it. */
+  private void probeCatalog() {
+    askingCatalog = true;
+    term.inBackground(
+        "probe the catalog",
+        () -> term.storage().generation(StorageLayout.PROBED_COUNTER),
+        (transaction, answer) -> {
+          if (answer instanceof Answer.Replied) {
+            detector.catalogAnswered();
+          }
+          transaction.after(PROBE_EVERY, _ -> askingCatalog = false);
+        });
   }
 
   /** How long the coordinator's own log has been stalled: an effect waits for an append. */

@@ -39,6 +39,9 @@ public final class SimulatedServer {
   /** What its heartbeats say of its log. */
   public Duration logStalled = Duration.ZERO;
 
+  /** What its heartbeats say of the catalog. */
+  public Duration catalogUnanswered = Duration.ZERO;
+
   /** How long it takes over a task of splitting. */
   public Duration splitTime = Duration.ofMillis(20);
 
@@ -86,7 +89,11 @@ public final class SimulatedServer {
       var heartbeat = HeartbeatRequest.newBuilder().setIncarnation(standIn.incarnation);
       while (!ask(
               MembershipGrpc.getHeartbeatMethod(),
-              () -> heartbeat.setLogStalledMillis((int) logStalled.toMillis()).build())
+              () ->
+                  heartbeat
+                      .setLogStalledMillis((int) logStalled.toMillis())
+                      .setCatalogUnansweredMillis((int) catalogUnanswered.toMillis())
+                      .build())
           .getDismissed()) {
         standIn.write();
         do {
