@@ -50,11 +50,25 @@ class OperationsTest {
               (request, line) ->
                   assertThatThrownBy(() -> cluster.submit(request)).hasMessageStartingWith(line));
           assertThat(cluster.map("t")).isEqualTo(before);
-          var all = ListOperationsRequest.getDefaultInstance();
-          assertThat(cluster.call(AdminGrpc.getListOperationsMethod(), all).getOperationsList())
-              .filteredOn(operation -> operation.getState() != Operation.State.ROLLED_BACK)
-              .hasSize(1);
+          // Besides the creation of "t", only the refusals that depend on the state are recorded.
+          assertThat(endings(cluster))
+              .containsExactlyInAnyOrder(
+                  "create_table COMPLETED",
+                  "create_table ROLLED_BACK",
+                  "drop_table ROLLED_BACK",
+                  "alter_table ROLLED_BACK",
+                  "alter_table ROLLED_BACK",
+                  "split_shard ROLLED_BACK",
+                  "merge_shards ROLLED_BACK",
+                  "move_shard ROLLED_BACK");
         });
+  }
+
+  private static List<String> endings(SimulatedCluster cluster) {
+    var all = ListOperationsRequest.getDefaultInstance();
+    return cluster.call(AdminGrpc.getListOperationsMethod(), all).getOperationsList().stream()
+        .map(operation -> operation.getKind() + " " + operation.getState())
+        .toList();
   }
 
   @Test
