@@ -28,7 +28,7 @@ public record ChaosDrill(Duration length) implements Drill {
 
   /**
    * Small JVMs that start quickly, so that several drills can share a machine, and limits so low
-   * that flushes, compactions, snapshots, trimming and repair happen all the time.
+   * that flushes, compactions, snapshots and trimming happen all the time.
    */
   private static final Tuning TUNING =
       Tuning.DEFAULTS
@@ -40,8 +40,7 @@ public record ChaosDrill(Duration length) implements Drill {
               "--flush-log-mb=8",
               "--flush-age-s=4")
           .withArguments(node -> node.role() == Role.COORDINATOR, "--snapshot-every=300")
-          .withArguments(
-              node -> node.role() == Role.CATALOG, "--snapshot-every=500", "--replace-after=8s");
+          .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
 
   public ChaosDrill {
     if (!length.isPositive()) {
@@ -58,7 +57,7 @@ public record ChaosDrill(Duration length) implements Drill {
     // Nodes that are running already have not loaded the shim.
     cluster.down();
     var hardware = new Hardware(cluster);
-    cluster.tune(TUNING.withEnvironment(hardware.environment()));
+    cluster.tune(tuningFor(run.seed()).withEnvironment(hardware.environment()));
     cluster.up(run::progress);
     LoadPlan plan =
         LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND)
@@ -70,5 +69,15 @@ public record ChaosDrill(Duration length) implements Drill {
         var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {
       return new Season(run, stage, hardware, lookout, catalog).last(length);
     }
+  }
+
+  /**
+   * Even seeds replace a dead node's copies soon, so that repair runs amid the faults. Odd ones
+   * wait the usual minute, or else service that depended on repair would still be back in time.
+   */
+  private static Tuning tuningFor(long seed) {
+    return seed % 2 == 0
+        ? TUNING.withArguments(node -> node.role() == Role.CATALOG, "--replace-after=8s")
+        : TUNING;
   }
 }
