@@ -74,3 +74,29 @@ death before it acted. Asking through the log needs no link between the coordina
 At `4b32e7e`, seeds 330000000 to 330009999 had no violation: 215,697 faults, 992,484 operations and 47 million acknowledged writes.
 
     seq 330000000 500 330009999 | xargs -P 10 -I{} ./refloat drill simulation --seed {} --seeds 500
+
+## 6. A server cut off from the catalog alone kept its shards, and was given more
+
+**Seen** by the simulation, once it had the fault that finding 5 showed it to lack. Every fourth seed now ends with a
+`CatalogCut`: for 100 s, one coordinator or up to half of the servers can append and read open files, while every other call to
+storage hangs for 15 s and fails. Operations run, up to two servers are killed, and no outage is excused. It follows the
+seed's other checks, on a table of its own, so it takes nothing from them.
+
+With the product as it was at `22f2f37`, `./refloat drill simulation --seed 0 --seeds 60` failed 9 of the 15 seeds that have a cut, with
+rows unanswered for 69 to 100 s. Seed 53 was finding 5. In the other eight the victims were servers.
+
+**Cause**, read from the code. Such a server heartbeats and logs, so it passed for healthy. It was given shards that it could
+not open, which cost 30 s or more each time, and could be given them again. What it owned it could not flush, so writes
+stop once its memory is full. Splitting was safe already: another server overtakes a slow splitter.
+
+**Fix.** A server reads a counter from storage every 2 s, and its heartbeats say how long the answer is overdue. From 3 s on, the
+coordinator asks the catalog too, and only time in which it gets answers counts. After 3 s of that the server gets no more work, and
+after 10 s it is evicted. It cannot come back while the cut lasts, since it cannot create a log (`LostCatalogTest`, `LifeCycleTest`).
+With this and the fix of finding 5, seeds 0 to 107 pass. Timing the real calls instead was not built: a large flush is slow
+without being cut off, and an idle server would learn only once it had been given a shard.
+
+**Still open.** When more than half of the servers are cut off, they get no new work but none is evicted, lest a few be buried under
+everyone's shards. Their shards then stop taking writes when memory is full. The simulation does not try that, nor a cut-off standby that
+goes on following the log, and the fix has not been aimed at with real processes.
+
+A wrong turn: the new load first had the same seed as the old, so it drew the same tokens, and its operations were rightly taken for retries.

@@ -105,3 +105,14 @@ The proposed cure is for `GrpcNetwork` to call it `UNAVAILABLE`. It was not fixe
 | `5dc223d`, a kill to bring a recovery about | Stricter: more faults, the same limits |
 | `6fb675d`, the last fault is held; copies are remade after 8 s | Stricter in both aims, with no limit changed. One doubt: had serving wrongly depended on repair, the usual 60 s would have shown it and 8 s may not. It also changed what a seed draws, so the seed that had failed before it cannot be repeated |
 | `4b32e7e`, the simulation waits for servers to rejoin | A right fix for a race in the test, but it gave the cluster 60 s twice where it had had 60 s once. `061610e` restores the one limit, and with it the test is as strict |
+
+A second independent review read these changes. It did not run the planted bugs again.
+
+| change | verdict |
+|---|---|
+| `b26ceee`, aimed faults and logged bugs | Stricter: no check or limit was removed or eased, and two checks were added. The mix moved: half of the seeds detect silence after 1 s, and a third of stalls end in a crash, so it takes more seeds to try the shipped 2 s, or a late write, as often |
+| `e8421b1`, ambushes on the order to close | As strict: the same checks, kinds, lengths and number of ambushes. They fall as the order leaves or soon after, where they fell up to 100 ms late. A close that drags on is now struck late only by chance |
+| `1ddf7e7`, a bound on records | Stricter: it only adds a way to fail |
+| `c0783dd`, refusals are listed as operations | **Weaker.** The assertion had to change, but it let any number of rolled-back operations through, even for malformed requests. `4fe57bc` demands the exact eight |
+| `6fb675d`, `--replace-after=8s` | **Weaker**, so the doubt above was right. A held fault may cost 60 s, so service that needed repair would have passed, and failed as shipped. Since `57a9089` odd seeds keep the shipped minute; a soak needs both kinds |
+| `980cd63`, a product fix | Sound. Only a local failure has an `IOException` as its cause, so a peer's bug is still reported as one. The cause is kept, so the call still counts as perhaps sent, and tokens make the retry safe. Its test checks the mapping on a status made by hand, not that gRPC gives that status |
