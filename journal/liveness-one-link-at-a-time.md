@@ -46,6 +46,28 @@ have no run that shows a violation. A first test used a hook of Ratis that turne
 lower limit would depose every leader when all disks are slow. With syncs of 2.2 s it was replaced within 2.3 s, and the
 last shard took 7 and 9 s.
 
+## The variant after these fixes, and a violation that is NOT FIXED
+
+At `88ae66a`, seconds until the last shard answered, after the first kill and after the second:
+
+| held cut | | |
+|---|---|---|
+| a server from the file nodes | 4.1 | 4.0 |
+| the active coordinator from the file nodes | 0.3 | 9.1 |
+| a file node from the servers | 1.0 | 2.3 |
+| the active coordinator from the servers | 0.5 | 13.7 |
+| a file node from the coordinators | 0.3 | 5.6 |
+| a file node from the other file nodes (starved) | 3.4 | 42.9 |
+| a server from the file nodes, again (starved) | **70.3** | 54.1 |
+
+For the last two rows a build and its tests shared the drill's 12 cores, at load averages of 130 to 200. The run failed
+with some 5,450 `BACK_IN_TIME` violations; all that were printed were gets. It was not finding 2 again: the cut server never
+became live. From the moment that the build began, before that cut, the servers kept logging "reads are queueing up" and
+"batches are taking too long". So it looks like overload, in which a refused get can lose its turn for over a minute.
+That is inferred from the logs, and the first 70 s in finding 2 may owe something to it too.
+
+With the catalog's leader cut off from the servers, the coordinators or the file nodes, an earlier run, as starved, took 0.7 to 32 s.
+
 ## Still open, from reading
 
 - **A client that is cut off from one server, or from the active coordinator alone,** waits until its timeout. Nothing
