@@ -28,8 +28,9 @@ class VersionsTest {
     Simulation.run(
         seed,
         simulation -> {
-          var store = new SimulatedStore(simulation, Knobs.draw(simulation.random()));
-          RefloatClient client = store.connect();
+          Knobs knobs = Knobs.draw(simulation.random());
+          var store = new SimulatedStore(simulation, knobs);
+          RefloatClient client = store.connect(knobs.clientTimeout());
           Family family = Family.named("f").withMaxVersions(3).withMaxAge(MAX_AGE);
           client.admin().run(OperationRequest.createTable("t", List.of(family), List.of()));
           Table table = client.table("t");
