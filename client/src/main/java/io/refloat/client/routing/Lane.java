@@ -2,9 +2,10 @@ package io.refloat.client.routing;
 
 import io.refloat.protocol.Address;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
@@ -26,7 +27,11 @@ final class Lane {
   private static final Duration PATIENCE = Duration.ofMillis(10);
 
   final Key key;
-  private final Queue<Attempt> queue = new ArrayDeque<>();
+
+  /** Oldest first: a busy server refuses the end of a batch, and those must not queue again. */
+  private final Queue<Attempt> queue =
+      new PriorityQueue<>(Comparator.comparingLong(attempt -> attempt.request.number));
+
   private long queuedBytes;
   private long sentBytes;
   private int calls;
