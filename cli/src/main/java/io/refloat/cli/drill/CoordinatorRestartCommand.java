@@ -6,21 +6,19 @@ import io.refloat.drill.restart.RestartPlan;
 import io.refloat.drill.stage.Shape;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "coordinator-restart",
     description = {
       "Restart a coordinator with and without a snapshot of a long log, then freeze it.",
-      "The servers are stand-ins that hold no data, so the writes that are counted and checked are operations and reports of flushes."
+      "The servers are stand-ins that hold no data, so the writes that are counted and checked are operations and reports of flushes.",
+      "The full shape takes minutes and 8 GiB."
     },
     footer = "refloat drill coordinator-restart --json")
 final class CoordinatorRestartCommand extends DrillSubcommand {
-  @Option(
-      names = "--shape",
-      paramLabel = "S",
-      description = "tiny, small, twentieth or full. Default: full, which takes minutes and 8 GiB.")
-  private Shape shape = Shape.FULL;
+  @Mixin private final ShapeOption shape = new ShapeOption(Shape.FULL);
 
   @Option(
       names = "--entries",
@@ -30,7 +28,7 @@ final class CoordinatorRestartCommand extends DrillSubcommand {
 
   @Override
   protected Drill drill() {
-    RestartPlan plan = RestartPlan.of(shape);
+    RestartPlan plan = RestartPlan.of(shape.get());
     return new RestartDrill(entries == null ? plan : plan.withEntries(entries));
   }
 }

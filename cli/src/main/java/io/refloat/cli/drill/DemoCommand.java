@@ -32,7 +32,7 @@ public final class DemoCommand extends DrillSubcommand {
   protected Drill drill() {
     output().note("Starting a cluster of " + Shape.TINY.cluster() + ", and writing to it.");
     return new RackLossDrill(
-        RackLossPlan.of(Shape.TINY).with(CoordinatorFate.KILLED_IN_MID_RECOVERY), this::tell);
+        RackLossPlan.of(Shape.TINY, CoordinatorFate.KILLED_IN_MID_RECOVERY), this::tell);
   }
 
   private void tell(Event event) {

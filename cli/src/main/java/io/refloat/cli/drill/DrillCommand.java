@@ -20,6 +20,8 @@ import picocli.CommandLine.Command;
       StuckLockCommand.class,
       CoordinatorRestartCommand.class,
       SteadyCommand.class,
+      CapacityCommand.class,
+      PausesCommand.class,
       StorageDrillCommand.class
     })
 public final class DrillCommand {}

@@ -31,7 +31,7 @@ public abstract class DrillSubcommand extends Subcommand {
       description = "Where to make the throwaway cluster. Default: $TMPDIR, or else /tmp.")
   private Path scratch = Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"));
 
-  /** The drill, set up as its own options say. One with shapes offers them as {@code --shape}. */
+  /** The drill, set up as its own options say. */
   protected abstract Drill drill() throws IOException;
 
   /** The result for people to read. */

@@ -8,6 +8,7 @@ import java.util.StringJoiner;
 /** A drill's result for people to read: a line for each figure, and a table for a list of rows. */
 final class FigureText {
   private static final int NAME_COLUMNS = 32;
+  private static final int MOST_ROWS = 100;
 
   private FigureText() {}
 
@@ -19,8 +20,9 @@ final class FigureText {
       if (value.isContainerNode() && !value.isEmpty()) {
         lines.add(name).add(nested(value).indent(2).stripTrailing());
       } else {
+        boolean isPlain = value.isValueNode() && !value.isNull();
         String padding = " ".repeat(Math.max(NAME_COLUMNS - name.length(), 2));
-        lines.add(name + padding + (value.isValueNode() ? value.asText() : "none"));
+        lines.add(name + padding + (isPlain ? value.asText() : "none"));
       }
     }
     return lines.toString();
@@ -29,6 +31,9 @@ final class FigureText {
   private static String nested(JsonNode value) {
     if (value.isObject()) {
       return of(value);
+    }
+    if (value.size() > MOST_ROWS) {
+      return value.size() + " rows, which --json gives";
     }
     if (!value.get(0).isObject()) {
       return String.join("\n", value.valueStream().map(FigureText::cell).toList());

@@ -1,12 +1,24 @@
 package io.refloat.cli.drill;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.drill.Drill;
+import io.refloat.drill.load.Skew;
 import io.refloat.drill.rackloss.RackLossDrill;
 import io.refloat.drill.rackloss.RackLossPlan;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
+import io.refloat.drill.rackloss.RackLossPlan.Extent;
 import io.refloat.drill.rackloss.RackLossPlan.Fault;
-import io.refloat.drill.stage.Shape;
+import io.refloat.drill.rackloss.RackLossPlan.Log;
+import io.refloat.drill.rackloss.RackLossPlan.Loss;
+import io.refloat.drill.rackloss.RackLossPlan.Rate;
+import io.refloat.drill.rackloss.RackLossPlan.Timing;
+import io.refloat.drill.stage.NodeOptions;
+import io.refloat.drill.stage.NodeOptions.Reader;
+import io.refloat.localcluster.Role;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,14 +27,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "rack-loss",
     description = "Lose a rack under live traffic, measure the blackout, and check every write.",
-    footer = "refloat drill rack-loss --shape small --with-coordinator --json")
-final class RackLossCommand extends DrillSubcommand {
-  @Option(
-      names = "--shape",
-      paramLabel = "S",
-      description = "tiny, small, twentieth or full. Default: small.")
-  private Shape shape = Shape.SMALL;
-
+    footer = {
+      "refloat drill rack-loss --shape small --with-coordinator --json",
+      "refloat drill rack-loss --lose server --fault kill",
+      "refloat drill rack-loss --load-percent 70 --repair --observe 30s"
+    })
+final class RackLossCommand extends MeasuringSubcommand {
   @Option(
       names = "--log-mb",
       paramLabel = "N",
@@ -30,10 +40,32 @@ final class RackLossCommand extends DrillSubcommand {
   private @Nullable Integer logMb;
 
   @Option(
+      names = "--skew",
+      paramLabel = "HOW",
+      description = "Of a log over its shards: zipf or log_normal. Default: zipf for small only.")
+  private @Nullable Skew skew;
+
+  @Option(
+      names = "--hot-shard-percent",
+      paramLabel = "N",
+      description = "Put this much of each lost server's log into one shard.")
+  private @Nullable Integer hotShardPercent;
+
+  @Option(
       names = "--writes-per-s",
       paramLabel = "N",
       description = "The live load. Default: the shape's.")
   private @Nullable Integer writesPerSecond;
+
+  @Option(
+      names = "--load-percent",
+      paramLabel = "N",
+      description =
+          "First run 'drill capacity', and take this much of its result as the live load.")
+  private @Nullable Integer loadPercent;
+
+  @Option(names = "--lose", paramLabel = "WHAT", description = "rack or server. Default: rack.")
+  private Extent extent = Extent.RACK;
 
   @Option(names = "--fault", paramLabel = "HOW", description = "silent or kill. Default: silent.")
   private Fault fault = Fault.SILENT;
@@ -49,17 +81,62 @@ final class RackLossCommand extends DrillSubcommand {
   @Option(names = "--unsplit", description = "Nothing is split ahead of the fault.")
   private boolean unsplit;
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "Of live load before the fault. Default: 10s, and 4s for tiny.")
+  private @Nullable Duration warmUp;
+
+  @Option(
+      names = "--observe",
+      paramLabel = "TIME",
+      description = "Of live load after the blackout. Default: 15s, and 4s for tiny.")
+  private @Nullable Duration observe;
+
+  @Option(
+      names = "--repair",
+      description = "Replace a dead file node's copies after a second, and not after a minute.")
+  private boolean repair;
+
   @Override
   protected Drill drill() {
+    var loss = new Loss(extent, fault, coordinatorFate());
     return new RackLossDrill(
-        new RackLossPlan(
-            shape,
-            logMb == null ? shape.logMb() : logMb,
-            fault,
-            coordinatorFate(),
-            unsplit,
-            Optional.ofNullable(writesPerSecond)),
-        _ -> {});
+        new RackLossPlan(shape(), log(), loss, rate(), timing(), options()), _ -> {});
+  }
+
+  private Log log() {
+    Log usual = Log.of(shape());
+    return new Log(
+        requireNonNullElse(logMb, usual.mb()),
+        requireNonNullElse(skew, usual.skew()),
+        Optional.ofNullable(hotShardPercent),
+        unsplit);
+  }
+
+  private Rate rate() {
+    if (loadPercent == null) {
+      return writesPerSecond == null ? new Rate.OfTheShape() : new Rate.Fixed(writesPerSecond);
+    }
+    if (writesPerSecond != null) {
+      throw new CommandFailure("give either --writes-per-s or --load-percent");
+    }
+    requireOwnCluster("--load-percent");
+    return new Rate.OfCapacity(loadPercent);
+  }
+
+  private Timing timing() {
+    Timing usual = Timing.of(shape());
+    return new Timing(
+        requireNonNullElse(warmUp, usual.warmUp()), requireNonNullElse(observe, usual.observe()));
+  }
+
+  private NodeOptions options() {
+    if (!repair) {
+      return nodeOptions();
+    }
+    requireOwnCluster("--repair");
+    return nodeOptions().with(Role.CATALOG, Reader.COMMAND, List.of("--replace-after=1s"));
   }
 
   private CoordinatorFate coordinatorFate() {

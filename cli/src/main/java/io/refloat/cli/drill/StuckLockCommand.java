@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -15,11 +16,7 @@ import picocli.CommandLine.Option;
         "Queue operations behind one that is stuck with a table's lock, and kill a server.",
     footer = "refloat drill stuck-lock --json")
 final class StuckLockCommand extends DrillSubcommand {
-  @Option(
-      names = "--shape",
-      paramLabel = "S",
-      description = "tiny, small, twentieth or full. Default: small.")
-  private Shape shape = Shape.SMALL;
+  @Mixin private final ShapeOption shape = new ShapeOption(Shape.SMALL);
 
   @Option(names = "--queued", paramLabel = "N", description = "Default: 10000.")
   private int queued = 10_000;
@@ -32,6 +29,6 @@ final class StuckLockCommand extends DrillSubcommand {
 
   @Override
   protected Drill drill() {
-    return new StuckLockDrill(shape, queued, Optional.ofNullable(deadline));
+    return new StuckLockDrill(shape.get(), queued, Optional.ofNullable(deadline));
   }
 }

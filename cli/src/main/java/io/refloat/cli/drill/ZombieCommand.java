@@ -5,6 +5,7 @@ import io.refloat.drill.stage.Shape;
 import io.refloat.drill.zombie.ZombieDrill;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -13,11 +14,7 @@ import picocli.CommandLine.Option;
         "Pause a server in mid-flush, wake it after it was replaced, and tempt it to serve.",
     footer = "refloat drill zombie --pause 10s")
 final class ZombieCommand extends DrillSubcommand {
-  @Option(
-      names = "--shape",
-      paramLabel = "S",
-      description = "tiny, small, twentieth or full. Default: tiny.")
-  private Shape shape = Shape.TINY;
+  @Mixin private final ShapeOption shape = new ShapeOption(Shape.TINY);
 
   @Option(
       names = "--pause",
@@ -27,6 +24,6 @@ final class ZombieCommand extends DrillSubcommand {
 
   @Override
   protected Drill drill() {
-    return new ZombieDrill(shape, pause);
+    return new ZombieDrill(shape.get(), pause);
   }
 }

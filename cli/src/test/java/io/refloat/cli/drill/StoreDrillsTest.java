@@ -30,6 +30,21 @@ class StoreDrillsTest {
   }
 
   @Test
+  void aKilledServerComesBackThoughOneShardHeldMostOfItsLog() throws IOException {
+    JsonNode result =
+        pass("drill rack-loss --shape tiny --lose server --fault kill --hot-shard-percent 80");
+    assertThat(result.get("lost_nodes").asText()).isEqualTo("server-4");
+    assertThat(result.at("/hot_shards/percent_of_log").asInt()).isEqualTo(80);
+    assertThat(result.at("/first_reads/count").asInt()).isPositive();
+  }
+
+  @Test
+  void everyMoveSplitAndMergeIsTimed() throws IOException {
+    JsonNode result = pass("drill pauses --shape tiny --each 3 --warm-up 1s");
+    assertThat(result.findValuesAsText("count")).containsExactly("3", "3", "3", "3");
+  }
+
+  @Test
   void aServerThatWakesWhileItsLogIsBeingSplitDoesNoHarm() throws IOException {
     assertThat(pass("drill zombie --pause 0s").get("requests_to_zombie").asInt()).isPositive();
   }

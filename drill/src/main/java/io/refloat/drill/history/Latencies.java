@@ -9,19 +9,24 @@ public final class Latencies {
   private final Histogram nanos = new Histogram(3);
   private long failed;
 
-  private Latencies() {}
-
   /** Takes one pass over the history. */
   public static Latencies of(History history, Predicate<Call> chosen) {
     var latencies = new Latencies();
     history.forEach(
         call -> {
-          if (call.isRouted() && chosen.test(call)) {
-            latencies.nanos.recordValue(Math.max(call.returned() - call.due(), 0));
-            latencies.failed += call.outcome().answered() ? 0 : 1;
+          if (chosen.test(call)) {
+            latencies.add(call);
           }
         });
     return latencies;
+  }
+
+  /** May be called from any thread, but not while the figures are being read. */
+  public synchronized void add(Call call) {
+    if (call.isRouted()) {
+      nanos.recordValue(Math.max(call.returned() - call.due(), 0));
+      failed += call.outcome().answered() ? 0 : 1;
+    }
   }
 
   public long count() {

@@ -13,11 +13,15 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Workers;
 import io.refloat.environment.Environment;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 
@@ -39,8 +43,12 @@ final class BulkRows {
     this.random = random;
   }
 
+  synchronized List<Shares> drawShares(List<List<RowRange>> groups) {
+    return groups.stream().map(group -> Skew.LOG_NORMAL.over(group, random)).toList();
+  }
+
   /** Returns how many rows were acknowledged, and throws if a whole batch fails. */
-  long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes, Writers writers)
+  long fill(List<Shares> groups, long rowsEach, int rowBytes, Writers writers)
       throws InterruptedException {
     Written written = begin(groups, rowsEach, rowBytes);
     int batches = Math.ceilDiv(written.fill.size(), writers.batchRows());
@@ -54,10 +62,35 @@ final class BulkRows {
     return written.acknowledged.cardinality();
   }
 
-  private synchronized Written begin(List<List<RowRange>> groups, long rowsEach, int rowBytes) {
+  private synchronized Written begin(List<Shares> groups, long rowsEach, int rowBytes) {
     Preconditions.checkState(fills.size() < Fill.MAX_FILLS, "too many fills");
-    fills.add(new Written(new Fill(fills.size(), groups, rowsEach, random), rowBytes));
+    fills.add(new Written(new Fill(fills.size(), groups, rowsEach), rowBytes));
     return fills.getLast();
+  }
+
+  /** Some row of the fill that gave {@code range} the most, if any gave it one. */
+  synchronized Optional<Long> rowIn(RowRange range) {
+    return fills.stream()
+        .map(written -> written.fill)
+        .max(Comparator.comparingInt(fill -> fill.countIn(range)))
+        .filter(fill -> fill.countIn(range) > 0)
+        .map(
+            fill -> fill.row(fill.countBelow(range.first()) + random.nextInt(fill.countIn(range))));
+  }
+
+  /** Gets one row, checks it as a scan of that row alone, and gives how long the answer took. */
+  CompletableFuture<Duration> timeGet(long row) {
+    Walk walk = walkFrom(row);
+    long invoked = ledger.now();
+    return table
+        .getAsync(RowFormat.key(row), RowFormat.EVERYTHING)
+        .thenApply(
+            found -> {
+              Duration took = Duration.ofNanos(ledger.now() - invoked);
+              found.ifPresent(it -> walk.saw(row, it.cells()));
+              walk.endedAt(row);
+              return took;
+            });
   }
 
   /** Called just before a scan from {@code firstRow} is sent. */
@@ -130,12 +163,8 @@ final class BulkRows {
     private Walk(long firstRow) {
       next =
           fills.stream()
-              .mapToInt(it -> it.settled ? countBelow(firstRow, it.fill) : UNSETTLED)
+              .mapToInt(it -> it.settled ? it.fill.countBelow(firstRow) : UNSETTLED)
               .toArray();
-    }
-
-    private static int countBelow(long row, Fill fill) {
-      return row == 0 ? 0 : fill.countThrough(row - 1);
     }
 
     void saw(long row, List<Cell> cells) {

@@ -93,9 +93,14 @@ final class Crew {
   boolean stop() throws InterruptedException {
     stoppedNanos = environment.nanos();
     stopping = true;
+    return awaitEnd(stoppedNanos);
+  }
+
+  /** Says whether the threads and all their requests ended in time, counted from the given one. */
+  boolean awaitEnd(long fromNanos) throws InterruptedException {
     BooleanSupplier ended = () -> working.get() == 0 && ledger.unanswered() == 0;
     while (!ended.getAsBoolean()
-        && environment.since(stoppedNanos).compareTo(PATIENCE.multipliedBy(2)) < 0) {
+        && environment.since(fromNanos).compareTo(PATIENCE.multipliedBy(2)) < 0) {
       sleep(POLL);
     }
     return ended.getAsBoolean();

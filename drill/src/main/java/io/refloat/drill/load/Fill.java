@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 
 /**
  * Where the rows of one bulk load lie. They are numbered in order of key and evenly spaced within
@@ -18,7 +17,6 @@ final class Fill {
   static final int MAX_FILLS = 256;
 
   private static final long TAG_MASK = (MAX_FILLS << RowKind.BITS) - 1;
-  private static final double UNEVENNESS = 0.8;
 
   private final long tag;
   private final RangeIndex ranges;
@@ -26,11 +24,11 @@ final class Fill {
   private final long[] spacings;
   private final long stride;
 
-  /** Gives each group of ranges {@code rowsEach} rows, which its ranges share log-normally. */
-  Fill(int fill, List<List<RowRange>> groups, long rowsEach, RandomGenerator random) {
+  /** Gives each group of ranges {@code rowsEach} rows. */
+  Fill(int fill, List<Shares> groups, long rowsEach) {
     tag = RowKind.BULK.rowAt((long) fill << RowKind.BITS);
     Map<RowRange, Long> counts = new HashMap<>();
-    groups.forEach(group -> share(rowsEach, group, random, counts));
+    groups.forEach(group -> counts.putAll(group.deal(rowsEach)));
     counts.values().removeIf(count -> count == 0);
     ranges = new RangeIndex(counts.keySet());
     firstNumbers = new int[counts.size() + 1];
@@ -51,20 +49,6 @@ final class Fill {
     stride = golden;
   }
 
-  private static void share(
-      long rows, List<RowRange> group, RandomGenerator random, Map<RowRange, Long> counts) {
-    var sums = new double[group.size() + 1];
-    for (int index = 0; index < group.size(); index++) {
-      sums[index + 1] = sums[index] + Math.exp(random.nextGaussian(0, UNEVENNESS));
-    }
-    long given = 0;
-    for (int index = 0; index < group.size(); index++) {
-      long upTo = Math.round(rows * (sums[index + 1] / sums[group.size()]));
-      counts.put(group.get(index), upTo - given);
-      given = upTo;
-    }
-  }
-
   static int fillOf(long row) {
     return (int) ((row & TAG_MASK) >>> RowKind.BITS);
   }
@@ -82,6 +66,15 @@ final class Fill {
     int found = Arrays.binarySearch(firstNumbers, number);
     int index = found >= 0 ? found : -found - 2;
     return firstRow(index) + (number - firstNumbers[index]) * spacings[index];
+  }
+
+  /** How many of the rows are below {@code row}. */
+  int countBelow(long row) {
+    return row == 0 ? 0 : countThrough(row - 1);
+  }
+
+  int countIn(RowRange range) {
+    return countThrough(range.last()) - countBelow(range.first());
   }
 
   /** How many of the rows are at or below {@code row}. */

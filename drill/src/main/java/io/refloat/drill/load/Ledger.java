@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ final class Ledger {
   final ViolationLog violations = new ViolationLog();
   final LongAdder acknowledgedWrites = new LongAdder();
   final LongAdder acknowledgedBytes = new LongAdder();
+
+  /** Is shown each call as it is recorded, for figures that cannot wait for the history. */
+  volatile Consumer<Call> onlooker = _ -> {};
 
   private final AtomicLong serials = new AtomicLong();
   private final AtomicLong unanswered = new AtomicLong();
@@ -64,6 +68,7 @@ final class Ledger {
 
   private Call add(Call call) {
     recorder.add(call);
+    onlooker.accept(call);
     if (call.kind().writes() && call.outcome() == Call.Outcome.OK) {
       acknowledgedWrites.increment();
       acknowledgedBytes.add(format.bytesOf(call));

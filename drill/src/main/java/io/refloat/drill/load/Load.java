@@ -10,6 +10,7 @@ import io.refloat.client.Table;
 import io.refloat.drill.history.Call;
 import io.refloat.drill.history.History;
 import io.refloat.drill.history.HistoryCheck;
+import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.OperationCheck;
 import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.OwnerCheck;
@@ -28,8 +29,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -64,6 +68,7 @@ public final class Load implements AutoCloseable {
   private final Crew crew;
   private final BulkRows bulk;
   private final Requests requests;
+  private final Traffic traffic;
   private final List<WatchedTable> watched = new ArrayList<>();
   private final List<Window> excused = new ArrayList<>();
   private final List<Window> fullScans = new ArrayList<>();
@@ -85,6 +90,7 @@ public final class Load implements AutoCloseable {
     Table table = client.table(plan.table());
     bulk = new BulkRows(environment, table, ledger, random.split());
     requests = new Requests(table, ledger, bulk);
+    traffic = new Traffic(plan, requests, ledger, spread);
   }
 
   /** Creates the plan's table, which must not exist. The client stays the caller's to close. */
@@ -127,17 +133,47 @@ public final class Load implements AutoCloseable {
    */
   public long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes)
       throws InterruptedException {
-    return fill(groups, rowsEach, rowBytes, Writers.BATCHED);
+    return fill(bulk.drawShares(groups), rowsEach, rowBytes, Writers.BATCHED);
   }
 
-  public long fill(List<List<RowRange>> groups, long rowsEach, int rowBytes, Writers writers)
+  /** The same with chosen shares and writers. */
+  public long fill(List<Shares> groups, long rowsEach, int rowBytes, Writers writers)
       throws InterruptedException {
     return bulk.fill(groups, rowsEach, rowBytes, writers);
   }
 
+  /**
+   * Picks a row that a fill put in {@code range}, if there is one. The result gets that row when
+   * asked to, checks it, and gives how long the answer took.
+   */
+  public Optional<Supplier<CompletableFuture<Duration>>> prepareRead(RowRange range) {
+    return bulk.rowIn(range).map(row -> () -> bulk.timeGet(row));
+  }
+
   /** Starts the plan's open-loop traffic. Called at most once. */
   public void startTraffic() {
-    new Traffic(plan, requests, ledger, spread).start(crew, random);
+    traffic.start(crew, plan.writesPerSecond(), Long.MAX_VALUE, random);
+  }
+
+  /**
+   * Sends the same traffic at any rate for a while, and waits for all of its answers. Called only
+   * while nothing else has been started.
+   */
+  public Latencies offer(int writesPerSecond, Duration length) throws InterruptedException {
+    var latencies = new Latencies();
+    ledger.onlooker = latencies::add;
+    traffic.start(crew, writesPerSecond, now() + length.toNanos(), random);
+    environment.sleep(length);
+    if (!crew.awaitEnd(environment.nanos())) {
+      throw new IllegalStateException(ledger.unanswered() + " requests were never answered");
+    }
+    ledger.onlooker = _ -> {};
+    return latencies;
+  }
+
+  /** Runs {@code action}, and gives the longest that a row of any range was kept waiting by it. */
+  public Duration pauseOf(List<RowRange> ranges, Runnable action) throws InterruptedException {
+    return new Pulse(environment, requests, ledger, ranges, random).longestGapDuring(action);
   }
 
   /**
@@ -185,9 +221,9 @@ public final class Load implements AutoCloseable {
     if (found == null) {
       throw new IllegalArgumentException(server + " has no shard of " + plan.table());
     }
-    var traffic = new StraightTraffic(environment, network, found, targets, requests, ledger);
-    traffic.start(crew, mix, this::shards);
-    return traffic;
+    var straight = new StraightTraffic(environment, network, found, targets, requests, ledger);
+    straight.start(crew, mix, this::shards);
+    return straight;
   }
 
   /** Before a fault: writes the rows by which each range's blackout will be measured. */

@@ -53,20 +53,21 @@ final class Traffic {
     mixedWrites = new AtomicIntegerArray(rowsOfEachKind);
   }
 
-  void start(Crew crew, SplittableRandom random) {
-    int senders = Math.ceilDiv(plan.writesPerSecond(), WRITES_PER_SENDER);
-    double perSecond = plan.writesPerSecond() * (1 + 1.0 / plan.writesPerRead());
+  /** Sends until the crew stops, or until every request due by {@code endNanos} has been sent. */
+  void start(Crew crew, int writesPerSecond, long endNanos, SplittableRandom random) {
+    int senders = Math.ceilDiv(writesPerSecond, WRITES_PER_SENDER);
+    double perSecond = writesPerSecond * (1 + 1.0 / plan.writesPerRead());
     for (int sender = 0; sender < senders; sender++) {
       SplittableRandom own = random.split();
-      crew.start("traffic-" + sender, () -> send(crew, 1e9 * senders / perSecond, own));
+      crew.start("traffic-" + sender, () -> send(crew, 1e9 * senders / perSecond, endNanos, own));
     }
   }
 
-  private void send(Crew crew, double meanGapNanos, RandomGenerator random)
+  private void send(Crew crew, double meanGapNanos, long endNanos, RandomGenerator random)
       throws InterruptedException {
     long due = ledger.now();
     long now = due;
-    while (!crew.isStopping()) {
+    while (!crew.isStopping() && due < endNanos) {
       due += Math.round(meanGapNanos * random.nextExponential());
       while (due > now && due > (now = ledger.now())) {
         crew.sleep(Duration.ofNanos(Math.max(due - now, SHORTEST_SLEEP_NANOS)));

@@ -2,32 +2,50 @@ package io.refloat.drill.rackloss;
 
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
+import io.refloat.drill.stage.Usage;
 import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.control.InspectReply;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
  * What was seen of one loss.
  *
+ * @param orphans in the order in which they came back
  * @param victims the lost servers, just before the fault
- * @param faultNanos on the load's clock, like {@code backNanos}
+ * @param faultNanos just before the first signal, on the load's clock like all other nanoseconds
  * @param faultMicros the same instant on the wall clock, which the coordinator shares
- * @param backNanos when each orphan was back, in rising order
+ * @param probedNanos when the last probe had been sent
+ * @param survivorsSpent from just before the fault until just after the blackout
  */
 record Blackout(
-    List<RowRange> orphans,
+    List<Orphan> orphans,
     List<InspectReply> victims,
     long faultNanos,
     long faultMicros,
-    List<Long> backNanos,
-    List<Recovery> recoveries) {
+    long probedNanos,
+    List<Recovery> recoveries,
+    Usage survivorsSpent) {
+
+  /**
+   * One shard of a lost server.
+   *
+   * @param firstRead of a row from the log, sent the moment that the shard was back
+   */
+  record Orphan(RowRange rows, long backNanos, Optional<Duration> firstRead) {}
+
+  Blackout {
+    orphans = orphans.stream().sorted(Comparator.comparingLong(Orphan::backNanos)).toList();
+  }
 
   /** From the fault until the last orphan was back. */
   Window window() {
-    return new Window(faultNanos, backNanos.getLast());
+    return new Window(faultNanos, orphans.getLast().backNanos());
   }
 
   /** The first of the lost servers to be detected, so that the blackout is never understated. */
@@ -45,10 +63,22 @@ record Blackout(
     return sinceFault(recoveries.stream().mapToLong(reachedMicros).max().orElseThrow());
   }
 
+  /** From detection until the last of the chosen orphans was back, if there is one. */
+  Optional<Duration> fromDetection(Predicate<RowRange> chosen) {
+    return orphans.reversed().stream()
+        .filter(orphan -> chosen.test(orphan.rows()))
+        .findFirst()
+        .map(last -> Duration.ofNanos(last.backNanos() - faultNanos).minus(untilDetection()));
+  }
+
+  /** How many orphans make {@code percent} of them: at least one. */
+  int countOf(int percent) {
+    return Math.max(Math.ceilDiv(orphans.size() * percent, 100), 1);
+  }
+
   /** From the fault until {@code percent} of the orphans were back. */
   Duration untilBack(int percent) {
-    int index = Math.max(Math.ceilDiv(backNanos.size() * percent, 100) - 1, 0);
-    return Duration.ofNanos(backNanos.get(index) - faultNanos);
+    return Duration.ofNanos(orphans.get(countOf(percent) - 1).backNanos() - faultNanos);
   }
 
   private Duration sinceFault(long micros) {

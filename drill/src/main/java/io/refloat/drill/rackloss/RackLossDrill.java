@@ -2,26 +2,24 @@ package io.refloat.drill.rackloss;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
-import io.refloat.drill.history.Outage;
-import io.refloat.drill.history.RowRange;
-import io.refloat.drill.load.Canaries;
+import io.refloat.drill.Violations;
+import io.refloat.drill.capacity.CapacityDrill;
+import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.rackloss.RackLossFigures.Seen;
+import io.refloat.drill.rackloss.RackLossFigures.Setup;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
-import io.refloat.drill.stage.Shape;
+import io.refloat.drill.rackloss.RackLossPlan.Rate;
+import io.refloat.drill.rackloss.RackLossPlan.Timing;
 import io.refloat.drill.stage.Stage;
-import io.refloat.environment.Environment;
-import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
-import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.admin.ServerStatus;
-import io.refloat.protocol.control.InspectReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -29,12 +27,11 @@ import java.util.function.Consumer;
  * brings the rack back, and checks every write.
  *
  * <p>The last rack is the one lost. With the coordinator it is the first, which also holds a member
- * of the catalog.
+ * of the catalog. A server that is lost alone is the first of the last rack.
  */
 public final class RackLossDrill implements Drill {
   private static final Duration PROMISED = Duration.ofSeconds(60);
   private static final Duration AFTER_THE_RETURN = Duration.ofSeconds(3);
-  private static final Duration LOOK_EVERY = Duration.ofMillis(50);
   private static final int TAKEOVERS_TO_TRY = 10;
 
   private final RackLossPlan plan;
@@ -56,38 +53,83 @@ public final class RackLossDrill implements Drill {
 
   @Override
   public Findings run(DrillRun run) throws Exception {
-    ClusterShape shape = run.shapeOr(plan.shape()::cluster);
-    boolean first = plan.coordinator() == CoordinatorFate.LOST_WITH_THE_RACK;
-    String rack = "rack-" + (first ? 1 : Math.min(shape.racks(), shape.servers()));
-    var backlog = new Backlog(plan, node -> node.rack().equals(rack));
-    LocalCluster cluster = run.startCluster(shape, backlog.tuning());
-    List<Node> lost = cluster.layout().inRack(rack);
-    try (var stage = new Stage(run, cluster, plan.load(run.seed()))) {
-      placeActiveCoordinator(stage, lost, first);
+    Setup setup = settle(run);
+    LocalCluster cluster = run.prepareCluster(run.shapeOr(plan.shape()::cluster));
+    List<Node> lost = chooseLost(cluster.layout());
+    var backlog = new Backlog(plan, lost);
+    cluster.tune(plan.options().after(backlog.tuning()));
+    cluster.up(run::progress);
+    LoadPlan load = plan.shape().load(run.seed()).withWritesPerSecond(setup.writesPerS());
+    try (var stage = new Stage(run, cluster, load)) {
+      placeActiveCoordinator(stage, lost, takesTheCoordinator());
       List<ServerStatus> before = stage.admin().status().getServersList();
-      backlog.build(run, stage);
-      stage.load().startTraffic();
-      run.pass(calm(), "live traffic before the fault");
-
-      Blackout blackout = lose(run, stage, lost);
-      if (blackout.fromDetection().compareTo(PROMISED) > 0) {
-        run.violations().add("a shard was offline " + blackout.fromDetection() + " from detection");
+      Backlog.Built built = backlog.build(run, stage);
+      var strike = new Strike(run, stage, plan.loss(), lost, audience);
+      Duration rehearsal;
+      Blackout blackout;
+      List<Aftermath.Repair> repair;
+      try (var watch = new RepairWatch(stage, strike.survivors())) {
+        rehearsal = warmUp(run, stage, strike);
+        blackout = strike.carryOut();
+        check(blackout, run.violations());
+        run.pass(plan.timing().observe(), "live traffic without the lost nodes");
+        repair = watch.since(blackout.faultNanos());
       }
-      run.pass(calm(), "live traffic without the rack");
       long returnNanos = stage.load().now();
       cluster.start(cluster.layout().nodes());
-      run.pass(AFTER_THE_RETURN, "the rack is back");
+      run.pass(AFTER_THE_RETURN, "the lost nodes are back");
       long evicted = healthyEvicted(stage, before, lost);
 
       LoadReport report = stage.verify();
-      return new Findings(
-          report.acknowledgedWrites(),
-          RackLossFigures.of(lost, blackout, evicted, returnNanos, report));
+      var seen = new Seen(lost, built, rehearsal, blackout, repair, returnNanos, evicted);
+      return new Findings(report.acknowledgedWrites(), RackLossFigures.of(setup, seen, report));
     }
   }
 
-  private Duration calm() {
-    return Duration.ofSeconds(plan.shape() == Shape.TINY ? 3 : 10);
+  /** Settles the live load, for which another cluster may have to be measured first. */
+  private Setup settle(DrillRun run) throws IOException, InterruptedException {
+    return switch (plan.rate()) {
+      case Rate.OfTheShape _ ->
+          Setup.of(plan, plan.shape().load(run.seed()).writesPerSecond(), null);
+      case Rate.Fixed(int writesPerSecond) -> Setup.of(plan, writesPerSecond, null);
+      case Rate.OfCapacity(int percent) -> {
+        Duration step = Timing.of(plan.shape()).warmUp();
+        var capacity = new CapacityDrill(plan.shape(), step, plan.options()).measureApart(run);
+        yield Setup.of(plan, (int) (capacity.highestWritesPerS() / 100.0 * percent), capacity);
+      }
+    };
+  }
+
+  private boolean takesTheCoordinator() {
+    return plan.loss().coordinator() == CoordinatorFate.LOST_WITH_THE_RACK;
+  }
+
+  private List<Node> chooseLost(Layout layout) {
+    int last = Math.min(layout.shape().racks(), layout.shape().servers());
+    List<Node> rack = layout.inRack("rack-" + (takesTheCoordinator() ? 1 : last));
+    return switch (plan.loss().extent()) {
+      case RACK -> rack;
+      case SERVER -> rack.stream().filter(node -> node.role() == Role.SERVER).limit(1).toList();
+    };
+  }
+
+  /** Returns how long the probe took with no fault. Its bursts come early, to leave a calm end. */
+  private Duration warmUp(DrillRun run, Stage stage, Strike strike) throws InterruptedException {
+    Duration third = plan.timing().warmUp().dividedBy(3);
+    stage.load().startTraffic();
+    run.pass(third, "live traffic before the probe's rehearsal");
+    Duration rehearsal = strike.rehearse();
+    run.pass(plan.timing().warmUp().minus(third), "live traffic before the fault");
+    return rehearsal;
+  }
+
+  private static void check(Blackout blackout, Violations violations) {
+    if (blackout.fromDetection().compareTo(PROMISED) > 0) {
+      violations.add("a shard was offline " + blackout.fromDetection() + " from detection");
+    }
+    if (blackout.untilBack(0).compareTo(blackout.untilDetection()) < 0) {
+      violations.add("an orphan answered its probe before any lost server was declared dead");
+    }
   }
 
   private static void placeActiveCoordinator(Stage stage, List<Node> rack, boolean inside)
@@ -101,77 +143,6 @@ public final class RackLossDrill implements Drill {
       stage.activeCoordinator();
       stage.cluster().start(wrong);
     }
-  }
-
-  private Blackout lose(DrillRun run, Stage stage, List<Node> lost) throws InterruptedException {
-    List<Node> servers = lost.stream().filter(node -> node.role() == Role.SERVER).toList();
-    List<RowRange> orphans = servers.stream().flatMap(it -> stage.shardsOf(it).stream()).toList();
-    Canaries canaries = stage.load().plantCanaries(orphans);
-    Node coordinator = stage.activeCoordinator();
-    List<InspectReply> victims = servers.stream().map(stage::inspect).toList();
-
-    run.step("losing " + lost);
-    long faultMicros = Environment.system().wallMicros();
-    long faultNanos = stage.load().now();
-    switch (plan.fault()) {
-      case SILENT -> stage.cluster().pause(lost);
-      case KILL -> stage.cluster().kill(lost);
-    }
-    Stage.await("the fault has taken hold", () -> lost.stream().allMatch(it -> isDown(stage, it)));
-    List<CompletableFuture<Outage>> probes = canaries.probe();
-    audience.accept(new Event.RackLost(lost.getFirst().rack(), lost, orphans.size()));
-    if (plan.coordinator() == CoordinatorFate.KILLED_IN_MID_RECOVERY) {
-      killOnceItRecovers(stage, coordinator, victims);
-    }
-    List<Long> back = awaitBack(run, stage, probes, faultNanos);
-    return new Blackout(orphans, victims, faultNanos, faultMicros, back, ended(stage, victims));
-  }
-
-  /** A signal takes a moment to reach every thread, and a probe answered meanwhile would lie. */
-  private static boolean isDown(Stage stage, Node node) {
-    return stage.cluster().process(node).map(process -> process.isPaused()).orElse(true);
-  }
-
-  private void killOnceItRecovers(Stage stage, Node coordinator, List<InspectReply> victims)
-      throws InterruptedException {
-    int offline =
-        Stage.awaitValue(
-            "the recovery has begun",
-            () ->
-                Optional.of(stage.admin().status())
-                    .filter(status -> !of(victims, status.getRecoveriesList()).isEmpty())
-                    .map(status -> status.getOfflineShards()));
-    stage.cluster().kill(List.of(coordinator));
-    audience.accept(new Event.CoordinatorKilled(coordinator, offline));
-  }
-
-  private List<Long> awaitBack(
-      DrillRun run, Stage stage, List<CompletableFuture<Outage>> probes, long faultNanos)
-      throws InterruptedException {
-    int back;
-    do {
-      Thread.sleep(LOOK_EVERY);
-      back = (int) probes.stream().filter(CompletableFuture::isDone).count();
-      Duration sinceFault = Duration.ofNanos(stage.load().now() - faultNanos);
-      run.progress("%,d of %,d shards are back".formatted(back, probes.size()));
-      audience.accept(new Event.ShardsBack(back, probes.size(), sinceFault));
-    } while (back < probes.size());
-    return probes.stream().map(probe -> probe.join().window().to()).sorted().toList();
-  }
-
-  private static List<Recovery> ended(Stage stage, List<InspectReply> victims)
-      throws InterruptedException {
-    return Stage.awaitValue(
-        "every recovery has ended",
-        () ->
-            Optional.of(of(victims, stage.admin().status().getRecoveriesList()))
-                .filter(found -> found.size() == victims.size())
-                .filter(found -> found.stream().allMatch(it -> it.getOpenedMicros() > 0)));
-  }
-
-  private static List<Recovery> of(List<InspectReply> victims, List<Recovery> recoveries) {
-    List<Long> incarnations = victims.stream().map(InspectReply::getIncarnation).toList();
-    return recoveries.stream().filter(it -> incarnations.contains(it.getIncarnation())).toList();
   }
 
   private static long healthyEvicted(Stage stage, List<ServerStatus> before, List<Node> lost) {

@@ -3,11 +3,18 @@ package io.refloat.drill.rackloss;
 import static io.refloat.drill.stage.Units.millis;
 import static io.refloat.drill.stage.Units.seconds;
 
+import io.refloat.drill.WaitTimes;
+import io.refloat.drill.capacity.CapacityDrill;
 import io.refloat.drill.history.Call;
 import io.refloat.drill.history.Latencies;
+import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.load.Shares;
+import io.refloat.drill.load.Skew;
+import io.refloat.drill.rackloss.RackLossPlan.Loss;
 import io.refloat.drill.stage.Units;
+import io.refloat.drill.stage.Usage;
 import io.refloat.localcluster.Node;
 import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.control.InspectReply;
@@ -16,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a rack-loss drill measured. Bystanders are the requests, due or waiting during the blackout,
@@ -27,6 +35,8 @@ import java.util.stream.IntStream;
  * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
  * @param p99BeforeMs of all requests, in the last seconds before the fault
  * @param p99AfterMs the same, in the last seconds before the rack was brought back
+ * @param firstReads of one row from the log in each orphan, sent the moment that it was back
+ * @param shardsBack the curve of shards online, with a point for each percent of the orphans
  */
 public record RackLossFigures(
     String lostNodes,
@@ -44,6 +54,12 @@ public record RackLossFigures(
     double p99BeforeMs,
     double p99AfterMs,
     Phases phases,
+    HotShards hotShards,
+    WaitTimes.Summary firstReads,
+    Costs costs,
+    Probe probe,
+    Setup setup,
+    Aftermath aftermath,
     List<Back> shardsBack) {
   private static final Duration SAMPLE = Duration.ofSeconds(2);
 
@@ -70,18 +86,103 @@ public record RackLossFigures(
     }
   }
 
-  /** How long after the fault this share of the orphans was back. */
-  public record Back(int percent, double fromFaultS) {}
+  /**
+   * The shard that held most of each lost server's log, apart from all the other orphans.
+   *
+   * @param percentOfLog of the rows that built up the log; the live load adds a little to each
+   */
+  public record HotShards(
+      long percentOfLog, @Nullable Double hotFromDetectionS, @Nullable Double quietFromDetectionS) {
+    static HotShards of(List<Shares> shares, Blackout blackout) {
+      Predicate<RowRange> isHot = shares.stream().map(Shares::largest).toList()::contains;
+      return new HotShards(
+          Math.round(shares.stream().mapToDouble(Shares::percentOfLargest).max().orElse(0)),
+          blackout.fromDetection(isHot).map(Units::seconds).orElse(null),
+          blackout.fromDetection(isHot.negate()).map(Units::seconds).orElse(null));
+    }
+  }
 
-  static RackLossFigures of(
+  /**
+   * What the building of the log cost all nodes, and the blackout cost the survivors, live load
+   * included. Work that a node puts off until after either is not counted.
+   */
+  public record Costs(
+      long fillWritesPerS,
+      double fillDiskBytesPerClientByte,
+      double blackoutCpuS,
+      long blackoutDiskBytes) {
+    static Costs of(Usage fill, Usage blackout) {
+      return new Costs(
+          fill.writesPerSecond(),
+          fill.diskBytesPerClientByte(),
+          seconds(blackout.cpu()),
+          blackout.diskBytes());
+    }
+  }
+
+  /**
+   * What the measuring itself may have added to the blackout.
+   *
+   * @param withNoFaultMs how long the whole probe took in its last rehearsal
+   * @param sentS after the fault; harmless unless it is later than the first shard's opening
+   */
+  public record Probe(double withNoFaultMs, double sentS) {}
+
+  /**
+   * What was asked for, so that a result can be told from another.
+   *
+   * @param capacity if the live load was chosen as a part of it
+   */
+  public record Setup(
+      String shape,
+      int shards,
+      int logMb,
+      Skew skew,
+      Loss loss,
+      boolean unsplit,
+      int writesPerS,
+      double warmUpS,
+      double observeS,
+      List<String> options,
+      CapacityDrill.@Nullable Figures capacity) {
+    static Setup of(RackLossPlan plan, int writesPerS, CapacityDrill.@Nullable Figures capacity) {
+      return new Setup(
+          plan.shape().toString(),
+          plan.shape().shards(),
+          plan.log().mb(),
+          plan.log().skew(),
+          plan.loss(),
+          plan.log().unsplit(),
+          writesPerS,
+          seconds(plan.timing().warmUp()),
+          seconds(plan.timing().observe()),
+          plan.options().lines(),
+          capacity);
+    }
+  }
+
+  /** How long after the fault this share of the orphans was back, and all shards online by then. */
+  public record Back(int percent, double fromFaultS, int online) {}
+
+  /** What the drill noted as it went, beside the load's record. */
+  record Seen(
       List<Node> lost,
+      Backlog.Built backlog,
+      Duration rehearsal,
       Blackout blackout,
-      long healthyEvicted,
+      List<Aftermath.Repair> repair,
       long returnNanos,
-      LoadReport report) {
-    Latencies bystanders = report.bystanders(blackout.orphans(), blackout.window());
+      long healthyEvicted) {}
+
+  static RackLossFigures of(Setup setup, Seen seen, LoadReport report) {
+    Blackout blackout = seen.blackout();
+    List<RowRange> orphans = blackout.orphans().stream().map(Blackout.Orphan::rows).toList();
+    Latencies bystanders = report.bystanders(orphans, blackout.window());
+    var firstReads = new WaitTimes();
+    blackout.orphans().forEach(orphan -> orphan.firstRead().ifPresent(firstReads::record));
+    Duration untilProbed = Duration.ofNanos(blackout.probedNanos() - blackout.faultNanos());
     return new RackLossFigures(
-        String.join(" ", lost.stream().map(Node::name).toList()),
+        String.join(" ", seen.lost().stream().map(Node::name).toList()),
         blackout.orphans().size(),
         blackout.victims().stream().mapToLong(InspectReply::getUnflushedBytes).sum(),
         blackout.victims().stream().mapToLong(InspectReply::getUnflushedEdits).sum(),
@@ -90,15 +191,30 @@ public record RackLossFigures(
         seconds(blackout.fromDetection()),
         millis(bystanders.percentile(99)),
         millis(bystanders.longest()),
-        healthyEvicted,
+        seen.healthyEvicted(),
         seconds(untilAllAnswered(blackout.window(), report)),
         writesPerSecondUntil(blackout.faultNanos(), report),
         millis(p99Until(blackout.faultNanos(), report)),
-        millis(p99Until(returnNanos, report)),
+        millis(p99Until(seen.returnNanos(), report)),
         Phases.of(blackout),
-        IntStream.of(0, 10, 25, 50, 75, 90, 99, 100)
-            .mapToObj(percent -> new Back(percent, seconds(blackout.untilBack(percent))))
-            .toList());
+        HotShards.of(seen.backlog().lostShares(), blackout),
+        firstReads.summary(),
+        Costs.of(seen.backlog().usage(), blackout.survivorsSpent()),
+        new Probe(millis(seen.rehearsal()), seconds(untilProbed)),
+        setup,
+        Aftermath.of(report.history(), blackout.window(), seen.returnNanos(), seen.repair()),
+        curve(blackout, setup.shards() - orphans.size()));
+  }
+
+  private static List<Back> curve(Blackout blackout, int neverLost) {
+    return IntStream.rangeClosed(0, 100)
+        .mapToObj(
+            percent ->
+                new Back(
+                    percent,
+                    seconds(blackout.untilBack(percent)),
+                    neverLost + blackout.countOf(percent)))
+        .toList();
   }
 
   private static Duration untilAllAnswered(Window blackout, LoadReport report) {

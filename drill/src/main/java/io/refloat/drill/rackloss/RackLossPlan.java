@@ -1,24 +1,54 @@
 package io.refloat.drill.rackloss;
 
-import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.load.Skew;
+import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.Shape;
+import java.time.Duration;
 import java.util.Optional;
 
-/**
- * What a rack-loss drill does.
- *
- * @param logMb the unflushed log of each lost server, in MiB
- * @param unsplit whether nothing may be split ahead of the fault
- * @param writesPerSecond the live load, if not the shape's own
- */
+/** What a rack-loss drill does. */
 public record RackLossPlan(
-    Shape shape,
-    int logMb,
-    Fault fault,
-    CoordinatorFate coordinator,
-    boolean unsplit,
-    Optional<Integer> writesPerSecond) {
-  /** How the rack goes. */
+    Shape shape, Log log, Loss loss, Rate rate, Timing timing, NodeOptions options) {
+
+  /**
+   * The unflushed log of each lost server.
+   *
+   * @param hotShardPercent how much of it one shard holds, if not what the skew gives
+   * @param unsplit whether nothing may be split ahead of the fault
+   */
+  public record Log(int mb, Skew skew, Optional<Integer> hotShardPercent, boolean unsplit) {
+    public Log {
+      if (mb < 1 || mb > 16_384) {
+        throw new IllegalArgumentException("the log of a server is from 1 to 16384 MB, not " + mb);
+      }
+      if (hotShardPercent.filter(percent -> percent < 20 || percent > 99).isPresent()) {
+        throw new IllegalArgumentException("a hot shard holds from 20 to 99 percent of a log");
+      }
+    }
+
+    public static Log of(Shape shape) {
+      Skew skew = shape == Shape.SMALL ? Skew.ZIPF : Skew.LOG_NORMAL;
+      return new Log(shape.logMb(), skew, Optional.empty(), false);
+    }
+  }
+
+  /** What goes, and how. */
+  public record Loss(Extent extent, Fault fault, CoordinatorFate coordinator) {
+    public Loss {
+      if (extent == Extent.SERVER && coordinator == CoordinatorFate.LOST_WITH_THE_RACK) {
+        throw new IllegalArgumentException("the coordinator can be lost only with a whole rack");
+      }
+    }
+  }
+
+  /** How much is lost. */
+  public enum Extent {
+    RACK,
+    /** One server's process, and not the file node beside it. */
+    SERVER
+  }
+
+  /** How it goes. */
   public enum Fault {
     /** Frozen, as by lost power: no connection is reset. */
     SILENT,
@@ -32,24 +62,58 @@ public record RackLossPlan(
     KILLED_IN_MID_RECOVERY
   }
 
-  public RackLossPlan {
-    if (logMb < 1 || logMb > 16_384) {
-      throw new IllegalArgumentException("the log of a server is from 1 to 16384 MB, not " + logMb);
+  /** The live load. */
+  public sealed interface Rate {
+    record OfTheShape() implements Rate {}
+
+    record Fixed(int writesPerSecond) implements Rate {
+      public Fixed {
+        if (writesPerSecond < 1) {
+          throw new IllegalArgumentException("the live load is at least one write a second");
+        }
+      }
+    }
+
+    /** A part of the highest load that another cluster of this shape is first found to hold. */
+    record OfCapacity(int percent) implements Rate {
+      public OfCapacity {
+        if (percent < 2 || percent > 100) {
+          throw new IllegalArgumentException("the load is from 2 to 100 percent, not " + percent);
+        }
+      }
     }
   }
 
-  /** A silent loss that spares the coordinator. */
-  public static RackLossPlan of(Shape shape) {
+  /**
+   * How long the live load runs.
+   *
+   * @param warmUp between the building of the log and the fault
+   * @param observe between the last shard's coming back and the lost nodes' return
+   */
+  public record Timing(Duration warmUp, Duration observe) {
+    private static final Duration SHORTEST = Duration.ofSeconds(4);
+
+    public Timing {
+      if (warmUp.compareTo(SHORTEST) < 0 || observe.compareTo(SHORTEST) < 0) {
+        throw new IllegalArgumentException("the warm-up and the observing take at least 4s each");
+      }
+    }
+
+    public static Timing of(Shape shape) {
+      return shape == Shape.TINY
+          ? new Timing(SHORTEST, SHORTEST)
+          : new Timing(Duration.ofSeconds(10), Duration.ofSeconds(15));
+    }
+  }
+
+  /** The silent loss of a rack, with all else as usual for the shape. */
+  public static RackLossPlan of(Shape shape, CoordinatorFate coordinator) {
     return new RackLossPlan(
-        shape, shape.logMb(), Fault.SILENT, CoordinatorFate.SPARED, false, Optional.empty());
-  }
-
-  public RackLossPlan with(CoordinatorFate fate) {
-    return new RackLossPlan(shape, logMb, fault, fate, unsplit, writesPerSecond);
-  }
-
-  LoadPlan load(long seed) {
-    LoadPlan usual = shape.load(seed);
-    return writesPerSecond.map(usual::withWritesPerSecond).orElse(usual);
+        shape,
+        Log.of(shape),
+        new Loss(Extent.RACK, Fault.SILENT, coordinator),
+        new Rate.OfTheShape(),
+        Timing.of(shape),
+        NodeOptions.NONE);
   }
 }

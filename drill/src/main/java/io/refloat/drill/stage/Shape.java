@@ -47,7 +47,7 @@ public enum Shape {
     if (available < memoryGib * 9L / 10) {
       throw new IllegalStateException(
           "the shape '%s' needs about %d GiB of memory, and this machine has %d"
-              .formatted(name().toLowerCase(Locale.ROOT), memoryGib, available));
+              .formatted(this, memoryGib, available));
     }
     return new ClusterShape(racks, servers, servers, 2);
   }
@@ -67,5 +67,11 @@ public enum Shape {
   /** The unflushed log of each lost server. */
   public int logMb() {
     return logMb;
+  }
+
+  /** As it is written on a command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,131 +1,156 @@
 package io.refloat.drill.steady;
 
 import static io.refloat.drill.stage.Units.millis;
-import static io.refloat.drill.stage.Units.perSecond;
 import static io.refloat.drill.stage.Units.ratio;
+import static io.refloat.drill.stage.Units.seconds;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.history.Call;
-import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.load.Shares;
+import io.refloat.drill.load.Skew;
 import io.refloat.drill.load.Writers;
-import io.refloat.drill.stage.Shape;
 import io.refloat.drill.stage.Stage;
+import io.refloat.drill.stage.Usage;
+import io.refloat.drill.steady.SteadyPlan.Part;
 import io.refloat.localcluster.LocalCluster;
-import io.refloat.localcluster.OsProcess;
 import io.refloat.localcluster.Tuning;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 
 /**
- * With no fault and the shipped settings, measures three things in turn, each after a warm-up:
- * batched writes as fast as they go, single writes as fast as they go, and the latency of the
- * shape's open-loop traffic on the table that those have filled. Then checks every write.
+ * Measures writes with no fault, and then checks every one. At {@code small} the writes that go as
+ * fast as they can are those of the measurements of HBase: new rows of one cell, spread by Zipf
+ * over 1,200 shards, and of 200 bytes against its 196.
  */
 public final class SteadyDrill implements Drill {
   private static final Writers SINGLE = new Writers(64, 1);
+  private static final int WEIGHED_ROWS_PER_SHARD = 1_000;
+  private static final int WARM_UP_ROUNDS = 5;
 
-  private final Shape shape;
-  private final Duration length;
+  private final SteadyPlan plan;
 
-  /**
-   * The cost of writes is that of the batched ones, to every process of the cluster together.
-   *
-   * @param writesPerS from 32 threads, 1,000 rows at a time
-   * @param singleWritesPerS from 64 threads, one row at a time
-   * @param diskBytesPerClientByte all copies of the log, and the flushes and compactions so far
-   */
-  public record Figures(
-      long writesPerS,
-      long writesPerCpuS,
-      double diskBytesPerClientByte,
-      long singleWritesPerS,
-      int openLoopWritesPerS,
-      double writeP99Ms,
-      double readP99Ms) {}
-
-  /** Each measurement takes about {@code length}, and its warm-up about as long again. */
-  public SteadyDrill(Shape shape, Duration length) {
-    this.shape = shape;
-    this.length = length;
+  public SteadyDrill(SteadyPlan plan) {
+    this.plan = plan;
   }
+
+  /** A timed fill, and the rates of the last rounds of its warm-up, which should be level. */
+  record FlatOut(Usage usage, List<Long> warmUpRates) {}
 
   @Override
   public Findings run(DrillRun run) throws Exception {
-    LocalCluster cluster = run.startCluster(run.shapeOr(shape::cluster), Tuning.DEFAULTS);
-    LoadPlan plan = shape.load(run.seed());
-    try (var stage = new Stage(run, cluster, plan)) {
-      run.step("batched writes");
-      Totals batched = writeFlatOut(stage, Writers.BATCHED, plan.rowBytes());
-      run.step("single writes");
-      Totals single = writeFlatOut(stage, SINGLE, plan.rowBytes());
-
-      stage.load().startTraffic();
-      run.pass(length, "warming up on open-loop traffic");
-      long from = stage.load().now();
-      run.pass(length, "open-loop traffic");
-      var window = new Window(from, stage.load().now());
+    LocalCluster cluster =
+        run.startCluster(run.shapeOr(plan.shape()::cluster), plan.options().after(Tuning.DEFAULTS));
+    LoadPlan load = plan.shape().load(run.seed());
+    try (var stage = new Stage(run, cluster, load)) {
+      var rows = new NewRows(stage, load);
+      Optional<Footprint> heap = ifPlanned(run, Part.HEAP, rows::weigh);
+      Optional<FlatOut> batched = ifPlanned(run, Part.BATCHED, () -> rows.time(Writers.BATCHED));
+      Optional<FlatOut> single = ifPlanned(run, Part.SINGLE, () -> rows.time(SINGLE));
+      Optional<Window> traffic = ifPlanned(run, Part.LATENCY, () -> sendTraffic(run, stage));
 
       LoadReport report = stage.verify();
-      var writes = report.latencies(call -> window.overlaps(call) && call.kind().writes());
-      var reads = report.latencies(call -> window.overlaps(call) && call.kind() == Call.Kind.GET);
+      Optional<Usage> cost = batched.map(FlatOut::usage);
       return new Findings(
           report.acknowledgedWrites(),
-          new Figures(
-              perSecond(batched.writes(), batched.time()),
-              perSecond(batched.writes(), batched.cpu()),
-              ratio(batched.diskBytes(), batched.clientBytes()),
-              perSecond(single.writes(), single.time()),
-              plan.writesPerSecond(),
-              millis(writes.percentile(99)),
-              millis(reads.percentile(99))));
+          new SteadyFigures(
+              cost.map(Usage::writesPerSecond).orElse(null),
+              cost.map(Usage::writesPerCpuSecond).orElse(null),
+              cost.map(Usage::diskBytesPerClientByte).orElse(null),
+              single.map(it -> it.usage().writesPerSecond()).orElse(null),
+              single.map(it -> it.usage().writesPerCpuSecond()).orElse(null),
+              traffic.map(_ -> load.writesPerSecond()).orElse(null),
+              traffic.map(it -> p99(report, it, Call.Kind::writes)).orElse(null),
+              traffic.map(it -> p99(report, it, Call.Kind.GET::equals)).orElse(null),
+              heap.map(it -> ratio(it.heapBytes(), it.unflushedEdits())).orElse(null),
+              heap.map(it -> ratio(it.countedBytes(), it.unflushedEdits())).orElse(null),
+              load.rowBytes(),
+              new SteadyFigures.WarmUp(
+                  seconds(plan.warmUp()),
+                  batched.map(FlatOut::warmUpRates).orElse(List.of()),
+                  single.map(FlatOut::warmUpRates).orElse(List.of())),
+              plan.options().lines()));
     }
   }
 
-  /** Warms up on ever larger fills, and sizes the measured one by the rate of the last. */
-  private Totals writeFlatOut(Stage stage, Writers writers, int rowBytes)
-      throws InterruptedException {
-    List<List<RowRange>> table = List.of(stage.load().shards().stream().map(Load::rowsOf).toList());
-    long rows = 2L * writers.threads() * writers.batchRows();
-    Totals fill;
-    boolean warm = false;
-    while (true) {
-      Totals before = Totals.of(stage);
-      stage.load().fill(table, rows, rowBytes, writers);
-      fill = Totals.of(stage).minus(before);
-      if (warm) {
-        return fill;
+  private <T> Optional<T> ifPlanned(DrillRun run, Part part, Callable<T> measure) throws Exception {
+    if (!plan.parts().contains(part)) {
+      return Optional.empty();
+    }
+    run.step("measuring: " + part);
+    return Optional.of(measure.call());
+  }
+
+  private Window sendTraffic(DrillRun run, Stage stage) throws InterruptedException {
+    stage.load().startTraffic();
+    run.pass(plan.warmUp(), "warming up on open-loop traffic");
+    long from = stage.load().now();
+    run.pass(plan.length(), "open-loop traffic");
+    return new Window(from, stage.load().now());
+  }
+
+  private static double p99(LoadReport report, Window window, Predicate<Call.Kind> chosen) {
+    return millis(
+        report.latencies(call -> window.overlaps(call) && chosen.test(call.kind())).percentile(99));
+  }
+
+  /** Fills the table again and again, with the same shards busiest every time. */
+  private final class NewRows {
+    private final Stage stage;
+    private final LoadPlan load;
+    private final Shares shares;
+
+    NewRows(Stage stage, LoadPlan load) {
+      this.stage = stage;
+      this.load = load;
+      shares =
+          Skew.ZIPF.over(
+              stage.load().shards().stream().map(Load::rowsOf).toList(),
+              new SplittableRandom(~load.seed()));
+    }
+
+    /** The growth over one fill. An earlier one pays for what a server sets up only once. */
+    Footprint weigh() throws IOException, InterruptedException {
+      long rows = (long) WEIGHED_ROWS_PER_SHARD * load.shards();
+      write(rows / 5, Writers.BATCHED);
+      Footprint before = Footprint.of(stage);
+      write(rows, Writers.BATCHED);
+      return Footprint.of(stage).minus(before);
+    }
+
+    /** Warms up in rounds, and sizes each fill by the rate of the one before. */
+    FlatOut time(Writers writers) throws InterruptedException {
+      long end = stage.load().now() + plan.warmUp().toNanos();
+      long fewest = 2L * writers.threads() * writers.batchRows();
+      var rates = new ArrayList<>(List.of(write(fewest, writers).writesPerSecond()));
+      while (stage.load().now() < end) {
+        long rows = rowsFor(plan.warmUp().dividedBy(WARM_UP_ROUNDS), rates.getLast());
+        rates.add(write(Math.max(rows, fewest), writers).writesPerSecond());
       }
-      warm = fill.time().compareTo(length.dividedBy(3)) >= 0;
-      rows = warm ? perSecond(rows, fill.time()) * length.toMillis() / 1_000 + 1 : 2 * rows;
-    }
-  }
-
-  private record Totals(
-      Duration time, Duration cpu, long writes, long clientBytes, long diskBytes) {
-    static Totals of(Stage stage) {
-      LocalCluster cluster = stage.cluster();
-      List<OsProcess> processes =
-          cluster.layout().nodes().stream().flatMap(it -> cluster.process(it).stream()).toList();
-      return new Totals(
-          Duration.ofNanos(stage.load().now()),
-          processes.stream().map(OsProcess::cpuTime).reduce(Duration.ZERO, Duration::plus),
-          stage.load().acknowledgedWrites(),
-          stage.load().acknowledgedBytes(),
-          processes.stream().mapToLong(OsProcess::diskBytesWritten).sum());
+      long rows = Math.max(rowsFor(plan.length(), rates.getLast()), fewest);
+      return new FlatOut(
+          write(rows, writers),
+          rates.subList(Math.max(rates.size() - WARM_UP_ROUNDS, 0), rates.size()));
     }
 
-    Totals minus(Totals earlier) {
-      return new Totals(
-          time.minus(earlier.time),
-          cpu.minus(earlier.cpu),
-          writes - earlier.writes,
-          clientBytes - earlier.clientBytes,
-          diskBytes - earlier.diskBytes);
+    private static long rowsFor(Duration time, long perSecond) {
+      return perSecond * time.toMillis() / 1_000;
+    }
+
+    private Usage write(long rows, Writers writers) throws InterruptedException {
+      Usage before = Usage.of(stage);
+      stage.load().fill(List.of(shares), rows, load.rowBytes(), writers);
+      return Usage.of(stage).minus(before);
     }
   }
 }

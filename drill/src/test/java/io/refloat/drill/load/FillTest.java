@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 class FillTest {
   private final List<RowRange> shards = RowRange.ALL.cut(10);
   private final List<List<RowRange>> groups = List.of(shards.subList(0, 3), shards.subList(6, 10));
-  private final Fill fill = new Fill(7, groups, 5_000, new SplittableRandom(1));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Fill fill =
+      new Fill(7, groups.stream().map(it -> Skew.LOG_NORMAL.over(it, random)).toList(), 5_000);
 
   @Test
   void aRowAndItsNumberFollowFromEachOther() {
@@ -36,5 +38,20 @@ class FillTest {
             groups.getLast().stream()
                 .map(it -> fill.countThrough(it.last()) - fill.countThrough(it.first())))
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void underZipfTheSecondShardGetsAboutHalfAsMuchAsTheFirst() {
+    var zipf = new Fill(0, List.of(Skew.ZIPF.over(shards, random)), 100_000);
+    List<Integer> counts = shards.stream().map(zipf::countIn).sorted().toList().reversed();
+    assertThat((double) counts.get(0) / counts.get(1)).isBetween(1.98, 1.99);
+  }
+
+  @Test
+  void oneShardCanBeGivenMostOfTheRows() {
+    Shares shares = Skew.LOG_NORMAL.over(shards, random).withLargestAt(80);
+    var hot = new Fill(0, List.of(shares), 10_000);
+    assertThat(hot.size()).isEqualTo(10_000);
+    assertThat(hot.countIn(shares.largest())).isBetween(7_999, 8_001);
   }
 }

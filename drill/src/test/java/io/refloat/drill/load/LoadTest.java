@@ -137,6 +137,41 @@ class LoadTest {
   }
 
   @Test
+  void aPauseIsMeasuredWhetherOrNotItOutlastsTheAction() {
+    run(
+        1,
+        null,
+        ofSeconds(70),
+        rig -> {
+          List<RowRange> ranges = rig.ranges().subList(0, 2);
+          Duration pause =
+              rig.load.pauseOf(
+                  ranges,
+                  () -> {
+                    rig.store.pause();
+                    rig.simulation.driver().after(ofMillis(400), rig.store::resume);
+                  });
+          assertThat(pause).isBetween(ofMillis(390), ofMillis(450));
+          assertThat(rig.load.pauseOf(ranges, () -> {})).isLessThan(ofMillis(50));
+          assertThat(rig.load.verify().violations()).isEmpty();
+        });
+  }
+
+  @Test
+  void anOfferedLoadIsSentAtItsOwnRate() {
+    run(
+        1,
+        null,
+        ofSeconds(70),
+        rig -> {
+          // The plan has one read to two writes.
+          assertThat(rig.load.offer(1_000, ofSeconds(2)).count()).isBetween(2_800L, 3_300L);
+          assertThat(rig.load.offer(100, ofSeconds(2)).count()).isBetween(240L, 370L);
+          assertThat(rig.load.verify().violations()).isEmpty();
+        });
+  }
+
+  @Test
   void oneSeedRepeatsARun() {
     Script script =
         rig -> {

@@ -1,0 +1,24 @@
+package io.refloat.cli.drill;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.capacity.CapacityDrill;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "capacity",
+    description = {
+      "Find the highest open-loop load that a cluster holds, to within 8%%, and check every answer.",
+      "A load is held if no request fails, the median is within 100 ms and p99 within 1 s."
+    },
+    footer = "refloat drill capacity --json")
+final class CapacityCommand extends MeasuringSubcommand {
+  @Option(names = "--step", paramLabel = "TIME", description = "For each rate. Default: 10s.")
+  private Duration step = Duration.ofSeconds(10);
+
+  @Override
+  protected Drill drill() {
+    return new CapacityDrill(shape(), step, nodeOptions());
+  }
+}

@@ -1,0 +1,56 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.stage.Stage;
+import io.refloat.drill.stage.Units;
+import io.refloat.localcluster.CatalogView;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Asks the catalog once a second how much lacks a copy, to show when repair was really at work. */
+final class RepairWatch implements AutoCloseable {
+  private static final Duration EVERY = Duration.ofSeconds(1);
+
+  private final Stage stage;
+  private final List<Address> catalog;
+  private final Queue<Reading> readings = new ConcurrentLinkedQueue<>();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  private record Reading(long nanos, long underReplicated) {}
+
+  RepairWatch(Stage stage, List<Node> survivors) {
+    this.stage = stage;
+    catalog =
+        survivors.stream().filter(node -> node.role() == Role.CATALOG).map(Node::address).toList();
+    timer.scheduleWithFixedDelay(this::ask, 0, EVERY.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  List<Aftermath.Repair> since(long faultNanos) {
+    return readings.stream()
+        .filter(reading -> reading.nanos() >= faultNanos)
+        .map(
+            reading ->
+                new Aftermath.Repair(
+                    Units.seconds(Duration.ofNanos(reading.nanos() - faultNanos)),
+                    reading.underReplicated()))
+        .toList();
+  }
+
+  private void ask() {
+    CatalogView.ask(stage.network(), catalog, EVERY)
+        .map(view -> new Reading(stage.load().now(), view.status().getUnderReplicated()))
+        .ifPresent(readings::add);
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+  }
+}
