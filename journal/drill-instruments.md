@@ -40,9 +40,10 @@ the cluster was overloaded beforehand, the limit came to 26 s, and latency was "
 100 ms, and no second of the blackout counts. One slow second much later can be noise or a relapse, so both the first
 three normal seconds in a row and the start of the last unbroken run are given.
 
-A load is *held* if nothing fails, the median is within 100 ms and p99 within 1 s. A stricter limit would find a lower
-load, and make the fault at 70% of it easier. The search runs on a cluster of its own, since on the same one it would
-overflow the log that the drill holds back. Each rate is tried once, so a hiccup lowers the result: look at `steps`.
+A load is *held* if nothing fails, the median is within 250 ms and p99 within 1 s. A stricter limit would find a lower
+load, and make the fault at 70% of it easier: our first, 100 ms, turned down a rate whose p99 was only 238 ms. The
+search runs on a cluster of its own, since on the same one it would overflow the log that the drill holds back.
+Each rate is tried once, so a hiccup lowers the result: look at `steps`.
 
 ## The pause of a move, a split or a merge
 

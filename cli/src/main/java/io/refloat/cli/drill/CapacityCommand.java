@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
     name = "capacity",
     description = {
       "Find the highest open-loop load that a cluster holds, to within 8%%, and check every answer.",
-      "A load is held if no request fails, the median is within 100 ms and p99 within 1 s."
+      "A load is held if no request fails, the median is within 250 ms and p99 within 1 s."
     },
     footer = "refloat drill capacity --json")
 final class CapacityCommand extends MeasuringSubcommand {

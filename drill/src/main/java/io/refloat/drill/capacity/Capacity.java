@@ -6,7 +6,7 @@ import java.time.Duration;
 /** What it means to hold a load, and the search for the highest that is held. */
 public final class Capacity {
   /** Loose, since a strict limit would find a lower load and make a fault at a part of it easy. */
-  private static final Duration MEDIAN_LIMIT = Duration.ofMillis(100);
+  private static final Duration MEDIAN_LIMIT = Duration.ofMillis(250);
 
   private static final Duration P99_LIMIT = Duration.ofSeconds(1);
   private static final double GROWTH = 1.5;
@@ -20,7 +20,7 @@ public final class Capacity {
     boolean holds(int rate) throws InterruptedException;
   }
 
-  /** Whether no queue built up. Over ten seconds, 2% too much load takes the median past this. */
+  /** Whether no queue built up. Over ten seconds, 5% too much load takes the median past this. */
   public static boolean isHeld(Latencies requests) {
     return requests.count() > 0
         && requests.failed() == 0

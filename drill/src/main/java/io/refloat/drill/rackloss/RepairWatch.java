@@ -14,9 +14,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Asks the catalog once a second how much lacks a copy, to show when repair was really at work. */
+/** Keeps asking the catalog how much lacks a copy, to show when repair was really at work. */
 final class RepairWatch implements AutoCloseable {
   private static final Duration EVERY = Duration.ofSeconds(1);
+
+  /** The leader answers only when it has given up on any member that is silent. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Stage stage;
   private final List<Address> catalog;
@@ -44,7 +47,7 @@ final class RepairWatch implements AutoCloseable {
   }
 
   private void ask() {
-    CatalogView.ask(stage.network(), catalog, EVERY)
+    CatalogView.ask(stage.network(), catalog, TIMEOUT)
         .map(view -> new Reading(stage.load().now(), view.status().getUnderReplicated()))
         .ifPresent(readings::add);
   }
