@@ -116,3 +116,12 @@ A second independent review read these changes. It did not run the planted bugs 
 | `c0783dd`, refusals are listed as operations | **Weaker.** The assertion had to change, but it let any number of rolled-back operations through, even for malformed requests. `4fe57bc` demands the exact eight |
 | `6fb675d`, `--replace-after=8s` | **Weaker**, so the doubt above was right. A held fault may cost 60 s, so service that needed repair would have passed, and failed as shipped. Since `57a9089` odd seeds keep the shipped minute; a soak needs both kinds |
 | `980cd63`, a product fix | Sound. Only a local failure has an `IOException` as its cause, so a peer's bug is still reported as one. The cause is kept, so the call still counts as perhaps sent, and tokens make the retry safe. Its test checks the mapping on a status made by hand, not that gRPC gives that status |
+
+The closing check read four more. It ran none of their tests by itself.
+
+| change | verdict |
+|---|---|
+| `4fe57bc`, the exact operations | Stricter than its parent, and as strict as before `c0783dd`: one operation more or fewer fails it |
+| `57a9089`, odd seeds wait the shipped minute | As strict: no check, limit or draw changed, and even seeds are as they were. An odd seed seldom has a node away for long enough to have its copies replaced, so a soak needs both |
+| `1114233`, an exit on a full disk | Stricter: it only removes an excuse |
+| `155b8c1`, no verdict after a signal | As strict: a drill that nobody stops is judged as before, and a stopped one exits with the signal's code and never says `ok`. Violations seen before the signal are left out of its result, so a stopped run must not be counted |
