@@ -100,3 +100,19 @@ everyone's shards. Their shards then stop taking writes when memory is full. The
 goes on following the log, and the fix has not been aimed at with real processes.
 
 A wrong turn: the new load first had the same seed as the old, so it drew the same tokens, and its operations were rightly taken for retries.
+
+## 7. A backlog of reads drained too slowly, and in no order
+
+**Seen** at `946233b`, seed 1376214012, by [the independent check](promise-check.md): after the faults had ended, 154
+requests took 60 to 65 s. The four runs beside it peaked at 43 to 54 s. Nothing was lost. This was the third time that
+we had "fixed" a read backlog, and the first time with thread dumps.
+
+**Cause.** A server with a heap of 256 MB has four turns for gets, and a batch's gets were read one by one. 84 of the 96
+holders of a turn in the dumps were waiting for a block from a file node. So it answered four reads for each round trip,
+which on a busy machine was barely what arrived. And our last fix, that a lane sends its oldest first, did little: a refused
+request backed off *outside* the lane for up to a second, while new ones walked in.
+
+**Fix.** A large batch, or any read that finds no turn free, first brings its blocks into the cache, side by side and
+without a turn (`Prefetcher`). More turns would have been simpler, but a turn is what bounds the memory of large replies;
+a prefetch holds one small block. A request that the server did not reach goes straight back into its lane, and the lane
+halves its calls, so the queue forms in the client, in order (`ReadBacklogTest`, `LaneTest`).

@@ -4,6 +4,11 @@ import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.ReadReply;
+import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
@@ -55,6 +60,26 @@ class ReadBacklogTest {
           var scans = Stream.generate(() -> server.scanLater(shard)).limit(1_000).toList();
 
           assertThat(scans).allMatch(scan -> scan.join().getRowsCount() == 1);
+        });
+  }
+
+  @Test
+  void aBatchOfGetsWaitsForSlowStorageSideBySide() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          var batch = ReadRequest.newBuilder();
+          for (int i = 0; i < 100; i++) {
+            server.put(shard, "r" + i, "v".repeat(8_000));
+            batch.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r" + i));
+          }
+          bed.move(shard, server, server);
+          var slowly = new Fate.Succeed(ofMillis(50), ofMillis(50));
+          server.storage().inject(Faults.on(Call.READ_FILE, "", slowly));
+
+          ReadReply reply = server.send(DataGrpc.getReadMethod(), batch.build()).join();
+
+          assertThat(reply.getResultsList()).noneMatch(Got::hasRefusal);
         });
   }
 

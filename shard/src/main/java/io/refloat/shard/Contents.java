@@ -38,15 +38,30 @@ final class Contents {
    */
   <T> T read(
       LongSupplier through, Predicate<SortedFile> mayMatter, Function<List<CellCursor>, T> read) {
-    Sources held = current();
-    while (!held.readers().enter()) {
-      held = current();
-    }
+    Sources held = hold();
     try {
       return read.apply(held.cursors(through.getAsLong(), mayMatter));
     } finally {
       held.readers().leave();
     }
+  }
+
+  /** Caches the block at {@code key} of each file that may matter, holding one at a time. */
+  void prefetch(StoredCell key, Predicate<SortedFile> mayMatter) {
+    Sources held = hold();
+    try {
+      held.allFiles().stream().filter(mayMatter).forEach(file -> file.prefetch(key));
+    } finally {
+      held.readers().leave();
+    }
+  }
+
+  private Sources hold() {
+    Sources held = current();
+    while (!held.readers().enter()) {
+      held = current();
+    }
+    return held;
   }
 
   Row row(LongSupplier through, byte[] row, ReadPlan plan, long maxBytes) {

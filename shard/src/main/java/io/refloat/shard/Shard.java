@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.FileRef;
@@ -96,6 +97,17 @@ public final class Shard {
         inFlight::durableThrough,
         file -> file.ref().range().overlaps(scan.range()),
         cursors -> Reads.page(cursors, range, scan, plan, context.settings().pageWork()));
+  }
+
+  /** Caches the blocks with which a {@link #get} would begin. It takes little memory. */
+  public void prefetchRow(byte[] row) {
+    StoredCell start = StoredCell.beforeRow(row);
+    contents.prefetch(start, file -> file.mayHave(start));
+  }
+
+  /** The same for a {@link #scan} from {@code row}. */
+  public void prefetchScan(byte[] row) {
+    contents.prefetch(StoredCell.beforeRow(row), _ -> true);
   }
 
   private ReadPlan plan(Selection selection) {

@@ -37,10 +37,14 @@ final class Lane {
   private int calls;
   private long lastSentNanos;
 
+  /** Narrows while the server cannot get through its calls, so that the queue is here, in order. */
+  private int mostCalls;
+
   record Key(Address server, Kind kind) {}
 
   Lane(Key key) {
     this.key = key;
+    this.mostCalls = key.kind().maxCalls;
   }
 
   void add(Attempt attempt) {
@@ -79,7 +83,11 @@ final class Lane {
     return batch;
   }
 
-  void callEnded(List<Attempt> batch) {
+  void callEnded(List<Attempt> batch, boolean serverIsBehind) {
+    mostCalls =
+        serverIsBehind
+            ? Math.max(Math.min(mostCalls, calls) / 2, USUAL_CALLS)
+            : Math.min(mostCalls + 1, key.kind().maxCalls);
     calls--;
     batch.forEach(attempt -> sentBytes -= attempt.request.bytes);
   }
@@ -89,6 +97,6 @@ final class Lane {
     boolean heldUp = nowNanos - lastSentNanos > PATIENCE.toNanos() * (calls - 1);
     return !queue.isEmpty()
         && sentBytes < MAX_SENT_BYTES
-        && (calls < USUAL_CALLS || (calls < key.kind().maxCalls && (full || heldUp)));
+        && (calls < USUAL_CALLS || (calls < mostCalls && (full || heldUp)));
   }
 }

@@ -204,7 +204,8 @@ public final class Router implements AutoCloseable {
       List<Attempt> attempts,
       @Nullable List<Kind.Answer> answers,
       @Nullable Throwable failure) {
-    lane.callEnded(attempts);
+    lane.callEnded(
+        attempts, answers != null && answers.stream().anyMatch(it -> it.refusal().getNotReached()));
     lanesWithNews.add(lane);
     if (answers != null && answers.size() == attempts.size()) {
       for (int i = 0; i < attempts.size(); i++) {
@@ -245,6 +246,13 @@ public final class Router implements AutoCloseable {
   private void refused(Request request, Refusal refusal) {
     if (refusal.getReason() == Refusal.Reason.INVALID) {
       giveUp(request, Reason.INVALID, refusal.getMessage());
+      return;
+    }
+    if (refusal.getNotReached()) {
+      // Were it to back off, newer requests would pass it, the more the longer it had waited.
+      request.attempt = null;
+      request.lastTrouble = refusal.getMessage();
+      route(request);
       return;
     }
     if (refusal.getReason() == Refusal.Reason.FORGOTTEN) {

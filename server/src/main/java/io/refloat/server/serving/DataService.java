@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class DataService {
   private static final int SMALL_REPLY_BYTES = 8 << 10;
 
+  /** So few are read one after another, unless they must wait anyway. */
+  private static final int FEW_GETS = 4;
+
+  private static final int PREFETCHES_PER_TURN = 8;
+
   private final Supplier<@Nullable Desk> current;
   private final Environment environment;
   private final Tally tally;
@@ -39,6 +44,7 @@ public final class DataService {
   // their own, or each batch of them would stand behind every waiting scan.
   private final Semaphore getTurns;
   private final Semaphore scanTurns;
+  private final Prefetcher prefetcher;
 
   /** What one incarnation offers to clients. */
   public record Desk(Writes writes, Reads reads) {}
@@ -61,6 +67,7 @@ public final class DataService {
     int turns = Math.clamp(requestBytes / Reads.REPLY_BYTES, 4, 128);
     getTurns = new Semaphore(turns, true);
     scanTurns = new Semaphore(turns, true);
+    prefetcher = new Prefetcher(environment, PREFETCHES_PER_TURN * turns);
   }
 
   public void addTo(Routes routes) {
@@ -87,31 +94,27 @@ public final class DataService {
 
   private CompletableFuture<ReadReply> read(ReadRequest request) {
     checkBatch(request.getGetsCount());
-    return answerInTurn(
-            request,
-            getTurns,
-            desk -> desk.reads().read(request, TimeLimit.fromNow(environment)),
-            refusal -> Reads.refuse(request, refusal))
-        .thenApply(tally::count);
+    Function<Refusal, ReadReply> refuse = refusal -> Reads.refuse(request, refusal);
+    Function<Desk, ReadReply> serve =
+        desk -> {
+          if (request.getGetsCount() > FEW_GETS || getTurns.availablePermits() == 0) {
+            prefetcher.fetch(desk.reads().fetchesFor(request));
+          }
+          return inTurn(
+              getTurns, () -> desk.reads().read(request, TimeLimit.fromNow(environment)), refuse);
+        };
+    return answer(request, reading, serve, refuse).thenApply(tally::count);
   }
 
   private CompletableFuture<ScanReply> scan(ScanRequest request) {
-    return answerInTurn(request, scanTurns, desk -> desk.reads().scan(request), Reads::refuse)
-        .thenApply(tally::count);
-  }
-
-  /**
-   * A read that has waited too long for its turn is refused. Were it served, the queue could grow
-   * until every caller had given up and asked again before its turn came, and never shrink.
-   */
-  private <R extends Message> CompletableFuture<R> answerInTurn(
-      Message request,
-      Semaphore turns,
-      Function<Desk, Reads.Unconfirmed<R>> serve,
-      Function<Refusal, R> refuse) {
-    var wait = TimeLimit.fromNow(environment);
-    return answer(
-        request, reading, desk -> inTurn(turns, wait, () -> serve.apply(desk), refuse), refuse);
+    Function<Desk, ScanReply> serve =
+        desk -> {
+          if (scanTurns.availablePermits() == 0) {
+            prefetcher.fetch(desk.reads().fetchesFor(request));
+          }
+          return inTurn(scanTurns, () -> desk.reads().scan(request), Reads::refuse);
+        };
+    return answer(request, reading, serve, Reads::refuse).thenApply(tally::count);
   }
 
   /** Even a refusal is many times the size of an empty item, so such a batch gets just one. */
@@ -142,14 +145,15 @@ public final class DataService {
   }
 
   /**
-   * A small reply gives its turn back before it waits for the lease. When appends are slower than
-   * the lease every read must wait for one, and this way they all share it.
+   * A read that has waited too long for its turn is refused. Were it served, the queue could grow
+   * until every caller had given up and asked again before its turn came, and never shrink.
+   *
+   * <p>A small reply gives its turn back before it waits for the lease. When appends are slower
+   * than the lease every read must wait for one, and this way they all share it.
    */
-  private static <R extends Message> R inTurn(
-      Semaphore turns,
-      TimeLimit wait,
-      Supplier<Reads.Unconfirmed<R>> read,
-      Function<Refusal, R> refuse) {
+  private <R extends Message> R inTurn(
+      Semaphore turns, Supplier<Reads.Unconfirmed<R>> read, Function<Refusal, R> refuse) {
+    var wait = TimeLimit.fromNow(environment);
     Reads.Unconfirmed<R> reply;
     turns.acquireUninterruptibly();
     try {

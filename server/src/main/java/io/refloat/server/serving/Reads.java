@@ -9,14 +9,20 @@ import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.ShardId;
 import io.refloat.server.log.ReadLease;
+import io.refloat.shard.Shard;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import io.refloat.storage.StorageException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 
@@ -78,6 +84,29 @@ public final class Reads {
   Unconfirmed<ScanReply> scan(ScanRequest request) {
     ScanReply reply = page(request);
     return new Unconfirmed<>(reply, isFinal(reply.getRefusal()));
+  }
+
+  /** What would bring the blocks for each get into the cache. */
+  List<Runnable> fetchesFor(ReadRequest request) {
+    var fetches = new ArrayList<Runnable>();
+    for (Get get : request.getGetsList()) {
+      withFiles(get.getShardId())
+          .ifPresent(shard -> fetches.add(() -> shard.prefetchRow(get.getRow().toByteArray())));
+    }
+    return fetches;
+  }
+
+  List<Runnable> fetchesFor(ScanRequest request) {
+    byte[] start = request.getRange().getStart().toByteArray();
+    return withFiles(request.getShardId()).stream()
+        .<Runnable>map(shard -> () -> shard.prefetchScan(start))
+        .toList();
+  }
+
+  private Optional<Shard> withFiles(long shardId) {
+    return Optional.ofNullable(shards.find(new ShardId(shardId)))
+        .map(HostedShard::serving)
+        .filter(shard -> shard.usage().files() > 0);
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */

@@ -9,9 +9,9 @@ final class Refusals {
   static final Refusal OPENING = of(Reason.NOT_SERVING, "the shard is being opened", 10);
   static final Refusal OUTSIDE = of(Reason.NOT_SERVING, "the row is outside the shard", 50);
   static final Refusal BUSY = of(Reason.OVERLOADED, "too many requests are in flight", 20);
-  static final Refusal OUT_OF_TIME = of(Reason.OVERLOADED, "batches are taking too long", 20);
-  static final Refusal WAITED_TOO_LONG = of(Reason.OVERLOADED, "reads are queueing up", 20);
-  static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
+  static final Refusal OUT_OF_TIME = notReached("batches are taking too long", 20);
+  static final Refusal WAITED_TOO_LONG = notReached("reads are queueing up", 20);
+  static final Refusal REPLY_FULL = notReached("the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);
 
@@ -34,6 +34,10 @@ final class Refusals {
         .toBuilder()
         .setHorizon(horizon)
         .build();
+  }
+
+  private static Refusal notReached(String why, int retryAfterMillis) {
+    return of(Reason.OVERLOADED, why, retryAfterMillis).toBuilder().setNotReached(true).build();
   }
 
   private static Refusal of(Reason reason, String message, int retryAfterMillis) {

@@ -9,10 +9,13 @@ import io.refloat.shard.model.FileRef;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.SharedStorage;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import net.jpountz.lz4.LZ4Exception;
 
 /** A sorted file, as far as a shard refers to it. Any number of threads may read. */
 public final class SortedFile {
+  private static final int LARGEST_PREFETCH_BYTES = 128 << 10;
+
   private final FileRef ref;
   private final FileReader reader;
   private final BlockCache cache;
@@ -88,6 +91,15 @@ public final class SortedFile {
     var cells = new ReadAhead(reader);
     return new FileCursor(
         this, index -> cached(index, new ReadAhead(reader)), block -> cached(block, cells));
+  }
+
+  /** Brings the block at {@code key} into the cache, unless a large value makes it too costly. */
+  public void prefetch(StoredCell key) {
+    Function<Extent, byte[]> alone = extent -> cached(extent, new ReadAhead(reader));
+    Function<Extent, byte[]> ifSmall =
+        block ->
+            block.length() <= LARGEST_PREFETCH_BYTES ? alone.apply(block) : FileCursor.EMPTY_BLOCK;
+    new FileCursor(this, alone, ifSmall).seek(key);
   }
 
   /** A cursor for reading everything once, which leaves the cache to others. */
