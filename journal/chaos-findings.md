@@ -116,3 +116,16 @@ request backed off *outside* the lane for up to a second, while new ones walked 
 without a turn (`Prefetcher`). More turns would have been simpler, but a turn is what bounds the memory of large replies;
 a prefetch holds one small block. A request that the server did not reach goes straight back into its lane, and the lane
 halves its calls, so the queue forms in the client, in order (`ReadBacklogTest`, `LaneTest`).
+
+## 8. A power cut made two sound catalog disks look damaged
+
+**Seen** at `946233b`, seed 185705589: after a loss of the whole cluster the catalog never came back, and said that most
+members had an empty or damaged disk. One had been wiped. The other two had suffered only the power cut.
+
+**Cause.** Both had been in the minority of a partition, and held five entries that a new leader overruled. Ratis cuts such
+entries off and renames the file to its new last index, but does not sync the cut. The power cut kept the name and brought
+the entries back, and our own check took a file that was longer than its name for damaged. It stopped rather than guess,
+so nothing was lost, but it needed a human.
+
+**Fix.** The name is believed, and the file is cut again (`DamagedFilesTest`). It took some three hours of chaos to line up
+a partition, a wiped disk and a power cut within half a minute.

@@ -47,7 +47,8 @@ record LogFile(Path path, long firstIndex, long lastIndex) {
   }
 
   /**
-   * The entries. An open file is cut back to those that verify, and is durable afterwards.
+   * The entries. The file is cut back to those that verify and that its name allows, and is durable
+   * afterwards.
    *
    * @param onlyTornTails whether to fail, rather than cut, if whole entries follow the damage
    */
@@ -58,7 +59,10 @@ record LogFile(Path path, long firstIndex, long lastIndex) {
         bytes.length >= header && SegmentedRaftLogFormat.matchHeader(bytes, 0, header) == header;
     var entries = new ArrayList<LogEntryProto>();
     int end = header;
-    for (ByteBuffer entry; headed && (entry = entryAt(bytes, end)) != null; ) {
+    // Ratis cuts off overruled entries and renames the file, but a power cut may undo the first.
+    long named = isOpen() ? Long.MAX_VALUE : lastIndex - firstIndex + 1;
+    for (ByteBuffer entry;
+        headed && entries.size() < named && (entry = entryAt(bytes, end)) != null; ) {
       end = entry.limit() + Integer.BYTES;
       entries.add(LogEntryProto.parseFrom(entry));
       if (entries.getLast().getIndex() != firstIndex + entries.size() - 1) {

@@ -76,6 +76,18 @@ class DamagedFilesTest {
   }
 
   @Test
+  void overruledEntriesThatAPowerCutBroughtBackAreCutOffAgain() throws IOException {
+    RaftFolder folder = restore();
+    long lastIndex = folder.recover(true).last().index();
+    LogFile open = LogFile.at(folder.file(nameOf(RaftFolder::isOpenLog))).orElseThrow();
+    Path renamed = folder.file("log_" + open.firstIndex() + "-" + (lastIndex - 1));
+    long bytes = Files.size(Files.move(open.path(), renamed));
+
+    assertThat(folder.recover(true).last().index()).isEqualTo(lastIndex - 1);
+    assertThat(Files.size(renamed)).isLessThan(bytes);
+  }
+
+  @Test
   void damageAnywhereInAClosedLogFileIsAClearError() throws IOException {
     RaftFolder folder = restore();
     String closed = nameOf(name -> RaftFolder.isLog(name) && !RaftFolder.isOpenLog(name));
