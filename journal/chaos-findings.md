@@ -129,3 +129,16 @@ so nothing was lost, but it needed a human.
 
 **Fix.** The name is believed, and the file is cut again (`DamagedFilesTest`). It took some three hours of chaos to line up
 a partition, a wiped disk and a power cut within half a minute.
+
+## 9. A shard that kept moving never finished a compaction, and stopped taking writes
+
+**Seen** at `9bfd9ec`, seed 709274954: with no fault in force, a write had no answer for 70 s. For two minutes one server
+after another said "the shard has too many files until it is compacted". No compaction had failed.
+
+**Cause**, from reading, since a cancelled compaction is not logged. Each move, split or merge cancels the shard's
+compaction and adds a file. A shard that was behind merged its *oldest* twelve files, which are the largest. Once that took
+longer than the gap between operations, it never ended, and at 64 files writes are refused. The files probably slowed the
+reads of finding 7 too.
+
+**Fix.** A shard that is behind merges the neighbours that remove the most files for their bytes (`CompactionTest`, in
+which only short compactions may end). Making a close wait for the compaction was not tried: it would lengthen every move.

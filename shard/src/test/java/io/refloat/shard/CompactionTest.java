@@ -77,6 +77,28 @@ class CompactionTest {
     assertThat(shard.read("r")).isEmpty();
   }
 
+  @Test
+  void filesDoNotPileUpThoughNoLongCompactionEverEnds() throws InterruptedException {
+    for (int large = 0; large < 2; large++) {
+      for (int row = 0; row < 5_000; row++) {
+        shard.write("row" + row, bulk("f:" + large, 100, 10_000L * large + row));
+      }
+      shard.flush();
+    }
+
+    for (int round = 0; round < 80; round++) {
+      flush("r", put("f:a", "small"));
+      var looks = new AtomicInteger();
+      try {
+        shard.shard().compact(() -> looks.incrementAndGet() > 10);
+      } catch (CancellationException moved) {
+        assertThat(looks).hasValue(11);
+      }
+    }
+
+    assertThat(shard.shard().usage().files()).isLessThan(14);
+  }
+
   /** After a merge, the files chosen by age need not be an unbroken stretch of any one row. */
   @Test
   void versionsAreNotCountedPastATombstoneThatIsLeftOut() throws InterruptedException {

@@ -33,11 +33,32 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
     for (int from = 0; from + FEWEST_INPUTS <= byAge.size(); from++) {
       newerBytes -= sizes[from];
       if (sizes[from] <= newerBytes) {
-        List<SortedFile> inputs = byAge.subList(from, Math.min(byAge.size(), from + MOST_INPUTS));
+        boolean behind = byAge.size() - from > MOST_INPUTS;
+        List<SortedFile> inputs =
+            behind ? cheapest(byAge, sizes) : byAge.subList(from, byAge.size());
         return new CompactionPlan(inputs, Reach.of(inputs, files));
       }
     }
     return null;
+  }
+
+  /**
+   * The neighbours whose merge removes the most files for its bytes. A shard that is behind may be
+   * one that is moved, split or lost too often for a long compaction ever to end.
+   */
+  private static List<SortedFile> cheapest(List<SortedFile> byAge, long[] sizes) {
+    List<SortedFile> best = List.of();
+    long leastPerFile = Long.MAX_VALUE;
+    for (int count = MOST_INPUTS; count >= FEWEST_INPUTS; count--) {
+      for (int from = 0; from + count <= sizes.length; from++) {
+        long perFile = Arrays.stream(sizes, from, from + count).sum() / (count - 1);
+        if (perFile < leastPerFile) {
+          leastPerFile = perFile;
+          best = byAge.subList(from, from + count);
+        }
+      }
+    }
+    return best;
   }
 
   /** A file with no cells must not pass for the oldest, or it would drag all the others in. */
