@@ -142,3 +142,14 @@ reads of finding 7 too.
 
 **Fix.** A shard that is behind merges the neighbours that remove the most files for their bytes (`CompactionTest`, in
 which only short compactions may end). Making a close wait for the compaction was not tried: it would lengthen every move.
+
+## 10. Two catalog members never got over a full disk
+
+**Seen** at `95724ab`, seed 1573560405: one member was cut off, two others had had a full disk for 2.4 s, and the catalog
+committed nothing for 70 s, until the cut was healed.
+
+**Cause.** The disks filled just as Ratis began a new file of its log. After any other failed write it closes the log, which
+we notice. After this one it leaves the log open and fails every later entry, so both members looked sound and followed
+nobody. A trial of 115 full disks an hour earlier had not hit that moment.
+
+**Fix.** Ratis tells the state machine of each entry that it fails, and the member then rejoins (`CatalogGroupTest`).

@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.storage.StorageException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -112,6 +117,38 @@ class CatalogGroupTest {
       catalog.create("after");
       assertThat(catalog.names()).containsExactly("after", "before");
     }
+  }
+
+  /** As on a full disk: links that lead nowhere stand where its next file of log will be. */
+  @Test
+  void aMemberThatCouldNotBeginAFileOfLogFollowsAgain() throws IOException {
+    try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(100)).startAll()) {
+      catalog.create("before");
+      Address member = catalog.membersOtherThan(catalog.leader()).getFirst();
+      Path files = new RaftFolder(catalog.diskOf(member).resolve("raft-1")).files();
+      for (int index = 20; index < 200; index++) {
+        Files.createSymbolicLink(files.resolve("log_inprogress_" + index), root.resolve("no/such"));
+      }
+
+      createMany(catalog, "enough-to-fill-a-file", 150);
+      catalog.create("after");
+
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(() -> mentions(catalog.diskOf(member), "after"));
+    }
+  }
+
+  private static boolean mentions(Path folder, String name) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(name)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   @Test

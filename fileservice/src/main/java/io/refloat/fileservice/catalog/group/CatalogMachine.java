@@ -50,6 +50,7 @@ final class CatalogMachine extends BaseStateMachine {
   private volatile @Nullable SnapshotFile snapshot;
   private volatile @Nullable Thread writer;
   private volatile boolean closed;
+  private volatile @Nullable Throwable logFailure;
 
   /** Loads the disk's snapshot, which takes seconds if it is large. */
   CatalogMachine(
@@ -108,6 +109,17 @@ final class CatalogMachine extends BaseStateMachine {
             .setIndex(index)
             .setConfigurationEntry(members)
             .build();
+  }
+
+  /** When it cannot begin a file, Ratis leaves its log open and fails every later entry. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    logFailure = cause;
+  }
+
+  /** Why the log will take no more entries, if that is so. */
+  @Nullable Throwable logFailure() {
+    return logFailure;
   }
 
   @Override

@@ -86,7 +86,7 @@ final class Replica implements AutoCloseable {
 
   /** Fails once Ratis has stopped, or its log can no longer be trusted. */
   void requireSound() throws IOException {
-    Exception cause = failure.get();
+    Throwable cause = failure.get() != null ? failure.get() : machine.logFailure();
     if (cause != null) {
       throw new IOException("the log has failed: " + cause, cause);
     }
