@@ -125,7 +125,8 @@ class CatalogGroupTest {
     try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(100)).startAll()) {
       catalog.create("before");
       Address member = catalog.membersOtherThan(catalog.leader()).getFirst();
-      Path files = new RaftFolder(catalog.diskOf(member).resolve("raft-1")).files();
+      catalog.awaitJoined(member);
+      Path files = raftFolderOn(catalog.diskOf(member)).files();
       for (int index = 20; index < 200; index++) {
         Files.createSymbolicLink(files.resolve("log_inprogress_" + index), root.resolve("no/such"));
       }
@@ -137,6 +138,12 @@ class CatalogGroupTest {
           .atMost(PATIENCE)
           .ignoreExceptions()
           .until(() -> mentions(catalog.diskOf(member), "after"));
+    }
+  }
+
+  private static RaftFolder raftFolderOn(Path disk) throws IOException {
+    try (var folders = Files.newDirectoryStream(disk, "raft-*")) {
+      return new RaftFolder(folders.iterator().next());
     }
   }
 
