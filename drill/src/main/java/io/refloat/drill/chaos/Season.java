@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /** One storm after another, each on a cluster that has become whole and repaired its copies. */
@@ -66,7 +67,7 @@ final class Season {
       run.step("scanning the table");
       load.scanAll();
       restartEverything();
-    } catch (IllegalStateException e) {
+    } catch (IllegalStateException | CompletionException e) {
       // The record may show more.
       run.violations().add("the cluster did not become whole", e);
     }
