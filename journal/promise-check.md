@@ -1,9 +1,11 @@
 # The independent check of the promises
 
-Made after the round's last fixes, by a reviewer who wrote none of the product. **It failed.** All six runs broke a promise
+**The last commit checked is `42d088a`, and [it passed](#the-closing-check)**, after three others had failed. The earlier checks come first.
+
+The first was made by a reviewer who wrote none of the product. **It failed.** All six runs broke a promise
 about time, from two bugs. None showed a lost write, a doubled one or a wrong answer. The aim was two hours of faults; a run
 stops at its first violation, so there were 48 minutes. [After the fixes](#again-at-4b32e7e), two runs of three passed,
-and the other found a third bug. No build has yet had two clean hours.
+and the other found a third bug.
 
 ## The runs, at `da7b58b`
 
@@ -117,7 +119,7 @@ A second independent review read these changes. It did not run the planted bugs 
 | `6fb675d`, `--replace-after=8s` | **Weaker**, so the doubt above was right. A held fault may cost 60 s, so service that needed repair would have passed, and failed as shipped. Since `57a9089` odd seeds keep the shipped minute; a soak needs both kinds |
 | `980cd63`, a product fix | Sound. Only a local failure has an `IOException` as its cause, so a peer's bug is still reported as one. The cause is kept, so the call still counts as perhaps sent, and tokens make the retry safe. Its test checks the mapping on a status made by hand, not that gRPC gives that status |
 
-The closing check read four more. It ran none of their tests by itself.
+The closing check read five more. It ran none of their tests by itself.
 
 | change | verdict |
 |---|---|
@@ -125,3 +127,63 @@ The closing check read four more. It ran none of their tests by itself.
 | `57a9089`, odd seeds wait the shipped minute | As strict: no check, limit or draw changed, and even seeds are as they were. An odd seed seldom has a node away for long enough to have its copies replaced, so a soak needs both |
 | `1114233`, an exit on a full disk | Stricter: it only removes an excuse |
 | `155b8c1`, no verdict after a signal | As strict: a drill that nobody stops is judged as before, and a stopped one exits with the signal's code and never says `ok`. Violations seen before the signal are left out of its result, so a stopped run must not be counted |
+| `7ea6bf9`, instruments for the blackout | As strict. Chaos, the simulation and the history's checks are untouched, and the load sends the same traffic. `rack-loss` keeps its 60 s and gains two checks: an orphan that answers before detection, and a first read of each. Its workload did change: `small` is now Zipf, and the probe is rehearsed, so its figures cannot be set beside older ones |
+
+## The closing check
+
+By another reviewer who wrote none of the product or its fault tests. Each fix began it again, on fresh seeds:
+
+- five of `REFLOAT_JAVA_OPTS=-Xmx1g ./refloat drill chaos --minutes 24 --json --seed N` side by side, three odd seeds and two even;
+- beside them, at the lowest priority, twenty of `./refloat drill simulation --seed B --seeds 500 --json`, ten at a time;
+- a run on [separate machines](promise-separate-machines.md#three-new-timetables).
+
+No seed was run twice. The failing seeds were not tried on the fixes: a seed does not fix the timing, so the regression tests say more.
+
+| commit | mean load average (32 cores) | chaos | simulation, from seed B | separate machines |
+|---|---|---|---|---|
+| `946233b` | 152 | **3 of 5 failed** | 1042609296: 5,000 passed, the rest stopped | passed |
+| `56c90d9` | up to 230 | stopped after 4 to 6 minutes | 906439787: stopped | stopped |
+| `9bfd9ec` | 170 | **1 of 5 failed** | 910457339: 5,000 passed, the rest stopped | passed |
+| `95724ab` | 139 | **1 failed**, 4 stopped after 14 minutes | 1484301400: 5,000 passed, the rest stopped | passed |
+| **`42d088a`** | 127 | **all 5 passed** | 425119856: **10,000 passed** | **passed** |
+
+Runs were stopped only because their commit was known to have a bug and its fix was ready. They have no verdict.
+The findings are in [chaos-findings.md](chaos-findings.md). The longest wait is for the last shard at the end of a storm.
+
+| commit | seed | faults | operations completed, rolled back | acknowledged writes | longest wait | result |
+|---|---|---|---|---|---|---|
+| `946233b` | 1989827571 | 326 | 2,232, 939 | 865,042 | 51.3 s | passed |
+| | 116461866 | 257 | 1,940, 793 | 777,052 | over 70 s | **failed** at 1,290 s: finding 7, reads |
+| | 985324885 | 356 | 1,973, 798 | 866,294 | 43.1 s | passed |
+| | 1376214012 | 111 | 459, 171 | 313,898 | 65.0 s | **failed** at 523 s: finding 7 |
+| | 185705589 | 310 | 1,778, 676 | 808,622 | for good | **failed** at 1,440 s: finding 8, the catalog never came back |
+| `56c90d9` | 716373669, 1912418166, 514644259, 501049760, 1860118915 | 257 | | | 57.9 s | stopped |
+| `9bfd9ec` | 565591911 | 348 | 2,084, 793 | 868,804 | 39.8 s | passed |
+| | 709274954 | | | | 51.5 s | **failed** at 1,208 s, a write waited 70 s: finding 9, compaction |
+| | 1808015193 | 331 | 2,389, 906 | 875,974 | 46.2 s | passed |
+| | 525822932 | 344 | 2,442, 929 | 869,036 | 32.4 s | passed |
+| | 1410441537 | 341 | 2,475, 965 | 875,591 | 34.1 s | passed |
+| `95724ab` | 1573560405 | 185 | 1,149, 423 | 403,996 | over 70 s | **failed** at 661 s: finding 10, a full disk |
+| | 1291353943, 1908834512, 153690354, 1096885565 | 1,075 | | | 23.2 s | stopped |
+| **`42d088a`** | 803745993 | 507 | 5,390, 2,002 | 902,974 | 23.4 s | passed |
+| | 201916762 | 500 | 5,742, 2,064 | 901,987 | 21.4 s | passed |
+| | 293760441 | 512 | 4,976, 1,762 | 891,030 | 17.0 s | passed |
+| | 452624640 | 541 | 5,501, 2,015 | 892,854 | 18.8 s | passed |
+| | 692263811 | 505 | 5,919, 2,027 | 893,014 | 19.6 s | passed |
+| | all five | 2,565 | 27,528, 9,870 | 4,481,859 | | |
+
+At `42d088a` there were 968 kills, 318 pauses, and 105 to 108 of each of the twelve other kinds. 747 struck during a recovery, 793
+during a takeover and 1,609 during an operation. Power cuts took back 12,000 unsynced writes. The simulation had 213,993 faults,
+972,509 operations and 47 million acknowledged writes.
+
+### What it does not show
+
+- Every failure was about time or coming back, and none printed a lost write or a wrong answer. But two could not have shown all:
+  seed 185705589 had no table left to scan, and seed 709274954 had **no check of its history at all**, because a probe's row that
+  cannot be written ends the drill there. That is a weakness of the drill, and is not fixed.
+- Findings 8, 9 and 10 each failed just one run of all these, so two clean hours can well miss another like them. Finding 10 had
+  left its mark in the logs of most runs, without failing them.
+- For 2,366 of the 7,200 s the faults left too little to serve with, and outages were excused.
+- The machine was less busy for the last two commits, so not all of the fall in the longest wait need be the fixes'.
+- The [known limits on time](../docs/promises.md#the-fault-model) are not aimed at. Nor are the 30 s restart, the stuck lock or
+  recovery at scale, which have drills of their own.

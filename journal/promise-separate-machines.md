@@ -30,3 +30,29 @@ drill is told of no fault, so it excuses no outage. The faults came from outside
 
 We did not work out which fault gave each longest outage. The three runs cost 11 core-hours. The same timetable each
 time is a weakness: the handshake bug was in the first two commits, and only random faults found it.
+
+## Three new timetables
+
+The [closing check](promise-check.md#the-closing-check) used the same machines and load, `--for 630s`, and new timetables.
+Machines 0 to 2 have a coordinator. "Cut off" leaves the client's links whole, and "silent" cuts those too. A power loss
+drops unsynced writes, and after one of all machines they were started again within 7 s.
+
+| | first | second | third |
+|---|---|---|---|
+| clocks | 2 back 26 h, 4 ahead 3 h; 0 ahead 26 h in a takeover, and later back | 1 ahead 49 h, 3 back 5 h; 0 back 30 h in a partition | 0 ahead 30 h and 2 back 50 h as 2 is lost; 4 back 2 h |
+| partitions | 25 s: 2 and 3, with both leaders, cut off for 30 s. 70 s: 0 hears nothing for 25 s. 110 s: 0 and 1 against 3 and 4, with 2 reaching all, for 75 s | 60 s: 0 cut off for 25 s. 135 s: 1 and 2 silent for 70 s. 225 s: no other rack hears 0 for 25 s. 265 s: 8% loss, reordering, doubling and delay on 2 for 30 s | 90 s: 0 and 3 cut off for 15 s, then at once 1 and 4. 185 s: 1 and 3 against 2 and 4, with 0 reaching all, for 80 s. 285 s: no other rack hears 1 for 25 s |
+| a machine paused for 90 s | | 25 s: 4 | 330 s: 3 |
+| one rack silent, with no power | 205 s: 1, for 80 s | 275 s: 3, for 35 s | 20 s: 2, for 40 s |
+| a machine destroyed, until an empty one starts | 390 to 490 s: 2 | 380 to 510 s: 1 | 380 to 480 s: 0 |
+| all lose power | 310 s; 533 s, 3 s after 3 did | 395 s, with 1 still missing; 550 s | 124 s; 526 s, 6 s after 4 did |
+
+| commit | timetable | seed | acknowledged writes | operations completed, rolled back | longest outage | violations |
+|---|---|---|---|---|---|---|
+| `946233b` | first | 2101932192 | 2,073,829 | 4,722, 1,414 | 20.9 s | none |
+| `56c90d9` | second | 1975551881 | | | | stopped after 2 minutes for a newer commit: no verdict |
+| `9bfd9ec` | second | 163768781 | 2,062,521 | 4,270, 1,345 | 29.1 s | none |
+| `95724ab` | third | 1043532629 | 2,061,148 | 3,490, 1,202 | 32.6 s | none |
+| **`42d088a`** | third | 342728674 | 2,056,871 | 3,672, 1,267 | 27.9 s | none |
+
+These cost 20.3 core-hours. Again we did not work out which fault gave each longest outage. Chaos on one machine found four bugs
+in commits that passed here: a dozen faults in ten minutes, and no full disk, say less than its hundreds.
