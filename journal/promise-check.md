@@ -119,7 +119,7 @@ A second independent review read these changes. It did not run the planted bugs 
 | `6fb675d`, `--replace-after=8s` | **Weaker**, so the doubt above was right. A held fault may cost 60 s, so service that needed repair would have passed, and failed as shipped. Since `57a9089` odd seeds keep the shipped minute; a soak needs both kinds |
 | `980cd63`, a product fix | Sound. Only a local failure has an `IOException` as its cause, so a peer's bug is still reported as one. The cause is kept, so the call still counts as perhaps sent, and tokens make the retry safe. Its test checks the mapping on a status made by hand, not that gRPC gives that status |
 
-The closing check read five more. It ran none of their tests by itself.
+The closing check read seven more. It ran none of their tests by itself.
 
 | change | verdict |
 |---|---|
@@ -128,6 +128,8 @@ The closing check read five more. It ran none of their tests by itself.
 | `1114233`, an exit on a full disk | Stricter: it only removes an excuse |
 | `155b8c1`, no verdict after a signal | As strict: a drill that nobody stops is judged as before, and a stopped one exits with the signal's code and never says `ok`. Violations seen before the signal are left out of its result, so a stopped run must not be counted |
 | `7ea6bf9`, instruments for the blackout | As strict. Chaos, the simulation and the history's checks are untouched, and the load sends the same traffic. `rack-loss` keeps its 60 s and gains two checks: an orphan that answers before detection, and a first read of each. Its workload did change: `small` is now Zipf, and the probe is rehearsed, so its figures cannot be set beside older ones |
+| `0219c67`, a probe's row that cannot be written | Stricter: it is still a violation, and the history is now checked too. Made after the commit that was checked |
+| `26a8031`, the folder of a member that cannot begin a file | As strict: the same fault and assertion, once the member has joined. Also made after that commit |
 
 ## The closing check
 
@@ -180,7 +182,7 @@ during a takeover and 1,609 during an operation. Power cuts took back 12,000 uns
 
 - Every failure was about time or coming back, and none printed a lost write or a wrong answer. But two could not have shown all:
   seed 185705589 had no table left to scan, and seed 709274954 had **no check of its history at all**, because a probe's row that
-  cannot be written ends the drill there. That is a weakness of the drill, and is not fixed.
+  could not be written ended the drill there. `0219c67` has since mended that.
 - Findings 8, 9 and 10 each failed just one run of all these, so two clean hours can well miss another like them. Finding 10 had
   left its mark in the logs of most runs, without failing them.
 - For 2,366 of the 7,200 s the faults left too little to serve with, and outages were excused.
