@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a log holds for good: the entries from {@code first} up to but not including {@code end}.
@@ -12,6 +13,37 @@ public record FencedLog(long first, long end, List<Span> spans) {
     spans = List.copyOf(spans);
   }
 
-  /** At least one entry, from {@code first} up to {@code end}, taking about {@code bytes}. */
-  public record Span(long first, long end, long bytes) {}
+  /**
+   * At least one entry, from {@code first} up to {@code end}, taking about {@code bytes}.
+   *
+   * @param locator where they lay at the time. Copies move, so it is left out of equality
+   */
+  public record Span(long first, long end, long bytes, Locator locator) {
+    public Span(long first, long end, long bytes) {
+      this(first, end, bytes, Locator.NONE);
+    }
+
+    /** Those of its entries from {@code from} up to {@code to}, which must be at least one. */
+    public Span part(long from, long to) {
+      if (from < first || from >= to || to > end) {
+        throw new IllegalArgumentException(
+            "entries %d to %d are no part of %d to %d".formatted(from, to, first, end));
+      }
+      double share = (double) (to - from) / (end - first);
+      return new Span(from, to, (long) Math.ceil(share * bytes), locator);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Span that
+          && first == that.first
+          && end == that.end
+          && bytes == that.bytes;
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(first, end, bytes);
+    }
+  }
 }

@@ -10,8 +10,10 @@ public interface FileWriter extends AutoCloseable {
   /**
    * Makes the file durable and visible, whole. Fails with {@code ALREADY_EXISTS} if another took
    * the name first.
+   *
+   * @return a locator for {@link SharedStorage#openFile(StoragePath, Locator)}
    */
-  void commit();
+  Locator commit();
 
   /** Discards the file, unless it was committed. */
   @Override

@@ -26,6 +26,6 @@ public interface LogReader extends AutoCloseable {
   /** Nothing new yet. */
   record Idle() implements Next {}
 
-  /** The log is fenced, and all of it has been read. */
+  /** The log is fenced, and all of it, or of the span asked for, has been read. */
   record End() implements Next {}
 }

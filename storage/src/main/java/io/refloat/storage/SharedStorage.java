@@ -17,6 +17,13 @@ public interface SharedStorage extends AutoCloseable {
   FileReader openFile(StoragePath path);
 
   /**
+   * Opens the very file for which {@code locator} was issued, and looks its name up only if the
+   * copies have moved. Once that file is deleted it is {@code NOT_FOUND}, here or from the reader,
+   * though its bytes may still be read for a while. A later file of the same name is never read.
+   */
+  FileReader openFile(StoragePath path, Locator locator);
+
+  /**
    * Creates an empty log and returns its only writer ever. Fails with {@code ALREADY_EXISTS} if the
    * name is taken, as it is by a log that was fenced before it was created.
    */
@@ -27,6 +34,12 @@ public interface SharedStorage extends AutoCloseable {
    * trimmed entry {@code TRIMMED}, here or from the reader: never the end of the log.
    */
   LogReader readLog(StoragePath path, long from);
+
+  /**
+   * Reads a span of a fenced log, or a {@linkplain FencedLog.Span#part part} of one, and then ends.
+   * No other entries are fetched. The span's locator works as a file's does.
+   */
+  LogReader readSpan(StoragePath path, FencedLog.Span span);
 
   /**
    * Ends a log for good. Once this returns, no append that is not in the result is ever

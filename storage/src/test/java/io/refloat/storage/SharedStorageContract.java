@@ -13,8 +13,10 @@ import static org.awaitility.Awaitility.await;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -24,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -116,6 +119,60 @@ public abstract class SharedStorageContract {
   }
 
   @Test
+  void aLocatorOpensItsFileOnAnyClient() {
+    Locator committed = Locator.fromBytes(put(path, "first").toBytes());
+    for (Locator locator : List.of(committed, storage.openFile(path).locator(), Locator.NONE)) {
+      assertThat(textOf(other.openFile(path, locator))).isEqualTo("first");
+    }
+    assertThat(textOf(other.openFile(named("empty"), put(named("empty"), "")))).isEmpty();
+  }
+
+  @Test
+  void aLocatorThatIsDamagedOrForAnotherNameIsIgnored() {
+    byte[] sound = put(path, "mine").toBytes();
+    Locator foreign = put(named("other"), "theirs");
+    assertThat(textOf(other.openFile(path, foreign))).isEqualTo("mine");
+    assertFails(NOT_FOUND, () -> other.openFile(named("absent"), foreign));
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= 4;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
+        assertThat(textOf(other.openFile(path, Locator.fromBytes(damaged)))).isEqualTo("mine");
+      }
+    }
+  }
+
+  @Test
+  void aLocatorNeverLeadsToALaterFileOfItsName() {
+    Locator old = put(path, "first");
+    storage.delete(path);
+    put(path, "later");
+    assertYieldsUntilGone("first", () -> textOf(other.openFile(path, old)));
+  }
+
+  @Test
+  void aSpanNeverLeadsToALaterLogOfItsName() {
+    FencedLog.Span old = fencedLogOf(0, 1).spans().getFirst();
+    storage.delete(path);
+    fencedLogOf(7, 8);
+    assertYieldsUntilGone(entries(0, 1), () -> read(old));
+  }
+
+  @Test
+  void anyPartOfASpanReadsBackWithOrWithoutItsLocator() {
+    var random = new Random(4);
+    for (FencedLog.Span span : fencedLogOf(0, 1_500).spans()) {
+      assertThat(read(span)).isEqualTo(entries(span.first(), span.end()));
+      for (int i = 0; i < 10; i++) {
+        long from = random.nextLong(span.first(), span.end());
+        long to = random.nextLong(from, span.end()) + 1;
+        assertThat(read(span.part(from, to))).isEqualTo(entries(from, to));
+        assertThat(read(new FencedLog.Span(from, to, 0))).isEqualTo(entries(from, to));
+      }
+    }
+  }
+
+  @Test
   void aListingComesInOrderAndInPages() {
     List.of("b/2", "a", "b/1", "c", "b/10").forEach(name -> put(named(name), name));
     storage.createLog(named("b/3")).close();
@@ -155,7 +212,7 @@ public abstract class SharedStorageContract {
       assertThat(writer.append(new byte[0]).join()).isEqualTo(2);
     }
     other.fenceLog(path);
-    assertThat(readToEnd(other, 0).stream().map(ByteBuffer::wrap))
+    assertThat(readToEnd(other, 0))
         .containsExactly(ByteBuffer.allocate(0), ByteBuffer.wrap(largest), ByteBuffer.allocate(0));
   }
 
@@ -304,11 +361,37 @@ public abstract class SharedStorageContract {
     return new StoragePath(folder + name);
   }
 
-  private void put(StoragePath to, String text) {
+  private Locator put(StoragePath to, String text) {
     try (FileWriter writer = storage.createFile(to)) {
       writer.write(UTF_8.encode(text));
-      writer.commit();
+      return writer.commit();
     }
+  }
+
+  private static String textOf(FileReader file) {
+    return UTF_8.decode(file.read(0, (int) file.length())).toString();
+  }
+
+  private FencedLog fencedLogOf(long from, long end) {
+    try (LogWriter writer = storage.createLog(path)) {
+      LongStream.range(from, end - 1).forEach(i -> writer.append(entry(i)));
+      writer.append(entry(end - 1)).join();
+    }
+    return storage.fenceLog(path);
+  }
+
+  private List<ByteBuffer> read(FencedLog.Span span) {
+    return readToEnd(other.readSpan(path, span), span.first());
+  }
+
+  private static List<ByteBuffer> entries(long from, long end) {
+    return LongStream.range(from, end).mapToObj(i -> ByteBuffer.wrap(entry(i))).toList();
+  }
+
+  private static <T> void assertYieldsUntilGone(T expected, Supplier<T> read) {
+    ThrowingCallable check = () -> assertThat(read.get()).isEqualTo(expected);
+    Throwable first = await().atMost(PATIENCE).until(() -> catchThrowable(check), Objects::nonNull);
+    assertThat(first).hasFieldOrPropertyWithValue("reason", NOT_FOUND);
   }
 
   private static byte[] entry(long number) {
@@ -325,16 +408,19 @@ public abstract class SharedStorageContract {
   }
 
   private void assertHolds(SharedStorage client, long from, long end) {
-    assertThat(readToEnd(client, from).stream().map(ByteBuffer::wrap).toList())
-        .isEqualTo(LongStream.range(from, end).mapToObj(i -> ByteBuffer.wrap(entry(i))).toList());
+    assertThat(readToEnd(client, from)).isEqualTo(entries(from, end));
   }
 
-  private List<byte[]> readToEnd(SharedStorage client, long from) {
-    var entries = new ArrayList<byte[]>();
-    try (LogReader reader = client.readLog(path, from)) {
+  private List<ByteBuffer> readToEnd(SharedStorage client, long from) {
+    return readToEnd(client.readLog(path, from), from);
+  }
+
+  private static List<ByteBuffer> readToEnd(LogReader reader, long from) {
+    var entries = new ArrayList<ByteBuffer>();
+    try (reader) {
       while (nextNews(reader) instanceof LogReader.Entries found) {
         assertThat(found.first()).isEqualTo(from + entries.size());
-        entries.addAll(found.entries());
+        found.entries().forEach(entry -> entries.add(ByteBuffer.wrap(entry)));
       }
     }
     return entries;

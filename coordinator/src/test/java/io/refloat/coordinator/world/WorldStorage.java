@@ -4,6 +4,7 @@ import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
+import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
@@ -71,6 +72,16 @@ public final class WorldStorage implements SharedStorage {
   @Override
   public FileReader openFile(StoragePath path) {
     return own.openFile(path);
+  }
+
+  @Override
+  public FileReader openFile(StoragePath path, Locator locator) {
+    return own.openFile(path, locator);
+  }
+
+  @Override
+  public LogReader readSpan(StoragePath path, FencedLog.Span span) {
+    return own.readSpan(path, span);
   }
 
   @Override

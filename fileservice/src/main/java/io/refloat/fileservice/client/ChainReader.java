@@ -9,7 +9,6 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
-import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,18 +37,22 @@ final class ChainReader implements LogReader {
   private final Names names;
   private final Retries retries;
   private final Follower follower;
+  private final long end;
   private SegmentChain chain;
   private @Nullable SegmentCursor cursor;
   private long position;
   private int catalogFailures;
 
-  ChainReader(NodeDirectory nodes, Names names, Retries retries, StoragePath path, long from) {
+  /** Reads from {@code from} up to {@code end}, or to the log's end if that comes first. */
+  ChainReader(
+      NodeDirectory nodes, Names names, Retries retries, SegmentChain chain, long from, long end) {
     this.environment = nodes.environment();
     this.nodes = nodes;
     this.names = names;
     this.retries = retries;
     this.follower = new Follower(nodes);
-    this.chain = new SegmentChain(path, names.log(path));
+    this.chain = chain;
+    this.end = end;
     this.position = from;
     checkNotTrimmed();
   }
@@ -66,7 +69,7 @@ final class ChainReader implements LogReader {
   }
 
   private Next next(long startNanos, Duration wait) {
-    while (true) {
+    while (position < end) {
       if (cursor != null && cursor.hasMore()) {
         List<byte[]> entries = unread(read(cursor));
         if (!entries.isEmpty()) {
@@ -85,6 +88,7 @@ final class ChainReader implements LogReader {
         }
       }
     }
+    return new End();
   }
 
   private List<byte[]> unread(Frames frames) {
@@ -151,7 +155,7 @@ final class ChainReader implements LogReader {
     if (cursor != null && cursor.segment().getId().equals(segment.getId())) {
       cursor.update(segment, safe);
     } else {
-      cursor = new SegmentCursor(nodes, segment, safe);
+      cursor = new SegmentCursor(nodes, segment, safe, position, end);
     }
   }
 

@@ -10,6 +10,7 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
+import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
@@ -63,7 +64,13 @@ public final class FileService implements SharedStorage {
 
   @Override
   public FileReader openFile(StoragePath path) {
-    return new ReplicatedFileReader(nodes, names, retries, path);
+    return openFile(path, Locator.NONE);
+  }
+
+  @Override
+  public FileReader openFile(StoragePath path, Locator locator) {
+    Segment file = Locators.file(path, locator).orElseGet(() -> names.file(path));
+    return new ReplicatedFileReader(nodes, names, retries, path, file);
   }
 
   @Override
@@ -81,7 +88,15 @@ public final class FileService implements SharedStorage {
     if (from < 0) {
       throw new IllegalArgumentException("entries are numbered from 0, not " + from);
     }
-    return new ChainReader(nodes, names, retries, path, from);
+    var chain = new SegmentChain(path, names.log(path));
+    return new ChainReader(nodes, names, retries, chain, from, Long.MAX_VALUE);
+  }
+
+  @Override
+  public LogReader readSpan(StoragePath path, FencedLog.Span span) {
+    var chain =
+        new SegmentChain(path, Locators.log(path, span.locator()).orElseGet(() -> names.log(path)));
+    return new ChainReader(nodes, names, retries, chain, span.first(), span.end());
   }
 
   @Override

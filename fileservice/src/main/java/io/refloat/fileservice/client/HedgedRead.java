@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.grpc.Status;
 import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CopiesGrpc;
@@ -39,9 +40,13 @@ final class HedgedRead {
   private int copiesNotKnownBad;
 
   /**
-   * Frames from {@code offset} up to at most {@code limit}, the first of which has a known number.
+   * Frames between {@code offset}, where the one numbered {@code firstNumber} begins, and {@code
+   * limit}. Those wanted are numbered from {@code from} up to {@code end}.
    */
-  record Part(long offset, long limit, long firstNumber) {}
+  record Part(long offset, long limit, long firstNumber, long from, long end) {}
+
+  /** At least one frame, beginning no later than the first that was wanted. */
+  record Found(long offset, Frames frames) {}
 
   HedgedRead(NodeDirectory nodes, Segment segment, Part part) {
     this.nodes = nodes;
@@ -52,15 +57,15 @@ final class HedgedRead {
     askNext();
   }
 
-  /** At least one frame. Fails with {@code CORRUPT} only if every copy is missing or damaged. */
-  Frames await() {
+  /** Fails with {@code CORRUPT} only if every copy is missing or damaged. */
+  Found await() {
     Duration hedge = nodes.readPace().hedgeAfter(Math.min(part.limit - part.offset, MAX_BYTES));
     while (!answers.isExhausted()) {
       Optional<Answer<Node, ReadReply>> answer = answers.next(unasked.isEmpty() ? TIMEOUT : hedge);
-      Optional<Frames> frames = answer.flatMap(this::verify);
-      if (frames.isPresent()) {
+      Optional<Found> found = answer.flatMap(this::verify);
+      if (found.isPresent()) {
         calls.forEach(call -> call.cancel(false));
-        return frames.get();
+        return found.get();
       }
       if (answer.isEmpty()) {
         answers.awaited().forEach(nodes.slowReaders()::add);
@@ -105,7 +110,9 @@ final class HedgedRead {
             .setSegment(segment.toProto())
             .setOffset(part.offset)
             .setLimit(part.limit)
-            .setMaxBytes(MAX_BYTES);
+            .setMaxBytes(MAX_BYTES)
+            .setSkipBelow(part.from > part.firstNumber ? part.from : 0)
+            .setStopAt(part.end);
     long start = nodes.environment().nanos();
     CompletableFuture<ReadReply> call =
         nodes.call(node, CopiesGrpc.getReadMethod(), request.build(), TIMEOUT);
@@ -114,14 +121,17 @@ final class HedgedRead {
     answers.expect(node, call);
   }
 
-  private Optional<Frames> verify(Answer<Node, ReadReply> answer) {
+  private Optional<Found> verify(Answer<Node, ReadReply> answer) {
     ReadReply reply = answer.reply();
     Status status = Status.DATA_LOSS.withDescription("the frames do not verify");
     if (reply != null) {
-      Frames frames =
-          Frames.validPrefix(segment, part.firstNumber, reply.getFrames().asReadOnlyByteBuffer());
-      if (!frames.range().isEmpty() && frames.range().length() <= part.limit - part.offset) {
-        return Optional.of(frames);
+      long first = reply.getSkipped() == 0 ? part.firstNumber : Frames.ANY_NUMBER;
+      var found =
+          new Found(
+              part.offset + reply.getSkipped(),
+              Frames.validPrefix(segment, first, reply.getFrames().asReadOnlyByteBuffer()));
+      if (isWanted(found)) {
+        return Optional.of(found);
       }
     } else {
       status = Status.fromThrowable(answer.failure());
@@ -133,5 +143,14 @@ final class HedgedRead {
       nodes.slowReaders().add(answer.from());
     }
     return Optional.empty();
+  }
+
+  private boolean isWanted(Found found) {
+    FrameRange range = found.frames.range();
+    return !range.isEmpty()
+        && range.first() >= part.firstNumber
+        && range.first() <= part.from
+        && range.end() <= part.end
+        && range.length() <= part.limit - found.offset;
   }
 }

@@ -5,6 +5,7 @@ import static io.refloat.fileservice.client.ReplicatedFileWriter.BLOCK_BYTES;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FileReader;
+import io.refloat.storage.Locator;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
@@ -22,12 +23,13 @@ final class ReplicatedFileReader implements FileReader {
   private final long length;
   private volatile Segment file;
 
-  ReplicatedFileReader(NodeDirectory nodes, Names names, Retries retries, StoragePath path) {
+  ReplicatedFileReader(
+      NodeDirectory nodes, Names names, Retries retries, StoragePath path, Segment file) {
     this.nodes = nodes;
     this.names = names;
     this.retries = retries;
     this.path = path;
-    this.file = names.file(path);
+    this.file = file;
     this.length = file.getSealed().getLength() - file.getSealed().getEnd() * Frames.HEADER_BYTES;
   }
 
@@ -37,15 +39,19 @@ final class ReplicatedFileReader implements FileReader {
   }
 
   @Override
+  public Locator locator() {
+    return Locators.ofFile(path, file);
+  }
+
+  @Override
   public ByteBuffer read(long offset, int count) {
     Objects.checkFromIndexSize(offset, count, length);
     var result = ByteBuffer.allocate(count);
-    long limit =
-        Math.min(
-            Math.ceilDiv(offset + count, BLOCK_BYTES) * FRAME_BYTES, file.getSealed().getLength());
+    long endBlock = Math.ceilDiv(offset + count, BLOCK_BYTES);
+    long limit = Math.min(endBlock * FRAME_BYTES, file.getSealed().getLength());
     while (result.hasRemaining()) {
       long block = (offset + result.position()) / BLOCK_BYTES;
-      var part = new HedgedRead.Part(block * FRAME_BYTES, limit, block);
+      var part = new HedgedRead.Part(block * FRAME_BYTES, limit, block, block, endBlock);
       for (ByteBuffer payload : retries.call(() -> read(part)).payloads()) {
         int skip = (int) ((offset + result.position()) % BLOCK_BYTES);
         result.put(payload.slice(skip, Math.min(payload.remaining() - skip, result.remaining())));
@@ -57,7 +63,7 @@ final class ReplicatedFileReader implements FileReader {
   private Frames read(HedgedRead.Part part) {
     Segment known = file;
     try {
-      return new HedgedRead(nodes, known, part).await();
+      return new HedgedRead(nodes, known, part).await().frames();
     } catch (StorageException e) {
       Segment now = names.file(path);
       if (!now.getId().equals(known.getId())) {

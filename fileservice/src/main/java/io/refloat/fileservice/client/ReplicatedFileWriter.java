@@ -5,6 +5,7 @@ import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FileWriter;
+import io.refloat.storage.Locator;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
@@ -73,7 +74,7 @@ final class ReplicatedFileWriter implements FileWriter {
   }
 
   @Override
-  public void commit() {
+  public Locator commit() {
     checkOpen();
     try {
       Segment file =
@@ -82,6 +83,7 @@ final class ReplicatedFileWriter implements FileWriter {
               : finish();
       mayBeCommitted = true;
       names.commitFile(path, file);
+      return Locators.ofFile(path, file);
     } catch (StorageException e) {
       mayBeCommitted &= e.reason() != Reason.ALREADY_EXISTS;
       throw e;

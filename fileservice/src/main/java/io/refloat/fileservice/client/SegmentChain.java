@@ -17,6 +17,11 @@ import java.util.Optional;
  * numbers, never by when they were registered; where two overlap they hold the same entries.
  */
 record SegmentChain(StoragePath path, Log log) {
+  private static final Comparator<FrameRange> IN_ORDER =
+      Comparator.comparingLong(FrameRange::first)
+          .thenComparingLong(FrameRange::end)
+          .thenComparingLong(FrameRange::length);
+
   LogRef ref() {
     return new LogRef(path, log.getId());
   }
@@ -41,24 +46,21 @@ record SegmentChain(StoragePath path, Log log) {
    * What a final chain holds. A gap cannot come of any fault in the model, and is {@code CORRUPT}.
    */
   FencedLog toFencedLog() {
-    List<FrameRange> ranges =
-        log.getSegmentsList().stream()
-            .map(SegmentChain::framesOf)
-            .sorted(
-                Comparator.comparingLong(FrameRange::first)
-                    .thenComparingLong(FrameRange::end)
-                    .thenComparingLong(FrameRange::length))
-            .toList();
+    var segments = new ArrayList<>(log.getSegmentsList());
+    segments.sort(Comparator.comparing(SegmentChain::framesOf, IN_ORDER));
     var spans = new ArrayList<FencedLog.Span>();
     long end = log.getFirst();
-    for (FrameRange range : ranges) {
+    for (Segment segment : segments) {
+      FrameRange range = framesOf(segment);
       if (range.first() > end) {
         throw new StorageException(
             Reason.CORRUPT, ref() + " lacks the entries from " + end + " to " + range.first());
       }
       if (range.end() > end) {
-        double share = (double) (range.end() - end) / (range.end() - range.first());
-        spans.add(new FencedLog.Span(end, range.end(), (long) Math.ceil(share * range.length())));
+        var whole =
+            new FencedLog.Span(
+                range.first(), range.end(), range.length(), Locators.ofSpan(path, log, segment));
+        spans.add(whole.part(end, range.end()));
         end = range.end();
       }
     }

@@ -5,18 +5,25 @@ import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Segment;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one segment from its start, as far as is known to be safe, and one read ahead. */
+/** Reads some entries of one segment, as far as is known to be safe, and one read ahead. */
 final class SegmentCursor {
   private final NodeDirectory nodes;
+  private final long from;
+  private final long end;
   private Segment segment;
   private FrameRange safe;
-  private FrameRange read = FrameRange.EMPTY;
+  private long offset;
+  private long number;
   private @Nullable HedgedRead ahead;
 
-  SegmentCursor(NodeDirectory nodes, Segment segment, FrameRange safe) {
+  /** It may yield entries below {@code from}, but none from {@code end} on. */
+  SegmentCursor(NodeDirectory nodes, Segment segment, FrameRange safe, long from, long end) {
     this.nodes = nodes;
     this.segment = segment;
     this.safe = safe;
+    this.from = from;
+    this.end = end;
+    this.number = safe.first();
   }
 
   Segment segment() {
@@ -24,7 +31,7 @@ final class SegmentCursor {
   }
 
   boolean hasMore() {
-    return read.length() < safe.length();
+    return number < Math.min(safe.end(), end);
   }
 
   /** Takes in that the same segment has grown, been sealed or been repaired. */
@@ -37,17 +44,20 @@ final class SegmentCursor {
   Frames next() {
     HedgedRead pending = ahead != null ? ahead : startRead();
     ahead = null;
-    Frames frames = pending.await();
-    read = read.plus(frames.range());
+    HedgedRead.Found found = pending.await();
+    offset = found.offset() + found.frames().range().length();
+    number = found.frames().range().end();
     if (hasMore()) {
       ahead = startRead();
     }
-    return frames;
+    return found.frames();
   }
 
   private HedgedRead startRead() {
-    long number = read.isEmpty() ? safe.first() : read.end();
     return new HedgedRead(
-        nodes, segment, new HedgedRead.Part(read.length(), safe.length(), number));
+        nodes,
+        segment,
+        new HedgedRead.Part(
+            offset, safe.length(), number, Math.max(number, from), Math.min(safe.end(), end)));
   }
 }

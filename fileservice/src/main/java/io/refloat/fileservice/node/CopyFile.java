@@ -13,6 +13,7 @@ final class CopyFile implements AutoCloseable {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
 
+  private static final int SEEK_WINDOW_BYTES = 32 << 10;
   private static final int SECTOR_BYTES = 512;
 
   private final Disk disk;
@@ -53,6 +54,33 @@ final class CopyFile implements AutoCloseable {
       bytes = bytesAt(offset, firstSize);
     }
     return Frames.validPrefix(segment, firstNumber, bytes);
+  }
+
+  /**
+   * Where the frame numbered {@code wanted} begins; or an earlier one, if the headers from {@code
+   * offset} on do not lead there before {@code limit}. Only headers are read, and none is verified.
+   */
+  long seek(long offset, long limit, long wanted) throws IOException {
+    long end = Math.min(limit, size());
+    long found = offset;
+    long expected = Frames.ANY_NUMBER;
+    ByteBuffer window = ByteBuffer.allocate(SEEK_WINDOW_BYTES).limit(0);
+    long windowAt = offset;
+    for (long at = offset; at < end; ) {
+      if (at + Frames.HEADER_BYTES > windowAt + window.limit()) {
+        fill(window.clear(), at);
+        windowAt = at;
+      }
+      int size = Frames.sizeAt(window, (int) (at - windowAt));
+      long number = size == 0 ? -1 : Frames.numberAt(window, (int) (at - windowAt));
+      if (number < 0 || number > wanted || (expected != Frames.ANY_NUMBER && number != expected)) {
+        break;
+      }
+      found = at;
+      expected = number + 1;
+      at += size;
+    }
+    return found;
   }
 
   /**
@@ -99,9 +127,13 @@ final class CopyFile implements AutoCloseable {
   }
 
   private ByteBuffer bytesAt(long offset, int length) throws IOException {
-    var bytes = ByteBuffer.allocate(length);
+    return fill(ByteBuffer.allocate(length), offset);
+  }
+
+  /** Reads up to the buffer's limit, and lowers that if the file ends first. */
+  private ByteBuffer fill(ByteBuffer bytes, long offset) throws IOException {
     int at = 0;
-    while (at < length) {
+    while (at < bytes.limit()) {
       int read = disk.read(channel, transferAt(bytes, at), offset + at);
       if (read < 0) {
         break;

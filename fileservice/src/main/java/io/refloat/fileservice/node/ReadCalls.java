@@ -69,22 +69,28 @@ final class ReadCalls implements ServerCalls.UnaryMethod<ReadRequest, ReadReply>
     if (over.isDone() || unsentBytes.get() > MAX_UNSENT_BYTES) {
       throw Refusals.unavailable("too many replies are waiting to be sent");
     }
-    Frames frames = read(SegmentId.of(request.getSegment()), request);
-    long size = frames.range().length();
+    ReadReply reply = read(SegmentId.of(request.getSegment()), request);
+    long size = reply.getFrames().size();
     unsentBytes.addAndGet(size);
     over.thenRun(() -> unsentBytes.addAndGet(-size));
-    return ReadReply.newBuilder()
-        .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
-        .build();
+    return reply;
   }
 
-  private Frames read(SegmentId segment, ReadRequest request) throws IOException {
+  private ReadReply read(SegmentId segment, ReadRequest request) throws IOException {
     int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_REPLY_BYTES);
     try (CopyFile file = folder.open(segment)) {
+      long offset =
+          request.getSkipBelow() == 0
+              ? request.getOffset()
+              : file.seek(request.getOffset(), request.getLimit(), request.getSkipBelow());
       Frames frames =
-          file.read(request.getOffset(), request.getLimit(), maxBytes, Frames.ANY_NUMBER);
+          file.read(offset, request.getLimit(), maxBytes, Frames.ANY_NUMBER)
+              .below(request.getStopAt() == 0 ? Long.MAX_VALUE : request.getStopAt());
       if (!frames.range().isEmpty()) {
-        return frames;
+        return ReadReply.newBuilder()
+            .setFrames(UnsafeByteOperations.unsafeWrap(frames.bytes()))
+            .setSkipped(offset - request.getOffset())
+            .build();
       }
     } catch (IOException e) {
       scrubber.suspect(segment);

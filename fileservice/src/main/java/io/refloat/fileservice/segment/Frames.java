@@ -83,6 +83,24 @@ public final class Frames {
     return length < 0 || length > LogWriter.MAX_ENTRY_BYTES ? 0 : HEADER_BYTES + length;
   }
 
+  /** The number that the frame at {@code at} claims. Its header must be there. */
+  public static long numberAt(ByteBuffer untrusted, int at) {
+    return untrusted.getLong(at + NUMBER_AT);
+  }
+
+  /** Those of these frames whose number is below {@code end}, but at least the first. */
+  public Frames below(long end) {
+    if (range.isEmpty() || range.end() <= end) {
+      return this;
+    }
+    long kept = Math.max(end, range.first() + 1);
+    int at = 0;
+    for (long number = range.first(); number < kept; number++) {
+      at += sizeAt(bytes, at);
+    }
+    return new Frames(bytes.slice(0, at), new FrameRange(at, range.first(), kept));
+  }
+
   public FrameRange range() {
     return range;
   }

@@ -1,6 +1,7 @@
 package io.refloat.storage.memory;
 
 import io.refloat.storage.FencedLog;
+import io.refloat.storage.Locator;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
@@ -14,13 +15,16 @@ import java.util.TreeMap;
 final class Contents {
   private final NavigableMap<String, Stored> byName = new TreeMap<>();
   private final Map<String, Long> generations = new HashMap<>();
+  private long made;
 
-  synchronized void addFile(StoragePath path, byte[] bytes) {
-    add(path, new StoredFile(path, bytes));
+  synchronized Locator addFile(StoragePath path, byte[] bytes) {
+    var file = new StoredFile(path, made++, bytes);
+    add(path, file);
+    return file.locator();
   }
 
   synchronized StoredLog createLog(StoragePath path) {
-    var log = new StoredLog(path);
+    var log = new StoredLog(path, made++);
     add(path, log);
     return log;
   }

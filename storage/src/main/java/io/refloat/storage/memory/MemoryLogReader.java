@@ -11,14 +11,17 @@ final class MemoryLogReader implements LogReader {
   private final Environment environment;
   private final StoredLog log;
   private final Signal grown;
+  private final long end;
   private long position;
 
-  MemoryLogReader(MemoryStorage client, Environment environment, StoredLog log, long from) {
+  MemoryLogReader(
+      MemoryStorage client, Environment environment, StoredLog log, long from, long end) {
     this.client = client;
     this.environment = environment;
     this.log = log;
     this.grown = new Signal(environment);
     this.position = from;
+    this.end = end;
   }
 
   @Override
@@ -26,7 +29,7 @@ final class MemoryLogReader implements LogReader {
     long start = environment.nanos();
     while (true) {
       Next next =
-          client.carryOut(Faults.Call.READ_LOG, log.name(), () -> log.read(position, grown));
+          client.carryOut(Faults.Call.READ_LOG, log.name(), () -> log.read(position, end, grown));
       if (next instanceof Entries found) {
         position += found.entries().size();
       }

@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
+import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
@@ -72,6 +73,13 @@ public final class MemoryStorage implements SharedStorage {
   }
 
   @Override
+  public FileReader openFile(StoragePath path, Locator locator) {
+    return locator.contentFor(path).isEmpty()
+        ? openFile(path)
+        : new Reader(path, located(path, locator, contents.file(path)));
+  }
+
+  @Override
   public LogWriter createLog(StoragePath path) {
     StoredLog log = carryOut(Call.CREATE_LOG, path.name(), () -> contents.createLog(path));
     return MemoryLogWriter.start(this, environment, log);
@@ -80,7 +88,16 @@ public final class MemoryStorage implements SharedStorage {
   @Override
   public LogReader readLog(StoragePath path, long from) {
     StoredLog log = carryOut(Call.READ_LOG, path.name(), () -> contents.log(path));
-    return new MemoryLogReader(this, environment, log, from);
+    return new MemoryLogReader(this, environment, log, from, Long.MAX_VALUE);
+  }
+
+  @Override
+  public LogReader readSpan(StoragePath path, FencedLog.Span span) {
+    StoredLog log =
+        span.locator().contentFor(path).isEmpty()
+            ? carryOut(Call.READ_LOG, path.name(), () -> contents.log(path))
+            : located(path, span.locator(), contents.log(path));
+    return new MemoryLogReader(this, environment, log, span.first(), span.end());
   }
 
   @Override
@@ -146,6 +163,13 @@ public final class MemoryStorage implements SharedStorage {
     return new StorageException(StorageException.Reason.UNAVAILABLE, "interrupted", cause);
   }
 
+  private static <T extends Stored> T located(StoragePath path, Locator locator, T found) {
+    if (!found.locator().equals(locator)) {
+      throw new StorageException(StorageException.Reason.NOT_FOUND, path + " has been deleted");
+    }
+    return found;
+  }
+
   private void travel(Duration time) throws InterruptedException {
     if (time.isPositive()) {
       environment.sleep(time);
@@ -178,10 +202,11 @@ public final class MemoryStorage implements SharedStorage {
     }
 
     @Override
-    public void commit() {
+    public Locator commit() {
       requireOpen();
       ended = true;
-      perform(Call.COMMIT_FILE, path.name(), () -> contents.addFile(path, written.toByteArray()));
+      return carryOut(
+          Call.COMMIT_FILE, path.name(), () -> contents.addFile(path, written.toByteArray()));
     }
 
     @Override
@@ -210,6 +235,11 @@ public final class MemoryStorage implements SharedStorage {
     @Override
     public long length() {
       return length;
+    }
+
+    @Override
+    public Locator locator() {
+      return file.locator();
     }
 
     @Override

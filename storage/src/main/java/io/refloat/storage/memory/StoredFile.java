@@ -1,5 +1,6 @@
 package io.refloat.storage.memory;
 
+import io.refloat.storage.Locator;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.util.function.UnaryOperator;
@@ -8,11 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** A committed file. */
 final class StoredFile implements Stored {
   private final StoragePath path;
+  private final Locator locator;
   private byte @Nullable [] bytes;
 
-  StoredFile(StoragePath path, byte[] bytes) {
+  StoredFile(StoragePath path, long serial, byte[] bytes) {
     this.path = path;
+    this.locator = Stored.locatorOf(path, serial);
     this.bytes = bytes;
+  }
+
+  @Override
+  public Locator locator() {
+    return locator;
   }
 
   synchronized byte[] bytes() {

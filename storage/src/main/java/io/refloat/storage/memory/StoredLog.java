@@ -2,6 +2,7 @@ package io.refloat.storage.memory;
 
 import io.refloat.environment.Signal;
 import io.refloat.storage.FencedLog;
+import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -17,14 +18,21 @@ final class StoredLog implements Stored {
   private static final int ENTRIES_PER_SPAN = 64;
 
   private final StoragePath path;
+  private final Locator locator;
   private final List<byte[]> entries = new ArrayList<>();
   private final Set<Signal> followers = new LinkedHashSet<>();
   private long first;
   private boolean fenced;
   private boolean deleted;
 
-  StoredLog(StoragePath path) {
+  StoredLog(StoragePath path, long serial) {
     this.path = path;
+    this.locator = Stored.locatorOf(path, serial);
+  }
+
+  @Override
+  public Locator locator() {
+    return locator;
   }
 
   String name() {
@@ -48,17 +56,18 @@ final class StoredLog implements Stored {
   }
 
   /** If there is nothing new, {@code follower} is raised when there is. */
-  synchronized LogReader.Next read(long from, Signal follower) {
+  synchronized LogReader.Next read(long from, long to, Signal follower) {
     if (deleted) {
       throw new StorageException(Reason.NOT_FOUND, path + " has been deleted");
     }
     if (from < first) {
       throw new StorageException(Reason.TRIMMED, path + " begins at " + first + ", not " + from);
     }
-    if (from < end()) {
-      return new LogReader.Entries(from, spanFrom(from).stream().map(byte[]::clone).toList());
+    if (from < Math.min(end(), to)) {
+      return new LogReader.Entries(
+          from, spanFrom(from).stream().limit(to - from).map(byte[]::clone).toList());
     }
-    if (fenced) {
+    if (fenced || from >= to) {
       return new LogReader.End();
     }
     followers.add(follower);
@@ -72,7 +81,7 @@ final class StoredLog implements Stored {
     for (long from = first; from < end(); from += ENTRIES_PER_SPAN) {
       List<byte[]> span = spanFrom(from);
       long bytes = span.stream().mapToLong(entry -> entry.length).sum();
-      spans.add(new FencedLog.Span(from, from + span.size(), bytes));
+      spans.add(new FencedLog.Span(from, from + span.size(), bytes, locator));
     }
     return new FencedLog(first, end(), spans);
   }
