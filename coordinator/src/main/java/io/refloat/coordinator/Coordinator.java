@@ -123,6 +123,10 @@ public final class Coordinator implements AutoCloseable {
     add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
     add(routes, MembershipGrpc.getHeartbeatMethod(), (to, ask) -> to.membership.heartbeat(ask));
     add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
+    add(
+        routes,
+        MembershipGrpc.getRecordManifestMethod(),
+        (to, ask) -> to.membership.recordManifest(ask));
     return routes;
   }
 

@@ -1,5 +1,7 @@
 package io.refloat.protocol;
 
+import java.util.List;
+
 /**
  * Where servers put things on shared storage. Each name says who may still report the file, which
  * is how the coordinator knows when one that it has never heard of is garbage.
@@ -8,6 +10,11 @@ public final class StorageLayout {
   public static final String SERVER_LOGS = "logs/";
   public static final String SORTED_FILES = "sorted/";
   public static final String SPLIT_OUTPUTS = "split/";
+  public static final String AHEAD_FILES = "ahead/";
+
+  /** Every folder above. */
+  public static final List<String> FOLDERS =
+      List.of(SERVER_LOGS, SPLIT_OUTPUTS, SORTED_FILES, AHEAD_FILES);
 
   /** A counter that is never raised, and is read only to see whether storage answers. */
   public static final String PROBED_COUNTER = "probe";
@@ -22,6 +29,15 @@ public final class StorageLayout {
   /** A file that can be reported only while {@code epoch} is some shard's current epoch. */
   public static String sortedFile(long epoch, long number) {
     return SORTED_FILES + epoch + "/" + number;
+  }
+
+  /** A file that can be reported only while its server lives and has reported no later one. */
+  public static String aheadFile(long incarnation, long number) {
+    return aheadFolder(incarnation) + number;
+  }
+
+  public static String aheadFolder(long incarnation) {
+    return AHEAD_FILES + incarnation + "/";
   }
 
   /** A file that can be reported only while {@code deadIncarnation} is being recovered. */

@@ -21,6 +21,8 @@ import io.refloat.protocol.control.JoinReply;
 import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.RecordManifestReply;
+import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardLoad;
 import java.time.Duration;
 import java.util.HashMap;
@@ -151,6 +153,13 @@ public final class MembershipService {
       loads.report(server, rates);
     }
     return true;
+  }
+
+  public CompletableFuture<RecordManifestReply> recordManifest(RecordManifestRequest request) {
+    ManifestReport report = ManifestReport.of(request);
+    return engine.transact(
+        transaction ->
+            RecordManifestReply.newBuilder().setRecorded(report.record(transaction)).build());
   }
 
   public CompletableFuture<RecordFilesReply> recordFiles(RecordFilesRequest request) {

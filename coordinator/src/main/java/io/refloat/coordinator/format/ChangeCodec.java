@@ -44,6 +44,7 @@ final class ChangeCodec implements Codec<Change> {
       case 24 -> new Change.LogPartSplit(in.server(), in.part());
       case 25 -> new Change.LogSplit(in.server(), in.number());
       case 26 -> new Change.RecoveryEnded(in.server(), in.number());
+      case 30 -> new Change.ManifestRecorded(in.server(), in.place(), in.list(Decoder::number));
       case 40 -> new Change.TableAdded(in.text(), in.list(Decoder::family), in.list(Decoder::key));
       case 41 -> new Change.TablePublished(in.table());
       case 42 ->
@@ -67,6 +68,8 @@ final class ChangeCodec implements Codec<Change> {
       case Change.ServerJoined(var name, var rack, var address, long token, var lease) ->
           out.number(20).text(name).text(rack).text(address.toString()).number(token).millis(lease);
       case Change.ServerReady(var server) -> out.number(21).server(server);
+      case Change.ManifestRecorded(var server, var place, var dropped) ->
+          out.number(30).server(server).place(place).list(dropped, Encoder::number);
       case Change.ServerDied(var server, var cause, long micros) ->
           out.number(22).server(server).text(cause).number(micros);
       case Change.LogFenced(var server, long micros) ->

@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.KeyRange;
+import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.SplitPart;
@@ -128,6 +129,14 @@ final class Decoder {
       case 5 -> new Goal.Discarded();
       default -> throw unknown("goal", tag);
     };
+  }
+
+  Manifest.Place place() {
+    try {
+      return new Manifest.Place(number(), in.readBytes(), number(), integer(), number());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   SplitPart part() {

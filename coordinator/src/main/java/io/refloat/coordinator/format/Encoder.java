@@ -5,6 +5,7 @@ import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.KeyRange;
+import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.SplitPart;
@@ -114,6 +115,11 @@ final class Encoder {
                 .number(piece.offset())
                 .number(piece.bytes())
                 .number(piece.edits()));
+  }
+
+  Encoder place(Manifest.Place place) {
+    number(place.file()).write(() -> out.writeBytesNoTag(place.locator()));
+    return number(place.offset()).number(place.bytes()).number(place.tailEntry());
   }
 
   private void all(Consumer<Encoder> writing) {

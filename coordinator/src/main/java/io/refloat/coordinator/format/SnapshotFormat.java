@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.Counters;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.LogPiece;
+import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Schema;
 import io.refloat.coordinator.state.Server;
@@ -23,7 +24,7 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final List<Phase> PHASES =
       List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
   private static final List<Server.Stage> SERVER_STAGES =
@@ -53,7 +54,8 @@ final class SnapshotFormat {
         .list(
             new TreeMap<>(image.sharedFiles()).entrySet(),
             (_, file) -> out.text(file.getKey()).number(file.getValue()))
-        .list(image.garbage(), Encoder::text);
+        .list(image.garbage(), Encoder::text)
+        .list(image.manifests(), SnapshotFormat::writeManifest);
   }
 
   static Image read(Decoder in) {
@@ -69,7 +71,12 @@ final class SnapshotFormat {
         in.list(SnapshotFormat::readShard),
         in.list(_ -> Map.entry(in.text(), in.integer())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        in.list(Decoder::text));
+        in.list(Decoder::text),
+        in.list(_ -> new Manifest(in.server(), in.place(), in.list(Decoder::number))));
+  }
+
+  private static void writeManifest(Encoder out, Manifest manifest) {
+    out.server(manifest.server()).place(manifest.place()).list(manifest.files(), Encoder::number);
   }
 
   private static void writeServer(Encoder out, Server server) {

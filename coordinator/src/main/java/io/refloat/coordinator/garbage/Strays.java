@@ -2,10 +2,13 @@ package io.refloat.coordinator.garbage;
 
 import io.refloat.coordinator.state.Counters;
 import io.refloat.coordinator.state.Image;
+import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.protocol.StorageLayout;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -18,10 +21,15 @@ public final class Strays {
   private final Set<String> named;
   private final Set<Long> currentEpochs = new HashSet<>();
   private final Set<Long> neededLogs = new HashSet<>();
+  private final Map<String, Long> latestAheadByFolder = new HashMap<>();
 
   public Strays(Image image) {
     counters = image.counters();
     named = image.namedFiles();
+    for (Manifest manifest : image.manifests()) {
+      latestAheadByFolder.put(
+          StorageLayout.aheadFolder(manifest.server().value()), manifest.place().file());
+    }
     for (Shard shard : image.shards()) {
       if (shard.assignment().hasLivingOwner()) {
         currentEpochs.add(shard.epoch().value());
@@ -39,7 +47,16 @@ public final class Strays {
     return !named.contains(path)
         && (isPast(path, StorageLayout.SORTED_FILES, counters.epoch(), currentEpochs)
             || isPast(path, StorageLayout.SPLIT_OUTPUTS, counters.incarnation(), neededLogs)
+            || isPast(path, StorageLayout.AHEAD_FILES, counters.incarnation(), neededLogs)
+            || isOvertaken(path)
             || isPast(path, StorageLayout.SERVER_LOGS, counters.incarnation(), neededLogs));
+  }
+
+  /** Whether it was split ahead by a server that has since had a later file recorded. */
+  private boolean isOvertaken(String path) {
+    String folder = path.substring(0, path.lastIndexOf('/') + 1);
+    Long latest = latestAheadByFolder.get(folder);
+    return latest != null && isPast(path, folder, latest, Set.of());
   }
 
   /** Whether the path is in the folder, under a number that has been given out and is over. */

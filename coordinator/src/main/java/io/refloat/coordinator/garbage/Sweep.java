@@ -24,8 +24,6 @@ public final class Sweep {
   private static final Duration INTERVAL = Duration.ofMinutes(5);
   private static final int PAGE = 4096;
   private static final int MOST_PER_SWEEP = 100_000;
-  private static final List<String> FOLDERS =
-      List.of(StorageLayout.SERVER_LOGS, StorageLayout.SPLIT_OUTPUTS, StorageLayout.SORTED_FILES);
 
   private final Term term;
 
@@ -46,7 +44,7 @@ public final class Sweep {
 
   private List<String> find(Strays strays) {
     var found = new ArrayList<String>();
-    for (String folder : FOLDERS) {
+    for (String folder : StorageLayout.FOLDERS) {
       List<StoragePath> page = term.storage().list(folder, "", PAGE);
       while (!page.isEmpty() && found.size() < MOST_PER_SWEEP) {
         page.stream().map(StoragePath::name).filter(strays::contains).forEach(found::add);

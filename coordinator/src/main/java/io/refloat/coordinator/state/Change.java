@@ -24,6 +24,10 @@ public sealed interface Change {
   /** It has created its log, and may be given shards. */
   record ServerReady(Incarnation server) implements OfServer {}
 
+  /** It has split more of its log ahead, and no longer needs the files that it has dropped. */
+  record ManifestRecorded(Incarnation server, Manifest.Place place, List<Long> dropped)
+      implements OfServer {}
+
   /** Orphans all of its shards, and ends their epochs. */
   record ServerDied(Incarnation server, String cause, long micros) implements OfServer {}
 

@@ -26,6 +26,7 @@ public final class ClusterState {
   private final Map<Incarnation, Set<ShardId>> shardsByServer = new HashMap<>();
   private final Servers servers = new Servers();
   private final Files files = new Files();
+  private final Manifests manifests = new Manifests(files);
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
@@ -47,6 +48,7 @@ public final class ClusterState {
     image.tables().forEach(head -> add(new Table(head)));
     image.shards().forEach(this::index);
     image.shardsByVersion().forEach(shard -> table(shard.table()).markNewest(shard.id()));
+    image.manifests().forEach(manifests::put);
     image.sharedFiles().forEach(files::add);
     image.garbage().forEach(files::condemn);
   }
@@ -80,7 +82,8 @@ public final class ClusterState {
         tables().stream().map(Table::head).toList(),
         new ArrayList<>(shards.values()),
         new HashMap<>(files.shared()),
-        List.copyOf(files.garbage()));
+        List.copyOf(files.garbage()),
+        manifests.all());
   }
 
   public Counters counters() {
@@ -89,6 +92,10 @@ public final class ClusterState {
 
   public Servers servers() {
     return servers;
+  }
+
+  public Manifests manifests() {
+    return manifests;
   }
 
   public Files files() {

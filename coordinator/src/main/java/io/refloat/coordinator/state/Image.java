@@ -20,7 +20,8 @@ public record Image(
     List<Table.Head> tables,
     List<Shard> shards,
     Map<String, Integer> sharedFiles,
-    List<String> garbage) {
+    List<String> garbage,
+    List<Manifest> manifests) {
 
   /** Table by table, and within each from the oldest change to the newest. */
   public List<Shard> shardsByVersion() {
@@ -49,6 +50,7 @@ public record Image(
           .filter(part -> !part.pieces().isEmpty())
           .forEach(part -> named.add(part.output()));
     }
+    manifests.forEach(manifest -> manifest.paths().forEach(named::add));
     return named;
   }
 }

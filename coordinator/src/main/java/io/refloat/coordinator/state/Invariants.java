@@ -34,6 +34,7 @@ public final class Invariants {
     check.epochsAreUnique();
     image.shards().forEach(check::hasOwnerOrRecovery);
     check.referencesAreCounted();
+    image.manifests().forEach(check::isNeeded);
     return check.violations;
   }
 
@@ -114,6 +115,15 @@ public final class Invariants {
           "%s waits for a recovery that does not know of it",
           shard.id());
     }
+  }
+
+  private void isNeeded(Manifest manifest) {
+    Server server = servers.get(manifest.server());
+    Recovery recovery = recoveries.get(manifest.server());
+    expect(
+        (server != null && !server.isDead()) || (recovery != null && recovery.needsLog()),
+        "the manifest of %s is kept, though its log is not",
+        manifest.server());
   }
 
   private void referencesAreCounted() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.refloat.coordinator.state.Change.LogFenced;
 import io.refloat.coordinator.state.Change.LogPartSplit;
 import io.refloat.coordinator.state.Change.LogSplit;
+import io.refloat.coordinator.state.Change.ManifestRecorded;
 import io.refloat.coordinator.state.Change.RecoveryEnded;
 import io.refloat.coordinator.state.Change.ServerDied;
 import io.refloat.coordinator.state.Change.ServerJoined;
@@ -20,6 +21,7 @@ record ServerChanges(ClusterState state) {
     switch (change) {
       case ServerJoined joined -> join(joined);
       case ServerReady(var server) -> put(state.servers().get(server).in(Server.Stage.LIVE));
+      case ManifestRecorded recorded -> state.manifests().record(recorded);
       case ServerDied died -> die(died);
       case LogFenced(var server, long micros) -> put(recoveryOf(server).fenced(micros));
       case LogPartSplit(var server, var part) -> put(recoveryOf(server).with(part));
@@ -81,6 +83,7 @@ record ServerChanges(ClusterState state) {
       state.update(shard.with(contents).with(shard.assignment().recovered()));
     }
     state.files().condemn(StorageLayout.serverLog(recovery.incarnation().value()));
+    state.manifests().release(recovery.incarnation());
     put(recovery.split(micros));
   }
 

@@ -87,7 +87,8 @@ class ClusterStateTest {
             image.tables(),
             shards,
             image.sharedFiles(),
-            image.garbage());
+            image.garbage(),
+            image.manifests());
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }
 

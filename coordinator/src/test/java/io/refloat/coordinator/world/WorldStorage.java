@@ -11,7 +11,6 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Shared storage as a coordinator sees it: the servers' files are the world's, and its own real.
@@ -59,9 +58,7 @@ public final class WorldStorage implements SharedStorage {
   }
 
   private static boolean isServers(String name) {
-    return Stream.of(
-            StorageLayout.SERVER_LOGS, StorageLayout.SORTED_FILES, StorageLayout.SPLIT_OUTPUTS)
-        .anyMatch(name::startsWith);
+    return StorageLayout.FOLDERS.stream().anyMatch(name::startsWith);
   }
 
   @Override

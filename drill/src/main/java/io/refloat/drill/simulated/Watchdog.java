@@ -123,9 +123,7 @@ final class Watchdog {
 
   private Set<String> stored() {
     var names = new TreeSet<String>();
-    for (String folder :
-        List.of(
-            StorageLayout.SERVER_LOGS, StorageLayout.SORTED_FILES, StorageLayout.SPLIT_OUTPUTS)) {
+    for (String folder : StorageLayout.FOLDERS) {
       store.storage.list(folder, "", Integer.MAX_VALUE).stream()
           .map(StoragePath::name)
           .forEach(names::add);
