@@ -73,17 +73,29 @@ final class ScriptedCluster {
 
   /** Publishes one shard, which replaces whatever it overlaps. */
   void assign(long shard, String start, String end, Server owner) {
-    news.setVersion(news.getVersion() + 1);
-    news.addShards(
+    assign(shard, start, end, owner, ShardLocation.State.OPEN);
+  }
+
+  void assign(long shard, String start, String end, Server owner, ShardLocation.State state) {
+    publish(
         ShardLocation.newBuilder()
             .setShardId(shard)
             .setRange(
                 KeyRange.newBuilder()
                     .setStart(ByteString.copyFromUtf8(start))
                     .setEnd(ByteString.copyFromUtf8(end)))
-            .setState(ShardLocation.State.OPEN)
-            .setEpoch(news.getVersion())
+            .setState(state)
+            .setEpoch(news.getVersion() + 1)
             .setIncarnation(owner.incarnation));
+  }
+
+  /** Publishes that the shard which was assigned last has opened. */
+  void opened() {
+    publish(news.getShardsList().getLast().toBuilder().setState(ShardLocation.State.OPEN));
+  }
+
+  private void publish(ShardLocation.Builder shard) {
+    news.setVersion(news.getVersion() + 1).addShards(shard);
     nextNews.complete(news.build());
     nextNews = new CompletableFuture<>();
   }
@@ -92,7 +104,17 @@ final class ScriptedCluster {
     if (!request.getTable().equals("t")) {
       throw Status.NOT_FOUND.asRuntimeException();
     }
-    return request.getKnownVersion() < news.getVersion() ? completedFuture(news.build()) : nextNews;
+    return (request.getKnownVersion() < news.getVersion()
+            ? completedFuture(news.build())
+            : nextNews)
+        .thenApply(all -> since(request.getKnownVersion(), all));
+  }
+
+  /** Each version adds one shard to the list. */
+  private static WatchMapReply since(long version, WatchMapReply all) {
+    int known = (int) Math.max(all.getShardsCount() - (all.getVersion() - version), 0);
+    List<ShardLocation> later = all.getShardsList().subList(known, all.getShardsCount());
+    return all.getWhole() ? all : all.toBuilder().clearShards().addAllShards(later).build();
   }
 
   final class Server {

@@ -1,15 +1,26 @@
 package io.refloat.client.routing;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One try of a request on one shard. Its fields may be read without the router's lock. */
 final class Attempt {
   final Request request;
   final long shardId;
   final long stamp;
 
+  private final @Nullable Route route;
+
   Attempt(Request request, long shardId) {
     this.request = request;
     this.shardId = shardId;
     this.stamp = request.stamp;
+    this.route = request.route;
+  }
+
+  /** Whether there has been news of the shard since this try was made. */
+  boolean isOvertaken() {
+    return !Objects.equals(route, request.route);
   }
 
   /** Whether the request still waits on this try, rather than on a later one or on nothing. */

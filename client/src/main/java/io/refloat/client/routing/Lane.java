@@ -40,7 +40,8 @@ final class Lane {
   /** Narrows while the server cannot get through its calls, so that the queue is here, in order. */
   private int mostCalls;
 
-  record Key(Address server, Kind kind) {}
+  /** A reply waits for all of its batch, so cold shards do not share a lane with the others. */
+  record Key(Address server, Kind kind, boolean cold) {}
 
   Lane(Key key) {
     this.key = key;

@@ -31,7 +31,9 @@ final class Request {
   /** Attempts that were sent and are not known to have changed nothing. */
   int inDoubt;
 
+  /** Since its shard last changed. */
   int failures;
+
   String lastTrouble = "no server answered";
 
   Request(Kind kind, String table, ByteString row, Message body) {

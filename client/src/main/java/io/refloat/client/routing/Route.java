@@ -2,12 +2,17 @@ package io.refloat.client.routing;
 
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ShardLocation;
+import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One shard as the map last showed it, with the requests that rely on that. */
 final class Route {
+  /** For about this long after a shard has opened, most of its reads wait for storage. */
+  static final Duration COLD_FOR = Duration.ofSeconds(2);
+
   final long tableId;
   final long shardId;
   final long epoch;
@@ -16,13 +21,46 @@ final class Route {
   final @Nullable Address server;
   final Set<Request> requests = new LinkedHashSet<>();
 
-  Route(long tableId, ShardLocation location, @Nullable Address server) {
+  private final long coldUntilNanos;
+  private boolean onlyScout;
+  private @Nullable Request scout;
+
+  Route(long tableId, ShardLocation location, @Nullable Address server, long coldUntilNanos) {
     this.tableId = tableId;
     this.shardId = location.getShardId();
     this.epoch = location.getEpoch();
     this.start = location.getRange().getStart().toByteArray();
     this.state = location.getState();
     this.server = server;
+    this.coldUntilNanos = coldUntilNanos;
+    this.onlyScout = state == ShardLocation.State.OPENING;
+  }
+
+  boolean isCold(long nowNanos) {
+    return nowNanos - coldUntilNanos < 0;
+  }
+
+  /**
+   * Whether a request may be sent. A shard that is opening would refuse its whole backlog again and
+   * again, so only the first request goes, as a scout. The rest do not simply wait for the map to
+   * say that it is open, since the coordinator may be slow or away.
+   */
+  boolean admits(Request request) {
+    if (onlyScout && scout == null) {
+      scout = request;
+    }
+    return !onlyScout || request.equals(scout);
+  }
+
+  /** Unlists a request that has ended. If it was the scout, returns those that it held back. */
+  List<Request> remove(Request request) {
+    requests.remove(request);
+    if (!request.equals(scout)) {
+      return List.of();
+    }
+    scout = null;
+    onlyScout = false;
+    return requests.stream().filter(each -> each.attempt == null).toList();
   }
 
   /** Whether an attempt made by way of {@code earlier} is already going to the right place. */

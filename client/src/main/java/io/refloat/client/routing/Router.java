@@ -155,6 +155,7 @@ public final class Router implements AutoCloseable {
         giveUp(request, Reason.NO_SUCH_TABLE, "table '" + request.table + "' was dropped");
       }
     } else {
+      request.failures = route.equals(before) ? request.failures : 0;
       request.route = route;
       route.requests.add(request);
       if (request.attempt == null || before == null || !route.sameOwnerAs(before)) {
@@ -164,13 +165,14 @@ public final class Router implements AutoCloseable {
   }
 
   private void attempt(Request request, Route route) {
-    if (route.server == null) {
+    if (route.server == null || !route.admits(request)) {
       request.attempt = null;
       request.lastTrouble = "its shard is " + route.state.name().toLowerCase(Locale.ROOT);
       return;
     }
     request.attempt = new Attempt(request, route.shardId);
-    Lane lane = lanes.computeIfAbsent(new Lane.Key(route.server, request.kind), Lane::new);
+    var key = new Lane.Key(route.server, request.kind, route.isCold(environment.nanos()));
+    Lane lane = lanes.computeIfAbsent(key, Lane::new);
     lane.add(request.attempt);
     lanesWithNews.add(lane);
   }
@@ -239,17 +241,20 @@ public final class Router implements AutoCloseable {
             || refusal.getReason() == Refusal.Reason.UNRECOGNIZED;
     request.inDoubt -= uncertain ? 0 : 1;
     if (attempt.counts()) {
-      refused(request, refusal);
+      refused(attempt, refusal);
     }
   }
 
-  private void refused(Request request, Refusal refusal) {
+  private void refused(Attempt attempt, Refusal refusal) {
+    Request request = attempt.request;
     if (refusal.getReason() == Refusal.Reason.INVALID) {
       giveUp(request, Reason.INVALID, refusal.getMessage());
       return;
     }
-    if (refusal.getNotReached()) {
-      // Were it to back off, newer requests would pass it, the more the longer it had waited.
+    // Were one that was not reached to back off, newer requests would pass it, the more the longer
+    // it had waited. And news that has overtaken a refusal cannot cut a wait short again.
+    if (refusal.getNotReached()
+        || (refusal.getReason() == Refusal.Reason.NOT_SERVING && attempt.isOvertaken())) {
       request.attempt = null;
       request.lastTrouble = refusal.getMessage();
       route(request);
@@ -314,8 +319,9 @@ public final class Router implements AutoCloseable {
     request.ended = true;
     request.attempt = null;
     outstanding.remove(request);
-    if (request.route != null) {
-      request.route.requests.remove(request);
+    Route route = request.route;
+    if (route != null) {
+      route.remove(request).forEach(heldBack -> attempt(heldBack, route));
     }
     ShardMap map = maps.get(request.table);
     if (map != null) {
@@ -347,7 +353,7 @@ public final class Router implements AutoCloseable {
       return;
     }
     if (news != null) {
-      map.update(news).forEach(this::route);
+      map.update(news, environment.nanos()).forEach(this::route);
       follow(map);
       return;
     }

@@ -44,7 +44,8 @@ final class ShardMap {
   }
 
   /** Takes in news, and returns the requests that must be routed again, oldest first per shard. */
-  List<Request> update(WatchMapReply news) {
+  List<Request> update(WatchMapReply news, long nowNanos) {
+    long coldUntilNanos = nowNanos + (news.getWhole() ? 0 : Route.COLD_FOR.toNanos());
     var displaced = news.getWhole() || byStart.isEmpty() ? forget() : new ArrayList<Request>();
     tableId = news.getSchema().getId();
     version = news.getVersion();
@@ -53,7 +54,7 @@ final class ShardMap {
       servers.put(server.getIncarnation(), Address.parse(server.getAddress()));
     }
     for (ShardLocation shard : news.getShardsList()) {
-      var route = new Route(tableId, shard, servers.get(shard.getIncarnation()));
+      var route = new Route(tableId, shard, servers.get(shard.getIncarnation()), coldUntilNanos);
       byte[] end = shard.getRange().getEnd().toByteArray();
       remove(
           end.length == 0 ? byStart.tailMap(route.start) : byStart.subMap(route.start, end),

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class LaneTest {
   @Test
   void aRequestThatIsTriedAgainLeavesAheadOfThoseThatCameAfterIt() {
-    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET));
+    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET, false));
     LongStream.range(100, 1_000).forEach(number -> lane.add(attempt(number)));
     lane.add(attempt(7));
 
@@ -22,7 +22,7 @@ class LaneTest {
 
   @Test
   void fewerCallsGoToAServerThatIsBehind() {
-    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.SCAN));
+    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.SCAN, false));
     LongStream.range(0, 1_000).forEach(number -> lane.add(attempt(number)));
 
     List<List<Attempt>> first = takeAll(lane);

@@ -1,0 +1,155 @@
+package io.refloat.client;
+
+import static io.refloat.protocol.admin.ShardLocation.State.OPENING;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How a backlog reaches a shard's new owner. */
+class NewOwnerTest {
+  private static final Outcome NOT_SERVING =
+      Outcome.newBuilder()
+          .setRefusal(Refusal.newBuilder().setReason(Refusal.Reason.NOT_SERVING))
+          .build();
+
+  @Test
+  void oneRequestScoutsAShardThatIsOpeningAndAllFollowTheNewsThatItIsOpen() {
+    run(
+        scene -> {
+          List<CompletableFuture<WriteResult>> backlog = scene.saveUp(100);
+          scene.pass(ofSeconds(3));
+          assertThat(scene.heir.changes()).map(Change::getNumber).containsOnly(2L);
+
+          scene.finishOpening();
+          scene.cluster.opened();
+          scene.pass(ofMillis(20));
+          assertThat(backlog).allMatch(write -> write.resultNow().applied());
+        });
+  }
+
+  @Test
+  void aBacklogFollowsItsScoutWhileTheCoordinatorIsAway() {
+    run(
+        scene -> {
+          List<CompletableFuture<WriteResult>> backlog = scene.saveUp(100);
+          scene.pass(ofMillis(100));
+          scene.cluster.coordinator.kill();
+          scene.finishOpening();
+          scene.pass(ofMillis(300));
+          assertThat(backlog).allMatch(write -> write.resultNow().applied());
+        });
+  }
+
+  @Test
+  void aScoutThatTimesOutStrandsNobody() {
+    run(
+        scene -> {
+          CompletableFuture<WriteResult> scout = scene.saveUp(1).getFirst();
+          scene.pass(ClientOptions.DEFAULT.timeout().dividedBy(2));
+          List<CompletableFuture<WriteResult>> later = scene.saveUp(10);
+          scene.simulation.await("it times out", ClientOptions.DEFAULT.timeout(), scout::isDone);
+
+          scene.finishOpening();
+          scene.pass(ofMillis(100));
+          assertThat(later).allMatch(write -> write.resultNow().applied());
+        });
+  }
+
+  @Test
+  void aRefusalThatTheNewsHasOvertakenIsNotWaitedOut() {
+    run(
+        scene -> {
+          CompletableFuture<WriteResult> scout = scene.saveUp(1).getFirst();
+          scene.pass(ofSeconds(3));
+          scene.heir.node.pause();
+          scene.pass(ofSeconds(2));
+          scene.cluster.opened();
+          scene.pass(ofMillis(20));
+
+          Outcome.Builder late = NOT_SERVING.toBuilder();
+          late.getRefusalBuilder().setRetryAfterMillis(500);
+          scene.heir.onChange =
+              _ -> {
+                scene.finishOpening();
+                return late.build();
+              };
+          scene.heir.node.resume();
+          scene.simulation.driver().await(scout, ofMillis(20));
+        });
+  }
+
+  @Test
+  void aShardThatHasJustOpenedSharesNoCallWithBystandersUntilItIsWarm() {
+    run(
+        scene -> {
+          scene.finishOpening();
+          scene.pass(ofSeconds(3));
+          scene.cluster.opened();
+          scene.pass(ofMillis(20));
+
+          scene.table.writeAll(List.of(put("a"), put("m")));
+          scene.pass(ofSeconds(3));
+          scene.table.writeAll(List.of(put("a"), put("m")));
+
+          assertThat(scene.heir.requests).map(it -> it.getChangesCount()).containsExactly(1, 1, 2);
+        });
+  }
+
+  private static RowChange put(String row) {
+    return RowChange.of(row).put("f", "q", "v");
+  }
+
+  private static void run(Script script) {
+    for (long seed = 0; seed < 5; seed++) {
+      Simulation.run(seed, simulation -> script.run(new Scene(simulation)));
+    }
+  }
+
+  private interface Script {
+    void run(Scene scene) throws Exception;
+  }
+
+  /** An heir that has a shard of its own, and is opening the one that starts at "m". */
+  private static final class Scene {
+    final Simulation simulation;
+    final ScriptedCluster cluster;
+    final Server heir;
+    final Table table;
+
+    Scene(Simulation simulation) throws InterruptedException {
+      this.simulation = simulation;
+      cluster = new ScriptedCluster(simulation);
+      heir = cluster.addServer();
+      cluster.assign(1, "", "m", heir);
+      cluster.assign(2, "m", "", cluster.addServer());
+      table = cluster.table();
+      table.write(put("m"));
+      heir.onChange = _ -> NOT_SERVING;
+      cluster.assign(2, "m", "", heir, OPENING);
+      pass(ofMillis(20));
+    }
+
+    List<CompletableFuture<WriteResult>> saveUp(int writes) {
+      return table.writeAllAsync(IntStream.range(0, writes).mapToObj(i -> put("m" + i)).toList());
+    }
+
+    void finishOpening() {
+      heir.onChange = _ -> Outcome.getDefaultInstance();
+    }
+
+    void pass(Duration time) throws InterruptedException {
+      simulation.driver().sleep(time);
+    }
+  }
+}
