@@ -170,7 +170,8 @@ class WriteTest {
     Testbed.runWithShard(
         1,
         (bed, server, shard) -> {
-          List<String> rows = IntStream.range(0, 100).mapToObj(i -> "r" + i).toList();
+          // More than the server fetches side by side.
+          List<String> rows = IntStream.range(0, 400).mapToObj(i -> "r" + i).toList();
           rows.forEach(row -> server.write(bed.changes.put(shard, row, "g", "x".repeat(40_000))));
           bed.move(shard, server, server);
           server
