@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.ReadReply;
@@ -14,9 +15,11 @@ import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +83,27 @@ class ReadBacklogTest {
           ReadReply reply = server.send(DataGrpc.getReadMethod(), batch.build()).join();
 
           assertThat(reply.getResultsList()).noneMatch(Got::hasRefusal);
+        });
+  }
+
+  @Test
+  void aBatchOfIncrementsWaitsForSlowStorageSideBySide() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          var increments = new ArrayList<Change>();
+          for (int i = 0; i < 100; i++) {
+            server.write(bed.changes.increment(shard, "r" + i, i));
+            server.put(shard, "r" + i + "-filler", "v".repeat(20_000));
+            increments.add(bed.changes.increment(shard, "r" + i, 1));
+          }
+          bed.move(shard, server, server);
+          var slowly = new Fate.Succeed(ofMillis(50), ofMillis(50));
+          server.storage().inject(Faults.on(Call.READ_FILE, "", slowly));
+
+          assertThat(server.writeAll(increments).join())
+              .map(outcome -> outcome.hasRefusal() ? -1 : outcome.getCounters(0))
+              .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
         });
   }
 

@@ -14,6 +14,7 @@ import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.server.life.Counters;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -27,7 +28,7 @@ public final class DataService {
   private static final int SMALL_REPLY_BYTES = 8 << 10;
 
   /** So few are read one after another, unless they must wait anyway. */
-  private static final int FEW_GETS = 4;
+  private static final int FEW_ROWS = 4;
 
   private static final int PREFETCHES_PER_TURN = 8;
 
@@ -44,7 +45,8 @@ public final class DataService {
   // their own, or each batch of them would stand behind every waiting scan.
   private final Semaphore getTurns;
   private final Semaphore scanTurns;
-  private final Prefetcher prefetcher;
+  private final Prefetcher readPrefetcher;
+  private final Prefetcher writePrefetcher;
 
   /** What one incarnation offers to clients. */
   public record Desk(Writes writes, Reads reads) {}
@@ -67,7 +69,8 @@ public final class DataService {
     int turns = Math.clamp(requestBytes / Reads.REPLY_BYTES, 4, 128);
     getTurns = new Semaphore(turns, true);
     scanTurns = new Semaphore(turns, true);
-    prefetcher = new Prefetcher(environment, PREFETCHES_PER_TURN * turns);
+    readPrefetcher = new Prefetcher(environment, PREFETCHES_PER_TURN * turns);
+    writePrefetcher = new Prefetcher(environment, PREFETCHES_PER_TURN * turns);
   }
 
   public void addTo(Routes routes) {
@@ -83,7 +86,7 @@ public final class DataService {
     return answer(
             request,
             writing,
-            desk -> desk.writes().write(request, limit),
+            desk -> write(desk, request, limit),
             refusal ->
                 WriteReply.newBuilder()
                     .addAllOutcomes(
@@ -92,13 +95,21 @@ public final class DataService {
         .thenApply(tally::count);
   }
 
+  private WriteReply write(Desk desk, WriteRequest request, TimeLimit limit) {
+    List<Runnable> fetches = desk.reads().fetchesFor(request);
+    if (fetches.size() > FEW_ROWS) {
+      writePrefetcher.fetchWhatFits(fetches);
+    }
+    return desk.writes().write(request, limit);
+  }
+
   private CompletableFuture<ReadReply> read(ReadRequest request) {
     checkBatch(request.getGetsCount());
     Function<Refusal, ReadReply> refuse = refusal -> Reads.refuse(request, refusal);
     Function<Desk, ReadReply> serve =
         desk -> {
-          if (request.getGetsCount() > FEW_GETS || getTurns.availablePermits() == 0) {
-            prefetcher.fetch(desk.reads().fetchesFor(request));
+          if (request.getGetsCount() > FEW_ROWS || getTurns.availablePermits() == 0) {
+            readPrefetcher.fetch(desk.reads().fetchesFor(request));
           }
           return inTurn(
               getTurns, () -> desk.reads().read(request, TimeLimit.fromNow(environment)), refuse);
@@ -110,7 +121,7 @@ public final class DataService {
     Function<Desk, ScanReply> serve =
         desk -> {
           if (scanTurns.availablePermits() == 0) {
-            prefetcher.fetch(desk.reads().fetchesFor(request));
+            readPrefetcher.fetch(desk.reads().fetchesFor(request));
           }
           return inTurn(scanTurns, () -> desk.reads().scan(request), Reads::refuse);
         };

@@ -30,12 +30,24 @@ final class Prefetcher {
         room.release();
         break;
       }
-      begun.add(
-          CompletableFuture.runAsync(fetch, work -> environment.start("prefetch", work))
-              // The read itself will meet the same trouble, and report it.
-              .exceptionally(_ -> null)
-              .thenRun(room::release));
+      begun.add(begin(fetch));
     }
     begun.forEach(CompletableFuture::join);
+  }
+
+  /** Never waits for room, and so takes no longer than the slowest fetch would have alone. */
+  void fetchWhatFits(List<Runnable> fetches) {
+    var begun = new ArrayList<CompletableFuture<Void>>();
+    for (int i = 0; i < fetches.size() && room.tryAcquire(); i++) {
+      begun.add(begin(fetches.get(i)));
+    }
+    begun.forEach(CompletableFuture::join);
+  }
+
+  private CompletableFuture<Void> begin(Runnable fetch) {
+    return CompletableFuture.runAsync(fetch, work -> environment.start("prefetch", work))
+        // The read itself will meet the same trouble, and report it.
+        .exceptionally(_ -> null)
+        .thenRun(room::release);
   }
 }

@@ -2,6 +2,7 @@ package io.refloat.server.serving;
 
 import com.google.protobuf.Message;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.ReadReply;
@@ -9,6 +10,7 @@ import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.WriteRequest;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.ShardId;
@@ -94,6 +96,27 @@ public final class Reads {
           .ifPresent(shard -> fetches.add(() -> shard.prefetchRow(get.getRow().toByteArray())));
     }
     return fetches;
+  }
+
+  /** The same for each change that reads its row: one with a condition or an increment. */
+  List<Runnable> fetchesFor(WriteRequest request) {
+    var fetches = new ArrayList<Runnable>();
+    for (Change change : request.getChangesList()) {
+      if (readsItsRow(change)) {
+        withFiles(change.getShardId())
+            .ifPresent(
+                shard -> fetches.add(() -> shard.prefetchRow(change.getRow().toByteArray())));
+      }
+    }
+    return fetches;
+  }
+
+  private static boolean readsItsRow(Change change) {
+    boolean reads = change.hasCondition();
+    for (int i = 0; i < change.getMutationsCount(); i++) {
+      reads |= change.getMutations(i).hasIncrement();
+    }
+    return reads;
   }
 
   List<Runnable> fetchesFor(ScanRequest request) {
