@@ -20,7 +20,7 @@ public record ServerSettings(
     Duration lease,
     long heapBytes,
     FlushThresholds flush) {
-  public static final Duration DEFAULT_LEASE = Duration.ofMillis(200);
+  public static final Duration DEFAULT_LEASE = Duration.ofMillis(50);
 
   private static final Duration MAX_LEASE = Duration.ofSeconds(10);
 

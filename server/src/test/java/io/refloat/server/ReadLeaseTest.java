@@ -119,7 +119,7 @@ class ReadLeaseTest {
           bed.await("the read waits for storage", files::isHolding);
 
           bed.fence(server.incarnation());
-          bed.sleep(ServerSettings.DEFAULT_LEASE);
+          bed.sleep(Testbed.LEASE);
           files.open();
 
           assertThat(read.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);

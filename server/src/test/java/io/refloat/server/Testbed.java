@@ -27,6 +27,9 @@ import java.util.function.UnaryOperator;
 
 /** Real servers over storage in memory, in virtual time, with the test as their coordinator. */
 final class Testbed {
+  /** The delays that the tests inject were chosen against it. */
+  static final Duration LEASE = Duration.ofMillis(200);
+
   static final TableSchema TABLE =
       TableSchema.newBuilder()
           .setId(1)
@@ -96,7 +99,10 @@ final class Testbed {
     client.inject(Faults.random(node, Duration.ofMillis(1), 0));
     var identity = new Identity(name, "rack", new Address(name, 1));
     ServerSettings settings =
-        tuning.apply(ServerSettings.of(identity, List.of(coordinator.address)).withHeap(1 << 30));
+        tuning.apply(
+            ServerSettings.of(identity, List.of(coordinator.address))
+                .withHeap(1 << 30)
+                .withLease(LEASE));
     StorageServer server =
         node.call(() -> StorageServer.start(settings, node, node.network(), client));
     await(name + " has joined", () -> coordinator.incarnationOf(name) > before);
@@ -134,7 +140,7 @@ final class Testbed {
   /** Fences an incarnation, splits its log and reopens its shards, all on {@code heir}. */
   void recover(long dead, TestServer heir) {
     for (ShardRecord shard : fenceAndSplit(dead, heir)) {
-      heir.obey(assign(shard, heir).open(ServerSettings.DEFAULT_LEASE));
+      heir.obey(assign(shard, heir).open(LEASE));
     }
   }
 

@@ -42,7 +42,7 @@ final class ServerCommand extends NodeCommand {
       paramLabel = "N",
       description =
           "How long reads are answered after an append, and so how long the next owner of a shard"
-              + " waits. 0 confirms every read and trusts no clock. Default: 200.")
+              + " waits. 0 confirms every read and trusts no clock. Default: 50.")
   private long leaseMillis = ServerSettings.DEFAULT_LEASE.toMillis();
 
   @Option(
