@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
 final class Commands {
   private static final Logger log = LoggerFactory.getLogger(Commands.class);
 
-  /** Short at first, so that one slow command does not keep back the news of the others. */
-  private static final Backoff HOLD = new Backoff(Duration.ofMillis(50), Duration.ofMillis(400));
+  /** Short, so that one slow command does not keep back the news of the others. */
+  private static final Backoff HOLD = new Backoff(Duration.ofMillis(50), Duration.ofMillis(100));
 
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
   private static final Duration BREATH = Duration.ofMillis(1);
