@@ -13,7 +13,8 @@ import java.util.List;
 
 /**
  * A short life of a whole cluster inside one JVM. Each build runs it once, so that the JVM can
- * record the classes that commands and nodes need, and keep them ready in its start-up cache.
+ * record the classes that commands and nodes need, with profiles of their methods, and keep them
+ * ready in its start-up cache.
  */
 final class Rehearsal {
   private static final Duration LONGEST = Duration.ofMinutes(1);
@@ -47,6 +48,7 @@ final class Rehearsal {
     String where = " --cluster=" + cluster.layout().coordinators().getFirst();
     COMMANDS.forEach(command -> execute((command + where).split(" ", -1)));
     execute("status", "--json", "--cluster=" + cluster.folder());
+    RecoveryRehearsal.play(cluster.layout());
     Runtime.getRuntime().halt(0);
   }
 
