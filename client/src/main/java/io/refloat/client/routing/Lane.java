@@ -10,8 +10,8 @@ import java.util.Queue;
 
 /**
  * Attempts of one kind on their way to one server. A request that finds the lane free leaves at
- * once; those that come while it is busy leave together. So batches grow with the load, and nobody
- * waits for one to fill.
+ * once; those that come while it is busy leave together, at the client's {@link Pace}. So batches
+ * grow with the load, and a lone request never waits.
  */
 final class Lane {
   private static final int USUAL_CALLS = 2;
@@ -36,6 +36,9 @@ final class Lane {
   private long sentBytes;
   private int calls;
   private long lastSentNanos;
+
+  /** Since it was last idle. */
+  private boolean hasSent;
 
   /** Narrows while the server cannot get through its calls, so that the queue is here, in order. */
   private int mostCalls;
@@ -62,8 +65,8 @@ final class Lane {
   }
 
   /** The next batch, which counts as a call until {@link #callEnded}; none if it should wait. */
-  List<Attempt> takeBatch(long nowNanos) {
-    if (!maySend(nowNanos)) {
+  List<Attempt> takeBatch(long nowNanos, Pace pace) {
+    if (!maySend(nowNanos, pace)) {
       return List.of();
     }
     var batch = new ArrayList<Attempt>();
@@ -80,6 +83,7 @@ final class Lane {
       calls++;
       sentBytes += bytes;
       lastSentNanos = nowNanos;
+      hasSent = true;
     }
     return batch;
   }
@@ -91,12 +95,16 @@ final class Lane {
             : Math.min(mostCalls + 1, key.kind().maxCalls);
     calls--;
     batch.forEach(attempt -> sentBytes -= attempt.request.bytes);
+    hasSent &= !isIdle();
   }
 
-  private boolean maySend(long nowNanos) {
+  private boolean maySend(long nowNanos, Pace pace) {
     boolean full = queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
     boolean heldUp = nowNanos - lastSentNanos > PATIENCE.toNanos() * (calls - 1);
+    boolean due =
+        !hasSent || full || pace.allows(nowNanos - lastSentNanos, queue.size(), queuedBytes);
     return !queue.isEmpty()
+        && due
         && sentBytes < MAX_SENT_BYTES
         && (calls < USUAL_CALLS || (calls < mostCalls && (full || heldUp)));
   }

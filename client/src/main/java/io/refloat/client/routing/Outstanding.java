@@ -40,6 +40,10 @@ final class Outstanding {
     return requests.isEmpty() ? null : requests.iterator().next();
   }
 
+  int count() {
+    return requests.size();
+  }
+
   long bytes() {
     return bytes;
   }

@@ -179,7 +179,10 @@ public final class Router implements AutoCloseable {
 
   private void sendBatches(Lane lane) {
     long now = environment.nanos();
-    for (var taken = lane.takeBatch(now); !taken.isEmpty(); taken = lane.takeBatch(now)) {
+    var pace = new Pace(outstanding.count());
+    for (var taken = lane.takeBatch(now, pace);
+        !taken.isEmpty();
+        taken = lane.takeBatch(now, pace)) {
       taken.forEach(attempt -> attempt.request.inDoubt++);
       var batch =
           new Kind.Batch(
