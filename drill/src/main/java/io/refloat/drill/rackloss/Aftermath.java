@@ -9,6 +9,7 @@ import io.refloat.drill.history.Window;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * the second in which it was due. A second is <i>normal</i> if it began after the blackout, none of
  * its requests failed, and their p99 is at most twice that of the median second before the fault.
  * That limit is kept between 20 and 100 ms, or a bad start would make anything normal.
+ *
+ * <p>A generator that has fallen behind never sends what was due, and the record is silent about
+ * it. So a stretch with too few requests is neither normal nor held, however quick they were.
  *
  * @param normalAgainS from the fault to the first three normal seconds in a row; null if none came
  * @param normalForGoodS the same, if every later second was normal too
@@ -41,6 +45,9 @@ public record Aftermath(
   private static final double LOWEST_LIMIT_MS = 20;
   private static final double HIGHEST_LIMIT_MS = 100;
 
+  /** Of the writes that were due. Reads come on top, which leaves more room for chance. */
+  private static final double LEAST_SHARE_SENT = 0.8;
+
   /** The requests that were due in the second that began this long after the fault. */
   public record Second(int fromFaultS, long requests, long failed, double p50Ms, double p99Ms) {
     static Second of(int fromFaultS, Latencies due) {
@@ -52,15 +59,16 @@ public record Aftermath(
           millis(due.percentile(99)));
     }
 
-    boolean isWithin(double limitMs) {
-      return requests > 0 && failed == 0 && p99Ms <= limitMs;
+    boolean isNormal(double fewestRequests, double limitMs) {
+      return requests >= fewestRequests && failed == 0 && p99Ms <= limitMs;
     }
   }
 
   /** How many files and segments lacked a copy, by the catalog. While it falls, repair is on. */
   public record Repair(double fromFaultS, long underReplicated) {}
 
-  static Aftermath of(History history, Window blackout, long returnNanos, List<Repair> repair) {
+  static Aftermath of(
+      History history, Window blackout, long returnNanos, int writesPerS, List<Repair> repair) {
     int count = Math.toIntExact((returnNanos - blackout.from()) / SECOND);
     int earliest = Math.toIntExact(Math.ceilDiv(blackout.length().toNanos(), SECOND));
     List<Latencies> due = Stream.generate(Latencies::new).limit(SECONDS_BEFORE + count).toList();
@@ -84,13 +92,14 @@ public record Aftermath(
             .toList();
     List<Second> after = all.subList(SECONDS_BEFORE, all.size());
     double limit = limitOf(all);
+    double fewest = LEAST_SHARE_SENT * writesPerS;
+    Predicate<Second> normal = second -> second.isNormal(fewest, limit);
     return new Aftermath(
         limit,
-        firstStart(
-            earliest, count, at -> areNormal(after.subList(at, at + SECONDS_IN_A_ROW), limit)),
-        firstStart(earliest, count, at -> areNormal(after.subList(at, count), limit)),
-        Capacity.isHeld(calm),
-        !Capacity.isHeld(last),
+        firstStart(earliest, count, at -> allAre(after.subList(at, at + SECONDS_IN_A_ROW), normal)),
+        firstStart(earliest, count, at -> allAre(after.subList(at, count), normal)),
+        isHeld(calm, fewest * (SECONDS_BEFORE - 1)),
+        !isHeld(last, fewest * SECONDS_IN_A_ROW),
         after.stream().mapToLong(Second::failed).sum(),
         all,
         repair);
@@ -112,8 +121,12 @@ public record Aftermath(
     return Math.clamp(2 * median, LOWEST_LIMIT_MS, HIGHEST_LIMIT_MS);
   }
 
-  private static boolean areNormal(List<Second> seconds, double limitMs) {
-    return seconds.stream().allMatch(second -> second.isWithin(limitMs));
+  private static boolean isHeld(Latencies due, double fewestRequests) {
+    return due.count() >= fewestRequests && Capacity.isHeld(due);
+  }
+
+  private static boolean allAre(List<Second> seconds, Predicate<Second> normal) {
+    return seconds.stream().allMatch(normal);
   }
 
   private static @Nullable Integer firstStart(int earliest, int seconds, IntPredicate isStart) {

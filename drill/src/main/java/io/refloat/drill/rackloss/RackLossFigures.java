@@ -202,7 +202,12 @@ public record RackLossFigures(
         Costs.of(seen.backlog().usage(), blackout.survivorsSpent()),
         new Probe(millis(seen.rehearsal()), seconds(untilProbed)),
         setup,
-        Aftermath.of(report.history(), blackout.window(), seen.returnNanos(), seen.repair()),
+        Aftermath.of(
+            report.history(),
+            blackout.window(),
+            seen.returnNanos(),
+            setup.writesPerS(),
+            seen.repair()),
         curve(blackout, setup.shards() - orphans.size()));
   }
 

@@ -55,7 +55,21 @@ class AftermathTest {
     assertThat(aftermath(_ -> 5).normalAgainS()).isEqualTo(1);
   }
 
+  @Test
+  void aLoadThatWasNeverSentWasNotHeld() {
+    Aftermath seen = aftermath(100_000, _ -> 5);
+
+    assertThat(seen.heldBefore()).isFalse();
+    assertThat(seen.tippedOver()).isTrue();
+    assertThat(seen.normalAgainS()).isNull();
+  }
+
   private static Aftermath aftermath(IntUnaryOperator millisInSecond) {
+    return aftermath(100, millisInSecond);
+  }
+
+  /** Records 100 requests a second, however many were meant. */
+  private static Aftermath aftermath(int meantPerS, IntUnaryOperator millisInSecond) {
     Recorder recorder = Recorder.inMemory(Environment.system());
     for (int millis = -10_000; millis < SECONDS * 1_000; millis += 10) {
       long due = FAULT + millis * MILLI;
@@ -63,6 +77,7 @@ class AftermathTest {
       recorder.add(new Call(Call.Kind.GET, 1, 0, 0, Call.Outcome.OK, due, due, returned));
     }
     var blackout = new Window(FAULT, FAULT + 500 * MILLI);
-    return Aftermath.of(recorder.finish(), blackout, FAULT + SECONDS * 1_000 * MILLI, List.of());
+    return Aftermath.of(
+        recorder.finish(), blackout, FAULT + SECONDS * 1_000 * MILLI, meantPerS, List.of());
   }
 }
