@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.Address;
 import java.time.Duration;
@@ -11,6 +12,8 @@ import java.time.Duration;
  * @param silenceLimit how long a server may be silent before it is declared dead
  * @param snapshotEvery the records of the procedure log between snapshots; with 0 it is always read
  *     from its start
+ * @param shortTailBytes each heir reads this much of a dead log itself; survivors split a longer
+ *     one for them
  */
 public record CoordinatorSettings(
     String name,
@@ -18,10 +21,15 @@ public record CoordinatorSettings(
     Address listen,
     Address advertised,
     Duration silenceLimit,
-    long snapshotEvery) {
+    long snapshotEvery,
+    RecoveryDesign recovery,
+    long shortTailBytes) {
 
   /** Long enough for a pause of 1 s, short enough to find a silent server within 3 s. */
   public static final int USUAL_SILENCE_MILLIS = 2_000;
+
+  /** About one segment of a log. */
+  public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
 
   private static final Duration LEAST_SILENCE_LIMIT = Duration.ofSeconds(1);
 
@@ -39,19 +47,34 @@ public record CoordinatorSettings(
         listen,
         listen,
         Duration.ofMillis(USUAL_SILENCE_MILLIS),
-        RunnerSettings.USUAL_SNAPSHOT_EVERY);
+        RunnerSettings.USUAL_SNAPSHOT_EVERY,
+        RecoveryDesign.STORAGE,
+        USUAL_SHORT_TAIL_BYTES);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
-    return new CoordinatorSettings(name, rack, listen, address, silenceLimit, snapshotEvery);
+    return new CoordinatorSettings(
+        name, rack, listen, address, silenceLimit, snapshotEvery, recovery, shortTailBytes);
   }
 
   public CoordinatorSettings withSilenceLimit(Duration limit) {
-    return new CoordinatorSettings(name, rack, listen, advertised, limit, snapshotEvery);
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, limit, snapshotEvery, recovery, shortTailBytes);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
-    return new CoordinatorSettings(name, rack, listen, advertised, silenceLimit, records);
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, silenceLimit, records, recovery, shortTailBytes);
+  }
+
+  public CoordinatorSettings withRecovery(RecoveryDesign design) {
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, silenceLimit, snapshotEvery, design, shortTailBytes);
+  }
+
+  public CoordinatorSettings withShortTailBytes(long bytes) {
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, silenceLimit, snapshotEvery, recovery, bytes);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

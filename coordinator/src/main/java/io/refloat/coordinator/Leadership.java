@@ -6,6 +6,7 @@ import io.refloat.coordinator.api.MembershipService;
 import io.refloat.coordinator.assignment.Assignments;
 import io.refloat.coordinator.assignment.Leases;
 import io.refloat.coordinator.assignment.SchemaSpreader;
+import io.refloat.coordinator.assignment.TailPlans;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
@@ -38,6 +39,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final Assignments assignments;
   private final Splitters splitters;
   private final DeadLogs deadLogs;
+  private final TailPlans tails;
   private final Set<Incarnation> changedServers = new LinkedHashSet<>();
 
   final MembershipService membership;
@@ -51,9 +53,10 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     var muster = new Muster(detector);
     var leases = new Leases(term.environment());
     vigil = new Vigil(term, detector);
-    assignments = new Assignments(term, detector, muster, loads, leases);
+    tails = new TailPlans(muster, settings.shortTailBytes());
+    assignments = new Assignments(term, detector, muster, loads, leases, tails);
     splitters = new Splitters(term, detector, muster);
-    deadLogs = new DeadLogs(term, leases, splitters);
+    deadLogs = new DeadLogs(term, leases, splitters, loads, settings.recovery());
     membership = new MembershipService(term.engine(), detector, loads);
     admin = new AdminService(term.engine());
     maps = new MapService(term.engine(), term.environment());
@@ -77,6 +80,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     ClusterState state = transaction.state();
     for (Incarnation server : changedServers) {
       vigil.follow(state, server);
+      tails.follow(state, server);
       // A dead server's last report is what tells how busy its orphans will be.
       if (!state.servers().isLiving(server) && state.servers().recoveryOf(server).isEmpty()) {
         loads.forget(server);

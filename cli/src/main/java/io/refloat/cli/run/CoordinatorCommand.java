@@ -2,6 +2,7 @@ package io.refloat.cli.run;
 
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.procedure.runner.RunnerSettings;
@@ -38,12 +39,20 @@ final class CoordinatorCommand extends NodeCommand {
       description = "Keep the whole procedure log, so that a restart reads all of it.")
   private boolean noSnapshots;
 
+  @Option(
+      names = "--recovery",
+      paramLabel = "VIA",
+      description =
+          "Split a dead server's log straight to the 'heirs' (the default), or into files on 'storage' first.")
+  private RecoveryDesign recovery = RecoveryDesign.STORAGE;
+
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
     var settings =
         CoordinatorSettings.of(name, rack, listen)
             .withAdvertised(advertised())
             .withSilenceLimit(Duration.ofMillis(silenceMillis))
+            .withRecovery(recovery)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     SharedStorage storage = process.own(FileService.connect(catalog.members));
     Coordinator coordinator =

@@ -41,6 +41,9 @@ public final class MembershipService {
   /** As a record it may take twice this, which still fits in an entry of the log. */
   private static final int MAX_REPORT_BYTES = 12 << 20;
 
+  /** So that no sum over a server's shards can overflow. */
+  private static final long MOST_UNFLUSHED_BYTES = 1L << 40;
+
   /** The engine leaves it to its callers to bound what they post. */
   private static final int MAX_HEARTBEATS_WAITING = 20_000;
 
@@ -111,9 +114,9 @@ public final class MembershipService {
           new OverloadedException("too many heartbeats are waiting"));
     }
     var server = new Incarnation(request.getIncarnation());
-    var rates = new HashMap<ShardId, Integer>();
+    var shards = new HashMap<ShardId, Loads.Load>();
     for (ShardLoad load : request.getLoadsList()) {
-      rates.put(new ShardId(load.getShardId()), Math.max(load.getRequestsPerSecond(), 0));
+      shards.put(new ShardId(load.getShardId()), loadOf(load));
     }
     var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
     var unanswered =
@@ -123,7 +126,7 @@ public final class MembershipService {
         transaction -> {
           roomForHeartbeats.release();
           detector.heardOfCatalog(server, unanswered);
-          living.complete(heard(transaction, server, stalled, rates));
+          living.complete(heard(transaction, server, stalled, shards));
         });
     return living.thenCompose(
         known ->
@@ -136,11 +139,17 @@ public final class MembershipService {
                             .build()));
   }
 
+  private static Loads.Load loadOf(ShardLoad load) {
+    return new Loads.Load(
+        Math.max(load.getRequestsPerSecond(), 0),
+        Math.clamp(load.getUnflushedBytes(), 0, MOST_UNFLUSHED_BYTES));
+  }
+
   private boolean heard(
       Transaction<ClusterState, Change, Effect> transaction,
       Incarnation server,
       Duration stalled,
-      Map<ShardId, Integer> rates) {
+      Map<ShardId, Loads.Load> shards) {
     Servers servers = transaction.state().servers();
     if (!servers.isLiving(server)) {
       return false;
@@ -149,8 +158,8 @@ public final class MembershipService {
       transaction.change(new Change.ServerReady(server));
     }
     detector.heard(server, stalled);
-    if (!rates.isEmpty()) {
-      loads.report(server, rates);
+    if (!shards.isEmpty()) {
+      loads.report(server, shards);
     }
     return true;
   }

@@ -46,14 +46,19 @@ public final class Assignments {
   private Set<ShardId> unplaced = new LinkedHashSet<>();
 
   public Assignments(
-      Term term, FailureDetector detector, Muster muster, Loads loads, Leases leases) {
+      Term term,
+      FailureDetector detector,
+      Muster muster,
+      Loads loads,
+      Leases leases,
+      TailPlans tails) {
     this.term = term;
     this.detector = detector;
     this.muster = muster;
     this.loads = loads;
     this.leases = leases;
     this.book = new OrderBook(loads);
-    this.commands = new Commands(term, book, leases, detector);
+    this.commands = new Commands(term, book, leases, detector, tails);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */

@@ -7,6 +7,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.Change.Advance;
 import io.refloat.coordinator.state.ClusterState;
@@ -54,13 +55,15 @@ final class Commands {
   private final OrderBook book;
   private final Leases leases;
   private final FailureDetector detector;
+  private final TailPlans tails;
   private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
 
-  Commands(Term term, OrderBook book, Leases leases, FailureDetector detector) {
+  Commands(Term term, OrderBook book, Leases leases, FailureDetector detector, TailPlans tails) {
     this.term = term;
     this.book = book;
     this.leases = leases;
     this.detector = detector;
+    this.tails = tails;
   }
 
   /** How many servers in a row have failed to open the shard. */
@@ -109,7 +112,18 @@ final class Commands {
           });
     }
     tables.forEach(table -> request.addSchemas(Wire.schema(state.table(table).schema())));
+    deadServersOf(state, batch).forEach(dead -> tails.describe(state, dead, request));
     return request.build();
+  }
+
+  /** Those in whose logs the shards that are to be opened have bequests. */
+  private static List<Incarnation> deadServersOf(ClusterState state, List<Order> batch) {
+    return batch.stream()
+        .filter(order -> order.need.kind() == Kind.OPEN)
+        .flatMap(order -> state.shard(order.need.shard()).contents().bequests().stream())
+        .map(Bequest::server)
+        .distinct()
+        .toList();
   }
 
   private void answered(

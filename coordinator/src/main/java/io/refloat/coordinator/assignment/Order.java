@@ -64,7 +64,8 @@ final class Order {
   }
 
   private static long bytesOfOpen(Shard shard) {
-    long bytes = bytesOfReference(shard.range()) * (1 + shard.contents().pieces().size());
+    int unflushed = shard.contents().pieces().size() + shard.contents().bequests().size();
+    long bytes = bytesOfReference(shard.range()) * (1 + unflushed);
     for (SortedFile file : shard.contents().files()) {
       bytes += bytesOfReference(file.range());
     }

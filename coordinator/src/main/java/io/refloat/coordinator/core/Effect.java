@@ -5,7 +5,7 @@ import io.refloat.coordinator.state.TableId;
 
 /** Something to do in the world, once all that led to it is durable. */
 public sealed interface Effect {
-  /** Fences a dead server's log, until {@link Change.LogFenced} is recorded. */
+  /** Fences a dead server's log, until a record says that it is fenced. */
   record FenceLog(Incarnation server) implements Effect {}
 
   /** Splits a fenced log by shard, until {@link Change.LogSplit} is recorded. */

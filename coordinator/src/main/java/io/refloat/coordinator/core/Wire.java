@@ -1,16 +1,21 @@
 package io.refloat.coordinator.core;
 
 import com.google.protobuf.ByteString;
+import io.refloat.coordinator.state.Bequest;
+import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.LogPiece;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Schema;
+import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.SortedFile;
 import io.refloat.protocol.control.Open;
 import io.refloat.protocol.table.TableSchema;
+import io.refloat.storage.FencedLog.Span;
 import java.time.Duration;
+import java.util.List;
 
 /** Turns the state's values into the protocol's messages, and back. */
 public final class Wire {
@@ -52,6 +57,26 @@ public final class Wire {
     return message.build();
   }
 
+  public static io.refloat.protocol.control.DeadLog deadLog(DeadLog log, List<Server> splitters) {
+    var message =
+        io.refloat.protocol.control.DeadLog.newBuilder().setIncarnation(log.server().value());
+    for (Span span : log.tail()) {
+      message
+          .addTailBuilder()
+          .setFirstEntry(span.first())
+          .setEndEntry(span.end())
+          .setBytes(span.bytes())
+          .setLocator(ByteString.copyFrom(span.locator().toBytes()));
+    }
+    for (Server splitter : splitters) {
+      message
+          .addSplittersBuilder()
+          .setIncarnation(splitter.incarnation().value())
+          .setAddress(splitter.address().toString());
+    }
+    return message.build();
+  }
+
   /** All that a server needs in order to open a shard. */
   public static Open open(Shard shard, Duration serveAfter) {
     var whole = range(shard.range());
@@ -78,6 +103,18 @@ public final class Wire {
         message.setRange(range(piece.range()));
       }
     }
+    shard.contents().bequests().forEach(bequest -> addBequest(open, bequest, shard));
     return open.build();
+  }
+
+  private static void addBequest(Open.Builder open, Bequest bequest, Shard shard) {
+    var message =
+        open.addBequestsBuilder()
+            .setDeadIncarnation(bequest.server().value())
+            .setEpoch(bequest.epoch().value())
+            .setFlushedThrough(bequest.flushedThrough());
+    if (!bequest.range().equals(shard.range())) {
+      message.setRange(range(bequest.range()));
+    }
   }
 }

@@ -44,7 +44,11 @@ final class ChangeCodec implements Codec<Change> {
       case 24 -> new Change.LogPartSplit(in.server(), in.part());
       case 25 -> new Change.LogSplit(in.server(), in.number());
       case 26 -> new Change.RecoveryEnded(in.server(), in.number());
+      case 27 ->
+          new Change.LogBequeathed(
+              in.server(), in.list(Decoder::span), in.list(Decoder::number), in.number());
       case 30 -> new Change.ManifestRecorded(in.server(), in.place(), in.list(Decoder::number));
+
       case 40 -> new Change.TableAdded(in.text(), in.list(Decoder::family), in.list(Decoder::key));
       case 41 -> new Change.TablePublished(in.table());
       case 42 ->
@@ -78,6 +82,12 @@ final class ChangeCodec implements Codec<Change> {
       case Change.LogSplit(var server, long micros) -> out.number(25).server(server).number(micros);
       case Change.RecoveryEnded(var server, long micros) ->
           out.number(26).server(server).number(micros);
+      case Change.LogBequeathed(var server, var spans, var weights, long micros) ->
+          out.number(27)
+              .server(server)
+              .list(spans, Encoder::span)
+              .list(weights, Encoder::number)
+              .number(micros);
     }
   }
 

@@ -11,6 +11,8 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.SplitPart;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.Locator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -64,9 +66,13 @@ final class Decoder {
   }
 
   RowKey key() {
+    byte[] bytes = bytes();
+    return bytes.length == 0 ? RowKey.UNBOUNDED : new RowKey(bytes);
+  }
+
+  byte[] bytes() {
     try {
-      byte[] bytes = in.readByteArray();
-      return bytes.length == 0 ? RowKey.UNBOUNDED : new RowKey(bytes);
+      return in.readByteArray();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -137,6 +143,10 @@ final class Decoder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  Span span() {
+    return new Span(number(), number(), number(), Locator.fromBytes(bytes()));
   }
 
   SplitPart part() {

@@ -10,6 +10,7 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.SplitPart;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.storage.FencedLog.Span;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -54,7 +55,11 @@ final class Encoder {
   }
 
   Encoder key(RowKey key) {
-    return write(() -> out.writeByteArrayNoTag(key.bytes()));
+    return bytes(key.bytes());
+  }
+
+  Encoder bytes(byte[] value) {
+    return write(() -> out.writeByteArrayNoTag(value));
   }
 
   /** One of {@code stored}, by its position there. */
@@ -104,6 +109,13 @@ final class Encoder {
       case Goal.Closed() -> number(4);
       case Goal.Discarded() -> number(5);
     };
+  }
+
+  Encoder span(Span span) {
+    return number(span.first())
+        .number(span.end())
+        .number(span.bytes())
+        .bytes(span.locator().toBytes());
   }
 
   Encoder part(SplitPart part) {

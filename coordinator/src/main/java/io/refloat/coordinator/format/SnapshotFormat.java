@@ -2,8 +2,10 @@ package io.refloat.coordinator.format;
 
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.Contents;
 import io.refloat.coordinator.state.Counters;
+import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.LogPiece;
@@ -25,6 +27,7 @@ import java.util.stream.Collectors;
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
   private static final int VERSION = 2;
+
   private static final List<Phase> PHASES =
       List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
   private static final List<Server.Stage> SERVER_STAGES =
@@ -55,7 +58,9 @@ final class SnapshotFormat {
             new TreeMap<>(image.sharedFiles()).entrySet(),
             (_, file) -> out.text(file.getKey()).number(file.getValue()))
         .list(image.garbage(), Encoder::text)
-        .list(image.manifests(), SnapshotFormat::writeManifest);
+        .list(image.manifests(), SnapshotFormat::writeManifest)
+        .list(
+            image.deadLogs(), (_, log) -> out.server(log.server()).list(log.tail(), Encoder::span));
   }
 
   static Image read(Decoder in) {
@@ -63,6 +68,7 @@ final class SnapshotFormat {
     if (version != VERSION) {
       throw Decoder.unknown("snapshot format", version);
     }
+
     return new Image(
         new Counters(in.number(), in.number(), in.number(), in.number()),
         in.list(SnapshotFormat::readServer),
@@ -72,7 +78,8 @@ final class SnapshotFormat {
         in.list(_ -> Map.entry(in.text(), in.integer())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
         in.list(Decoder::text),
-        in.list(_ -> new Manifest(in.server(), in.place(), in.list(Decoder::number))));
+        in.list(_ -> new Manifest(in.server(), in.place(), in.list(Decoder::number))),
+        in.list(_ -> new DeadLog(in.server(), in.list(Decoder::span))));
   }
 
   private static void writeManifest(Encoder out, Manifest manifest) {
@@ -156,6 +163,13 @@ final class SnapshotFormat {
           out.text(piece.path()).number(piece.offset()).number(piece.bytes()).number(piece.edits());
           writeRange(out.number(piece.epoch().value()), piece.range(), shard);
         });
+    out.list(
+        shard.contents().bequests(),
+        (_, bequest) -> {
+          writeRange(
+              out.server(bequest.server()).number(bequest.epoch().value()), bequest.range(), shard);
+          out.number(bequest.flushedThrough()).number(bequest.bytes());
+        });
     Assignment assignment = shard.assignment();
     out.choice(assignment.phase(), PHASES)
         .server(assignment.server())
@@ -183,11 +197,22 @@ final class SnapshotFormat {
                     in.number(),
                     in.epoch(),
                     readRange(in, range)));
+    List<Bequest> bequests = in.list(_ -> readBequest(in, range));
     var assignment =
         new Assignment(
             in.choice(PHASES), in.server(), in.epoch(), in.number(), in.number(), in.millis());
     return new Shard(
-        id, table, range, new Contents(files, pieces), assignment, in.goal(), in.number());
+        id,
+        table,
+        range,
+        new Contents(files, pieces, bequests),
+        assignment,
+        in.goal(),
+        in.number());
+  }
+
+  private static Bequest readBequest(Decoder in, KeyRange whole) {
+    return new Bequest(in.server(), in.epoch(), readRange(in, whole), in.number(), in.number());
   }
 
   /** Nearly every reference has its shard's own range, which is then neither stored nor copied. */

@@ -15,12 +15,18 @@ public final class Loads {
   private final Map<Incarnation, Long> replaying = new HashMap<>();
   private long totalRate;
 
-  private record Report(Map<ShardId, Integer> rates, long total) {}
+  /** What a server has said of one of its shards. */
+  public record Load(int requestsPerSecond, long unflushedBytes) {
+    private static final Load UNKNOWN = new Load(0, 0);
+  }
 
-  /** Replaces what is known of a server by the requests a second to each of its shards. */
-  public void report(Incarnation server, Map<ShardId, Integer> rates) {
+  private record Report(Map<ShardId, Load> shards, long total) {}
+
+  /** Replaces what is known of a server by the load on each of its shards. */
+  public void report(Incarnation server, Map<ShardId, Load> shards) {
     forget(server);
-    var report = new Report(rates, rates.values().stream().mapToLong(Integer::longValue).sum());
+    var report =
+        new Report(shards, shards.values().stream().mapToLong(Load::requestsPerSecond).sum());
     reports.put(server, report);
     totalRate += report.total();
   }
@@ -48,8 +54,17 @@ public final class Loads {
 
   /** What its last owner reported. */
   long rateOf(Shard shard) {
-    Report report = reports.get(shard.server());
-    return report == null ? 0 : report.rates().getOrDefault(shard.id(), 0);
+    return loadOf(shard.server(), shard.id()).requestsPerSecond();
+  }
+
+  /** As of the server's last report, which is some seconds old. */
+  public long unflushedBytesOf(Incarnation server, ShardId shard) {
+    return loadOf(server, shard).unflushedBytes();
+  }
+
+  private Load loadOf(Incarnation server, ShardId shard) {
+    Report report = reports.get(server);
+    return report == null ? Load.UNKNOWN : report.shards().getOrDefault(shard, Load.UNKNOWN);
   }
 
   double meanRate(int shards) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One round of placing shards. The heaviest shard goes first, each to the server with the least
@@ -28,8 +29,15 @@ import java.util.function.Predicate;
 public final class Placement {
   private static final double REPLAY_BYTES_PER_SHARD = 64 << 10;
 
-  /** When many servers die together, in about this many batches each survivor gets its share. */
+  /**
+   * When many logs are split into files, in about this many batches each survivor gets its share.
+   */
   private static final int BATCHES_PER_HEIR = 4;
+
+  /** Each of them reads all of it, from the same three disks. */
+  private static final int MOST_HEIRS_OF_A_SHORT_TAIL = 32;
+
+  private static final long TAIL_BYTES_PER_HEIR = 16 << 20;
 
   private final ClusterState state;
   private final Loads loads;
@@ -74,13 +82,15 @@ public final class Placement {
    * @param shunned whether a shard should go to any server but its last, where there is another
    */
   public Map<Incarnation, List<ShardId>> place(List<Shard> shards, Predicate<Shard> shunned) {
-    keepLightest(heirsFor(shards));
-    var byTable = new LinkedHashMap<TableId, List<Shard>>();
-    shards.stream()
-        .sorted(Comparator.<Shard>comparingDouble(this::weigh).reversed())
-        .forEach(
-            shard -> byTable.computeIfAbsent(shard.table(), _ -> new ArrayList<>()).add(shard));
-    byTable.forEach((table, ofTable) -> place(state.table(table), ofTable, shunned));
+    var byDeadOwner = new TreeMap<Incarnation, List<Shard>>();
+    for (Shard shard : shards) {
+      boolean isOrphan = state.servers().recoveryOf(shard.server()).isPresent();
+      byDeadOwner
+          .computeIfAbsent(isOrphan ? shard.server() : Incarnation.NONE, _ -> new ArrayList<>())
+          .add(shard);
+    }
+    byDeadOwner.forEach(
+        (dead, group) -> placeAmong(lightest(heirsFor(dead, group.size())), group, shunned));
     var placed = new LinkedHashMap<Incarnation, List<ShardId>>();
     for (Candidate candidate : candidates) {
       if (!candidate.given.isEmpty()) {
@@ -92,35 +102,61 @@ public final class Placement {
 
   /**
    * If each dead server of a rack spread its shards over all survivors, every shard would need a
-   * call and a record of its own. So each takes survivors in proportion to its share of the
-   * orphans.
+   * call and a record of its own, and every heir would look through every log. So each takes
+   * survivors in proportion to its share of the orphans.
    */
-  private long heirsFor(List<Shard> shards) {
-    if (!shards.stream()
-        .allMatch(shard -> state.servers().recoveryOf(shard.server()).isPresent())) {
+  private long heirsFor(Incarnation dead, int shards) {
+    if (dead.equals(Incarnation.NONE)) {
       return candidates.size();
     }
+    long share = Math.ceilDiv((long) candidates.size() * shards, Math.max(expectedOrphans(), 1));
+    return state
+        .deadLog(dead)
+        .map(
+            log ->
+                Math.min(
+                    share,
+                    Math.max(MOST_HEIRS_OF_A_SHORT_TAIL, log.tailBytes() / TAIL_BYTES_PER_HEIR)))
+        .orElse(BATCHES_PER_HEIR * share);
+  }
+
+  /** A silent rack's servers are declared dead one by one, so those that are missing count too. */
+  private long expectedOrphans() {
     long orphans =
         state.servers().recoveries().stream()
             .filter(recovery -> recovery.stage() != Recovery.Stage.ENDED)
             .mapToLong(recovery -> recovery.orphans().size())
             .sum();
-    return BATCHES_PER_HEIR
-        * Math.ceilDiv((long) candidates.size() * shards.size(), Math.max(orphans, 1));
+    long onTheLiving = shardsOn(state.servers().latest().stream().filter(it -> !it.isDead()));
+    return orphans + onTheLiving - shardsOn(candidates.stream().map(it -> it.server));
   }
 
-  private void keepLightest(long count) {
-    if (count < candidates.size()) {
-      candidates.sort(Comparator.comparingDouble(candidate -> candidate.weight));
-      candidates.subList((int) count, candidates.size()).clear();
-    }
+  private long shardsOn(Stream<Server> servers) {
+    return servers.mapToLong(server -> state.shardsOn(server.incarnation()).size()).sum();
   }
 
-  private void place(Table table, List<Shard> shards, Predicate<Shard> shunned) {
+  private List<Candidate> lightest(long count) {
+    return candidates.stream()
+        .sorted(Comparator.comparingDouble(candidate -> candidate.weight))
+        .limit(count)
+        .toList();
+  }
+
+  private void placeAmong(List<Candidate> heirs, List<Shard> shards, Predicate<Shard> shunned) {
+    var byTable = new LinkedHashMap<TableId, List<Shard>>();
+    shards.stream()
+        .sorted(Comparator.<Shard>comparingDouble(this::weigh).reversed())
+        .forEach(
+            shard -> byTable.computeIfAbsent(shard.table(), _ -> new ArrayList<>()).add(shard));
+    byTable.forEach((table, ofTable) -> placeAmong(heirs, state.table(table), ofTable, shunned));
+  }
+
+  private void placeAmong(
+      List<Candidate> heirs, Table table, List<Shard> shards, Predicate<Shard> shunned) {
     var lightest =
         new PriorityQueue<>(
             Comparator.comparingDouble(Candidate::rank).thenComparingInt(each -> each.turn));
-    for (Candidate candidate : candidates) {
+    for (Candidate candidate : heirs) {
       candidate.shardsOfTable = table.shardsOn(candidate.server.incarnation());
       lightest.add(candidate);
     }

@@ -4,6 +4,7 @@ import io.refloat.coordinator.assignment.Leases;
 import io.refloat.coordinator.core.Answer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
@@ -14,12 +15,15 @@ import io.refloat.storage.FencedLog;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fences the logs of dead servers, and hands each to the {@link Splitters}. */
+/**
+ * Fences the logs of dead servers, and hands each on: to its heirs, or to the {@link Splitters}.
+ */
 public final class DeadLogs {
   private static final Logger log = LoggerFactory.getLogger(DeadLogs.class);
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
@@ -27,12 +31,17 @@ public final class DeadLogs {
   private final Term term;
   private final Leases leases;
   private final Splitters splitters;
+  private final Loads loads;
+  private final RecoveryDesign design;
   private final Map<Incarnation, FencedLog> fenced = new HashMap<>();
 
-  public DeadLogs(Term term, Leases leases, Splitters splitters) {
+  public DeadLogs(
+      Term term, Leases leases, Splitters splitters, Loads loads, RecoveryDesign design) {
     this.term = term;
     this.leases = leases;
     this.splitters = splitters;
+    this.loads = loads;
+    this.design = design;
   }
 
   /** Fences the log, and records that it has. */
@@ -40,10 +49,25 @@ public final class DeadLogs {
     fence(
         server,
         1,
-        (transaction, result) -> {
-          fenced.put(server, result);
-          transaction.change(new Change.LogFenced(server, transaction.wallMicros()));
-        });
+        (transaction, result) -> transaction.change(handOn(transaction, server, result)));
+  }
+
+  private Change handOn(
+      Transaction<ClusterState, Change, Effect> transaction, Incarnation server, FencedLog result) {
+    return switch (design) {
+      case STORAGE -> {
+        fenced.put(server, result);
+        yield new Change.LogFenced(server, transaction.wallMicros());
+      }
+      case HEIRS -> {
+        // At least 1, so that with no report all weigh the same.
+        List<Long> weights =
+            transaction.state().servers().recoveryOf(server).orElseThrow().orphans().stream()
+                .map(shard -> 1 + loads.unflushedBytesOf(server, shard))
+                .toList();
+        yield new Change.LogBequeathed(server, result.spans(), weights, transaction.wallMicros());
+      }
+    };
   }
 
   /** Splits the log. If a predecessor fenced it, fencing it again tells us what it holds. */

@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Recovers one dead server. It locks nothing but that server, so no operator's procedure can hold
- * it up, and it waits for no other dead server. It opens nothing either: once the orphans have
- * their pieces of the log, each one's assignment does what that shard's goal asks for.
+ * it up, and it waits for no other dead server. It opens nothing either: once the orphans refer to
+ * their edits, each one's assignment does what that shard's goal asks for. A log that the fence
+ * bequeathed is split by its heirs as they open, so the second step then has nothing to do.
  */
 public record RecoverServer(Incarnation server, String name)
     implements Procedure<ClusterState, Change, Effect> {

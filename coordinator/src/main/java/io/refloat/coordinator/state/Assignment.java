@@ -8,7 +8,7 @@ import java.time.Duration;
  * <pre>
  *   CLOSED ──► OPENING ──► OPEN ──► CLOSING ──► CLOSED       the server confirmed the close
  *                 └────────────────────┘
- *   OPENING, OPEN, CLOSING ──► RECOVERING ──► CLOSED         its log was fenced and split
+ *   OPENING, OPEN, CLOSING ──► RECOVERING ──► CLOSED         its log was fenced and handed on
  * </pre>
  *
  * Only a closed shard can be opened, and no timeout leads to {@code CLOSED}. That is why a shard

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.state;
 
 import io.refloat.protocol.Address;
+import io.refloat.storage.FencedLog.Span;
 import java.time.Duration;
 import java.util.List;
 
@@ -31,6 +32,15 @@ public sealed interface Change {
   /** Orphans all of its shards, and ends their epochs. */
   record ServerDied(Incarnation server, String cause, long micros) implements OfServer {}
 
+  /**
+   * The log has been fenced, and is left as it is: closes each orphan with a {@link Bequest}.
+   *
+   * @param weights in proportion to each orphan's part of the log, as far as that is known
+   */
+  record LogBequeathed(Incarnation server, List<Span> spans, List<Long> weights, long micros)
+      implements OfServer {}
+
+  /** The log has been fenced, and is to be split into files. */
   record LogFenced(Incarnation server, long micros) implements OfServer {}
 
   record LogPartSplit(Incarnation server, SplitPart part) implements OfServer {}
@@ -64,10 +74,10 @@ public sealed interface Change {
 
   record ShardsAdvanced(Advance advance, List<ShardId> shards) implements OfShards {}
 
-  /** Replaces a shard at rest by two, which refer to its files and pieces of log. */
+  /** Replaces a shard at rest by two, which refer to all of its contents. */
   record ShardSplit(ShardId parent, RowKey key) implements OfShards {}
 
-  /** Replaces two neighbours at rest by one, which refers to the files and pieces of both. */
+  /** Replaces two neighbours at rest by one, which refers to the contents of both. */
   record ShardsMerged(ShardId lower, ShardId upper) implements OfShards {}
 
   /** The next flush or compaction of the shard's current epoch. */

@@ -27,6 +27,8 @@ public final class ClusterState {
   private final Servers servers = new Servers();
   private final Files files = new Files();
   private final Manifests manifests = new Manifests(files);
+  private final Map<Incarnation, DeadLog> deadLogs = new TreeMap<>();
+
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
@@ -45,6 +47,7 @@ public final class ClusterState {
     lastIncarnation = image.counters().incarnation();
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
+    image.deadLogs().forEach(log -> deadLogs.put(log.server(), log));
     image.tables().forEach(head -> add(new Table(head)));
     image.shards().forEach(this::index);
     image.shardsByVersion().forEach(shard -> table(shard.table()).markNewest(shard.id()));
@@ -83,7 +86,8 @@ public final class ClusterState {
         new ArrayList<>(shards.values()),
         new HashMap<>(files.shared()),
         List.copyOf(files.garbage()),
-        manifests.all());
+        manifests.all(),
+        List.copyOf(deadLogs.values()));
   }
 
   public Counters counters() {
@@ -100,6 +104,11 @@ public final class ClusterState {
 
   public Files files() {
     return files;
+  }
+
+  /** The log of a dead server, while some shard has a {@link Bequest} in it. */
+  public Optional<DeadLog> deadLog(Incarnation server) {
+    return Optional.ofNullable(deadLogs.get(server));
   }
 
   /** In order of name, with those being created or dropped. */
@@ -199,7 +208,33 @@ public final class ClusterState {
     shards.remove(shard.id());
     table(shard.table()).remove(shard);
     shard.contents().paths().forEach(files::release);
+    forgetUnneededLogsOf(shard.contents());
     touched(shard.id());
+  }
+
+  /** Keeps a dead log until this many bequests, and all that come of them, have been let go. */
+  void keep(DeadLog log, int bequests) {
+    deadLogs.put(log.server(), log);
+    files.add(log.path(), bequests);
+    if (bequests == 0) {
+      files.condemn(log.path());
+      forgetDeadLog(log.server());
+    }
+  }
+
+  /** Forgets each dead log to which {@code released} held the last reference. */
+  void forgetUnneededLogsOf(Contents released) {
+    for (Bequest bequest : released.bequests()) {
+      if (deadLogs.containsKey(bequest.server()) && files.garbage().contains(bequest.log())) {
+        forgetDeadLog(bequest.server());
+      }
+    }
+  }
+
+  private void forgetDeadLog(Incarnation server) {
+    deadLogs.remove(server);
+    manifests.release(server);
+    touched(server);
   }
 
   private void index(Shard shard) {

@@ -9,27 +9,50 @@ import java.util.stream.Stream;
  * All of a shard's data, apart from what its current owner has logged and not flushed.
  *
  * @param pieces for any one row, in the order of their edits
+ * @param bequests in any order
  */
-public record Contents(List<SortedFile> files, List<LogPiece> pieces) {
-  public static final Contents EMPTY = new Contents(List.of(), List.of());
+public record Contents(List<SortedFile> files, List<LogPiece> pieces, List<Bequest> bequests) {
+  public static final Contents EMPTY = new Contents(List.of(), List.of(), List.of());
 
   public Contents {
     files = List.copyOf(files);
     pieces = List.copyOf(pieces);
+    bequests = List.copyOf(bequests);
   }
 
-  /** The bytes of log that whoever opens the shard must replay. */
+  /** Roughly the bytes of log that whoever opens the shard must replay. */
   public long bytesToReplay() {
     long bytes = 0;
     for (LogPiece piece : pieces) {
       bytes += piece.bytes();
+    }
+    for (Bequest bequest : bequests) {
+      bytes += bequest.bytes();
     }
     return bytes;
   }
 
   /** The path of every reference, so a path may come more than once. */
   public Stream<String> paths() {
-    return Stream.concat(files.stream().map(SortedFile::path), pieces.stream().map(LogPiece::path));
+    return Stream.concat(files.stream().map(SortedFile::path), unflushedPaths());
+  }
+
+  /** The paths of the references that the next flush makes needless. */
+  Stream<String> unflushedPaths() {
+    return Stream.concat(pieces.stream().map(LogPiece::path), bequests.stream().map(Bequest::log));
+  }
+
+  Contents withFiles(List<SortedFile> others) {
+    return new Contents(others, pieces, bequests);
+  }
+
+  Contents withPieces(List<LogPiece> others) {
+    return new Contents(files, others, bequests);
+  }
+
+  Contents with(Bequest latest) {
+    return new Contents(
+        files, pieces, Stream.concat(bequests.stream(), Stream.of(latest)).toList());
   }
 
   /** What the child of a split inherits. */
@@ -40,21 +63,27 @@ public record Contents(List<SortedFile> files, List<LogPiece> pieces) {
             .toList(),
         pieces.stream()
             .flatMap(piece -> piece.range().clippedTo(child).map(piece::withRange).stream())
+            .toList(),
+        bequests.stream()
+            .flatMap(it -> it.range().clippedTo(child).map(it::withRange).stream())
             .toList());
   }
 
   /**
-   * What the child of a merge inherits. Two parts of a file that meet become one again, so that
-   * splitting and merging by turns does not multiply references.
+   * What the child of a merge inherits. Two parts of a file or a bequest that meet become one
+   * again, so that splitting and merging by turns does not multiply references.
    */
   Contents followedBy(Contents upper) {
     var joined = new ArrayList<>(files);
     upper.files.forEach(file -> join(joined, file));
+    var bequeathed = new ArrayList<>(bequests);
+    upper.bequests.forEach(bequest -> join(bequeathed, bequest));
     return new Contents(
         joined,
         Stream.concat(pieces.stream(), upper.pieces.stream())
             .sorted(Comparator.comparingLong(piece -> piece.epoch().value()))
-            .toList());
+            .toList(),
+        bequeathed);
   }
 
   private static void join(List<SortedFile> files, SortedFile upper) {
@@ -66,5 +95,17 @@ public record Contents(List<SortedFile> files, List<LogPiece> pieces) {
       }
     }
     files.add(upper);
+  }
+
+  private static void join(List<Bequest> bequests, Bequest upper) {
+    for (int i = 0; i < bequests.size(); i++) {
+      Bequest lower = bequests.get(i);
+      if (lower.epoch().equals(upper.epoch())
+          && lower.range().end().equals(upper.range().start())) {
+        bequests.set(i, lower.withRange(new KeyRange(lower.range().start(), upper.range().end())));
+        return;
+      }
+    }
+    bequests.add(upper);
   }
 }

@@ -21,7 +21,8 @@ public record Image(
     List<Shard> shards,
     Map<String, Integer> sharedFiles,
     List<String> garbage,
-    List<Manifest> manifests) {
+    List<Manifest> manifests,
+    List<DeadLog> deadLogs) {
 
   /** Table by table, and within each from the oldest change to the newest. */
   public List<Shard> shardsByVersion() {
@@ -41,7 +42,7 @@ public record Image(
         .toList();
   }
 
-  /** Every file that the state refers to, and so must exist. */
+  /** Every file and dead log that the state refers to, and so must exist. */
   public Set<String> namedFiles() {
     var named = new HashSet<String>();
     shards.forEach(shard -> shard.contents().paths().forEach(named::add));

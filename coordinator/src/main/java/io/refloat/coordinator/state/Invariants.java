@@ -34,7 +34,9 @@ public final class Invariants {
     check.epochsAreUnique();
     image.shards().forEach(check::hasOwnerOrRecovery);
     check.referencesAreCounted();
+    check.deadLogsAreThoseOfBequests();
     image.manifests().forEach(check::isNeeded);
+
     return check.violations;
   }
 
@@ -144,6 +146,17 @@ public final class Invariants {
     for (String path : image.garbage()) {
       expect(!named.contains(path), "%s is garbage, but still needed", path);
     }
+  }
+
+  private void deadLogsAreThoseOfBequests() {
+    Set<Incarnation> kept =
+        image.deadLogs().stream().map(DeadLog::server).collect(Collectors.toSet());
+    Set<Incarnation> needed =
+        image.shards().stream()
+            .flatMap(shard -> shard.contents().bequests().stream())
+            .map(Bequest::server)
+            .collect(Collectors.toSet());
+    expect(kept.equals(needed), "the dead logs are of %s, but bequests name %s", kept, needed);
   }
 
   @FormatMethod

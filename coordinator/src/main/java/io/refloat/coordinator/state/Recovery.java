@@ -35,7 +35,7 @@ public record Recovery(
   /** When each stage was reached, in microseconds of the wall clock, or 0. Only for display. */
   public record Times(long detected, long fenced, long split, long opened) {}
 
-  /** Whether the dead server's log is still the only place where some edits are. */
+  /** Whether the dead server's log holds edits that no shard refers to yet. */
   public boolean needsLog() {
     return stage == Stage.FENCING || stage == Stage.SPLITTING;
   }
@@ -48,6 +48,13 @@ public record Recovery(
 
   Recovery fenced(long micros) {
     return in(Stage.SPLITTING, parts, new Times(times.detected, micros, 0, 0));
+  }
+
+  /** There is nothing to split, so the shards reopen at once. */
+  Recovery bequeathed(long tailBytes, long micros) {
+    var reached = new Times(times.detected, micros, micros, 0);
+    return new Recovery(
+        incarnation, server, cause, orphans, parts, tailBytes, Stage.REOPENING, reached);
   }
 
   Recovery with(SplitPart part) {

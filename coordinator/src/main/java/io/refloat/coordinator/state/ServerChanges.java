@@ -2,6 +2,7 @@ package io.refloat.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.coordinator.state.Change.LogBequeathed;
 import io.refloat.coordinator.state.Change.LogFenced;
 import io.refloat.coordinator.state.Change.LogPartSplit;
 import io.refloat.coordinator.state.Change.LogSplit;
@@ -23,6 +24,7 @@ record ServerChanges(ClusterState state) {
       case ServerReady(var server) -> put(state.servers().get(server).in(Server.Stage.LIVE));
       case ManifestRecorded recorded -> state.manifests().record(recorded);
       case ServerDied died -> die(died);
+      case LogBequeathed bequeathed -> bequeath(recoveryOf(bequeathed.server()), bequeathed);
       case LogFenced(var server, long micros) -> put(recoveryOf(server).fenced(micros));
       case LogPartSplit(var server, var part) -> put(recoveryOf(server).with(part));
       case LogSplit(var server, long micros) -> handOutPieces(recoveryOf(server), micros);
@@ -57,6 +59,22 @@ record ServerChanges(ClusterState state) {
     }
   }
 
+  private void bequeath(Recovery recovery, LogBequeathed change) {
+    var log = new DeadLog(change.server(), change.spans());
+    List<ShardId> orphans = recovery.orphans();
+    long tailBytes = log.tailBytes();
+    double allWeights = change.weights().stream().mapToLong(Long::longValue).sum();
+    state.keep(log, orphans.size());
+    for (int i = 0; i < orphans.size(); i++) {
+      Shard shard = state.shard(orphans.get(i));
+      long bytes = Math.round(tailBytes * (change.weights().get(i) / allWeights));
+      long flushedThrough = shard.assignment().flushedThrough();
+      var bequest = new Bequest(log.server(), shard.epoch(), shard.range(), flushedThrough, bytes);
+      state.update(shard.with(shard.contents().with(bequest)).with(shard.assignment().recovered()));
+    }
+    put(recovery.bequeathed(tailBytes, change.micros()));
+  }
+
   private void handOutPieces(Recovery recovery, long micros) {
     var byEpoch = new HashMap<Epoch, List<LogPiece>>();
     var ranges = new HashMap<Epoch, KeyRange>();
@@ -78,8 +96,7 @@ record ServerChanges(ClusterState state) {
     }
     for (ShardId id : recovery.orphans()) {
       Shard shard = state.shard(id);
-      var contents =
-          new Contents(shard.contents().files(), requireNonNull(byEpoch.get(shard.epoch())));
+      var contents = shard.contents().withPieces(requireNonNull(byEpoch.get(shard.epoch())));
       state.update(shard.with(contents).with(shard.assignment().recovered()));
     }
     state.files().condemn(StorageLayout.serverLog(recovery.incarnation().value()));

@@ -80,12 +80,13 @@ record ShardChanges(ClusterState state) {
     for (SortedFile file : changed.added()) {
       files.add(file.withRange(file.range().clippedTo(shard.range()).orElseThrow()));
     }
-    List<LogPiece> pieces = shard.contents().pieces();
+    Contents kept = shard.contents();
     if (changed.piecesFlushed()) {
-      pieces.forEach(piece -> state.files().release(piece.path()));
-      pieces = List.of();
+      kept.unflushedPaths().forEach(state.files()::release);
+      state.forgetUnneededLogsOf(kept);
+      kept = Contents.EMPTY;
     }
-    state.update(shard.with(new Contents(files, pieces)).with(assignment));
+    state.update(shard.with(kept.withFiles(files)).with(assignment));
   }
 
   /**

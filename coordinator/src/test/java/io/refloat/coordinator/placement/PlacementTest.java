@@ -40,7 +40,7 @@ class PlacementTest {
   @Test
   void aServerThatIsReplayingOrBusyIsSpared() {
     loads.addReplay(new Incarnation(1), 100 << 20);
-    loads.report(new Incarnation(2), Map.of(new ShardId(99), 50_000));
+    loads.report(new Incarnation(2), Map.of(new ShardId(99), new Loads.Load(50_000, 0)));
     assertThat(place()).containsOnly(3L, 4L);
   }
 

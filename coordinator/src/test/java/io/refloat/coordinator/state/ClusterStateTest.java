@@ -88,7 +88,9 @@ class ClusterStateTest {
             shards,
             image.sharedFiles(),
             image.garbage(),
-            image.manifests());
+            image.manifests(),
+            image.deadLogs());
+
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }
 

@@ -44,7 +44,8 @@ final class EmptyShard {
             .setShardId(id)
             .setEpoch(epoch)
             .setNumber(reports)
-            .setFlushedThrough(reports);
+            .setFlushedThrough(reports)
+            .setPiecesFlushed(true);
     var file =
         SortedFile.newBuilder()
             .setPath(StorageLayout.sortedFile(epoch, reports))

@@ -1,0 +1,23 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.protocol.StorageLayout;
+
+/**
+ * A shard's reference to the edits of one epoch that are still in a {@link DeadLog}. Only the rows
+ * in {@code range} count.
+ *
+ * @param flushedThrough the shard's files hold every edit of the epoch up to this counter
+ * @param bytes a guess at how much an heir must replay, which only guides placement
+ */
+public record Bequest(
+    Incarnation server, Epoch epoch, KeyRange range, long flushedThrough, long bytes) {
+
+  /** The path under which {@link Files} counts it. */
+  public String log() {
+    return StorageLayout.serverLog(server.value());
+  }
+
+  Bequest withRange(KeyRange other) {
+    return new Bequest(server, epoch, other, flushedThrough, bytes);
+  }
+}

@@ -1,0 +1,25 @@
+package io.refloat.coordinator.state;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.FencedLog.Span;
+import java.util.List;
+
+/**
+ * The fenced log of a dead server, for as long as some shard has a {@link Bequest} in it. Until
+ * then it is the only durable copy of those edits.
+ *
+ * @param tail the entries that heirs must look through, in order
+ */
+public record DeadLog(Incarnation server, List<Span> tail) {
+  public DeadLog {
+    tail = List.copyOf(tail);
+  }
+
+  public String path() {
+    return StorageLayout.serverLog(server.value());
+  }
+
+  public long tailBytes() {
+    return tail.stream().mapToLong(Span::bytes).sum();
+  }
+}
