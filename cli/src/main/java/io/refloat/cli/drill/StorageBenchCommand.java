@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "storage",
-    description = "Measure the latency and throughput of appends, beside the bare disk's.",
+    description = "Measure appends, beside the bare disk's, and reads.",
     footer = "refloat bench storage --scratch /mnt/ssd")
 final class StorageBenchCommand extends DrillSubcommand {
   @Option(

@@ -23,7 +23,7 @@ import java.util.concurrent.Future;
 /**
  * Append latency and throughput of the file service, beside those of the disk under it. On one
  * machine all three copies go to that one disk, so it is also measured with three times the
- * writers.
+ * writers. Then a {@link ReadBench}.
  *
  * @param each how long each measurement lasts, unless it has written its share of bytes before
  */
@@ -59,27 +59,37 @@ public record StorageBench(Duration each) implements Drill {
         Callable<Sink> bare = () -> new Sink.BareFile(folder, entry, pattern.batch());
         Callable<Sink> log = () -> new Sink.Log(storage, entry, pattern.batch());
         run.step("measuring " + pattern);
-        measure("warm-up", pattern, 1, log);
-        rows.add(measure("bare disk", pattern, 1, bare));
-        rows.add(measure("bare disk, three files", pattern, COPIES, bare));
-        rows.add(measure("file service", pattern, 1, log));
+        measure(cluster, "warm-up", pattern, 1, log);
+        rows.add(measure(cluster, "bare disk", pattern, 1, bare));
+        rows.add(measure(cluster, "bare disk, three files", pattern, COPIES, bare));
+        rows.add(measure(cluster, "file service", pattern, 1, log));
         acknowledged += rows.getLast().appends();
       }
+      run.step("measuring reads");
+      List<ReadBench.Row> reads = new ReadBench(cluster, storage, each).run();
+      return new Findings(
+          acknowledged, new Figures(Files.getFileStore(folder).type(), rows, reads));
     }
-    return new Findings(acknowledged, new Figures(Files.getFileStore(folder).type(), rows));
   }
 
   /** With several {@code copies} of each writer, an entry counts once for all of them. */
-  private Row measure(String subject, AppendPattern pattern, int copies, Callable<Sink> opener)
+  private Row measure(
+      LocalCluster cluster,
+      String subject,
+      AppendPattern pattern,
+      int copies,
+      Callable<Sink> opener)
       throws InterruptedException, ExecutionException, IOException {
     var latencies = new WaitTimes();
     var sinks = new ArrayList<Sink>();
     long appends = 0;
     double seconds;
+    CpuTime spent;
     try (var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
       while (sinks.size() < pattern.writers() * copies) {
         sinks.add(threads.submit(opener).get());
       }
+      CpuTime before = CpuTime.of(cluster);
       long start = System.nanoTime();
       var writers = new ArrayList<Future<Long>>();
       sinks.forEach(
@@ -88,12 +98,13 @@ public record StorageBench(Duration each) implements Drill {
         appends += writer.get();
       }
       seconds = (System.nanoTime() - start) / 1e9;
+      spent = CpuTime.of(cluster).minus(before);
     } finally {
       for (Sink sink : sinks) {
         sink.close();
       }
     }
-    return Row.of(subject, pattern, latencies, appends / copies, seconds);
+    return Row.of(subject, pattern, latencies, appends / copies, seconds, spent);
   }
 
   /** Returns how many entries it appended. */
@@ -110,9 +121,9 @@ public record StorageBench(Duration each) implements Drill {
     return appended;
   }
 
-  private record Figures(String fileSystem, List<Row> measurements) {}
+  private record Figures(String fileSystem, List<Row> measurements, List<ReadBench.Row> reads) {}
 
-  /** Latency is that of a whole batch. */
+  /** Latency and processor time are those of a whole batch. */
   private record Row(
       int writers,
       int entryBytes,
@@ -122,9 +133,16 @@ public record StorageBench(Duration each) implements Drill {
       double p99Ms,
       long appends,
       long appendsPerS,
-      double mbPerS) {
+      double mbPerS,
+      long clientCpuUs,
+      long nodesCpuUs) {
     static Row of(
-        String subject, AppendPattern pattern, WaitTimes latencies, long appends, double seconds) {
+        String subject,
+        AppendPattern pattern,
+        WaitTimes latencies,
+        long appends,
+        double seconds,
+        CpuTime spent) {
       return new Row(
           pattern.writers(),
           pattern.entryBytes(),
@@ -134,7 +152,9 @@ public record StorageBench(Duration each) implements Drill {
           latencies.percentileMs(99),
           appends,
           Math.round(appends / seconds),
-          Math.round(appends * pattern.entryBytes() / seconds / 1e4) / 100.0);
+          Math.round(appends * pattern.entryBytes() / seconds / 1e4) / 100.0,
+          spent.clientMicrosFor(appends / pattern.batch()),
+          spent.nodesMicrosFor(appends / pattern.batch()));
     }
   }
 }
