@@ -7,7 +7,6 @@ import io.refloat.fileservice.catalog.client.Contact;
 import io.refloat.fileservice.catalog.group.Member;
 import io.refloat.fileservice.catalog.group.Member.Duties;
 import io.refloat.fileservice.catalog.state.CatalogState;
-import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -22,8 +21,6 @@ import io.refloat.protocol.files.ListReply;
 import io.refloat.protocol.files.ListRequest;
 import io.refloat.protocol.files.LocateReply;
 import io.refloat.protocol.files.LookupRequest;
-import io.refloat.protocol.files.NodesReply;
-import io.refloat.protocol.files.NodesRequest;
 import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
@@ -68,8 +65,8 @@ final class CatalogService {
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
     add(routes, CatalogAdminGrpc.getReplaceMethod(), Leader::replace);
     add(routes, CatalogGrpc.getHeartbeatMethod(), Leader::heartbeat);
+    add(routes, CatalogGrpc.getNodesMethod(), Leader::nodes);
 
-    read(routes, CatalogGrpc.getNodesMethod(), CatalogService::nodes);
     read(routes, CatalogGrpc.getLookupMethod(), CatalogService::lookup);
     read(routes, CatalogGrpc.getListMethod(), CatalogService::list);
     read(routes, CatalogGrpc.getGenerationMethod(), CatalogService::generation);
@@ -162,15 +159,6 @@ final class CatalogService {
         .setLeader(member.leader().map(Address::toString).orElse(""))
         .addAllMembers(member.roster().everyone().stream().map(Address::toString).toList())
         .build();
-  }
-
-  private static NodesReply nodes(CatalogState state, NodesRequest request) {
-    NodeTable nodes = state.nodes();
-    var reply = NodesReply.newBuilder().setEra(state.namespace().era()).setVersion(nodes.version());
-    if (nodes.version() != request.getKnownVersion()) {
-      nodes.all().forEach(node -> reply.addNodes(Wire.of(node)));
-    }
-    return reply.build();
   }
 
   private static EntryReply lookup(CatalogState state, LookupRequest request) {

@@ -6,6 +6,7 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
@@ -13,6 +14,8 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeHeartbeat;
 import io.refloat.protocol.files.NodeHeartbeatReply;
+import io.refloat.protocol.files.NodesReply;
+import io.refloat.protocol.files.NodesRequest;
 import io.refloat.protocol.files.ReplaceMemberReply;
 import io.refloat.protocol.files.ReplaceMemberRequest;
 import io.refloat.protocol.files.group.BeginEra;
@@ -82,6 +85,17 @@ final class Leader implements AutoCloseable {
     environment.await(liveness.heard(node), PATIENCE);
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
     return NodeHeartbeatReply.getDefaultInstance();
+  }
+
+  NodesReply nodes(NodesRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    CatalogState state = confirmedState();
+    NodeTable nodes = state.nodes();
+    var reply = NodesReply.newBuilder().setEra(state.namespace().era()).setVersion(nodes.version());
+    if (nodes.version() != request.getKnownVersion()) {
+      nodes.all().forEach(node -> reply.addNodes(Wire.of(node)));
+    }
+    return reply.addAllOverdue(liveness.overdue()).build();
   }
 
   CatalogStatus status() throws InterruptedException, ExecutionException, TimeoutException {

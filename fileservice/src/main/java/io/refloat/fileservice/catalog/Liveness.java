@@ -5,6 +5,8 @@ import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,8 +26,12 @@ final class Liveness {
   private static final Logger log = LoggerFactory.getLogger(Liveness.class);
   private static final int SILENT_TICKS_UNTIL_DEAD = 8;
 
+  /** Soon enough for clients to hear of it before the servers of the same rack are given up. */
+  private static final int SILENT_TICKS_UNTIL_OVERDUE = 3;
+
   private final Leadership leadership;
   private final Map<String, Integer> silentTicks = new ConcurrentHashMap<>();
+  private volatile List<String> overdue = List.of();
 
   Liveness(Leadership leadership) {
     this.leadership = leadership;
@@ -40,14 +46,26 @@ final class Liveness {
         : record(alive);
   }
 
+  /**
+   * The nodes that had missed a heartbeat or more at the last tick, but were not taken for dead.
+   */
+  List<String> overdue() {
+    return overdue;
+  }
+
   void tick() {
+    var late = new ArrayList<String>();
     for (NodeRecord node : leadership.state().nodes().all()) {
-      if (node.alive()
-          && silentTicks.merge(node.name(), 1, Integer::sum) % SILENT_TICKS_UNTIL_DEAD == 0) {
-        log.warn("File node {} at {} has gone silent", node.name(), node.address());
-        record(node.withAlive(false));
+      int ticks = node.alive() ? silentTicks.merge(node.name(), 1, Integer::sum) : 0;
+      if (ticks >= SILENT_TICKS_UNTIL_OVERDUE) {
+        late.add(node.name());
+        if (ticks % SILENT_TICKS_UNTIL_DEAD == 0) {
+          log.warn("File node {} at {} has gone silent", node.name(), node.address());
+          record(node.withAlive(false));
+        }
       }
     }
+    overdue = List.copyOf(late);
   }
 
   private CompletableFuture<?> record(NodeRecord node) {

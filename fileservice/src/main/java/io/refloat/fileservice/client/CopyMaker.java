@@ -9,7 +9,6 @@ import io.refloat.protocol.files.CreateReply;
 import io.refloat.protocol.files.CreateRequest;
 import io.refloat.protocol.files.DeleteCopiesRequest;
 import io.refloat.protocol.files.FetchRequest;
-import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.Source;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -95,9 +94,8 @@ final class CopyMaker {
             request.addSources(
                 Source.newBuilder().setNode(node.name()).setAddress(node.address().toString())));
     // A fetch may rightly take long, so first make sure that anyone is there.
-    var ping = FollowRequest.newBuilder().setNode(target.name()).build();
     Duration timeout = WAIT_FOR_FIRST.plusSeconds(1 + length / SLOWEST_FETCH_BYTES_PER_SECOND);
-    return succeeds(target, nodes.call(target, CopiesGrpc.getFollowMethod(), ping, PING_TIMEOUT))
+    return succeeds(target, nodes.ping(target, PING_TIMEOUT))
         && succeeds(
             target, nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
   }

@@ -7,7 +7,10 @@ import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
 import io.refloat.storage.StorageException;
@@ -17,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -43,7 +47,7 @@ final class NodeDirectory implements AutoCloseable {
   private final Thread refresher;
   private volatile @Nullable View view;
 
-  private record View(int era, long version, Map<String, Node> byName) {}
+  private record View(int era, long version, Map<String, Node> byName, Set<String> overdue) {}
 
   NodeDirectory(
       Environment environment, GrpcNetwork network, CatalogClient catalog, Duration patience) {
@@ -104,6 +108,17 @@ final class NodeDirectory implements AutoCloseable {
     return now != null && now.takesCopies() && now.boot() == node.boot();
   }
 
+  /** Whether the catalog has not heard the node lately, even if it has yet to give it up. */
+  boolean isSilent(Node node) {
+    return !node.alive() || view().overdue.contains(node.name());
+  }
+
+  /** Completes if anyone is there. */
+  CompletableFuture<FollowReply> ping(Node node, Duration timeout) {
+    var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
+    return call(node, CopiesGrpc.getFollowMethod(), nothing, timeout);
+  }
+
   <Q, R> CompletableFuture<R> call(
       Node node, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     return network.call(node.address(), method, request, timeout);
@@ -143,15 +158,21 @@ final class NodeDirectory implements AutoCloseable {
             : reply.getNodesList().stream()
                 .map(Node::of)
                 .collect(Collectors.toMap(Node::name, node -> node));
-    var loaded = new View(reply.getEra(), reply.getVersion(), byName);
+    var loaded =
+        new View(reply.getEra(), reply.getVersion(), byName, Set.copyOf(reply.getOverdueList()));
     view = loaded;
     return loaded;
   }
 
   private void keepFresh() {
+    var greeter = new Greeter(environment, this::ping);
     try {
       while (!Thread.currentThread().isInterrupted()) {
         refresh();
+        View known = view;
+        if (known != null) {
+          greeter.greetSome(known.byName.values());
+        }
         outdated.await(REFRESH_EVERY);
       }
     } catch (InterruptedException e) {

@@ -48,9 +48,11 @@ record Placement(NodeDirectory nodes) {
     return Spread.of(candidates(allowed.and(node -> !isSuspect(node))));
   }
 
-  /** Whether a node has been slow, or two others in its rack have. */
+  /** Whether a node is silent or has been slow, or two others in its rack have been slow. */
   boolean isSuspect(Node node) {
-    return nodes.slowWriters().contains(node) || nodes.slowWriters().countInRack(node.rack()) > 1;
+    return nodes.isSilent(node)
+        || nodes.slowWriters().contains(node)
+        || nodes.slowWriters().countInRack(node.rack()) > 1;
   }
 
   List<Node> candidates(Predicate<Node> allowed) {

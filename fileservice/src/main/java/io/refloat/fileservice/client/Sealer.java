@@ -95,7 +95,9 @@ final class Sealer {
       Optional<Answer<Node, RevokeReply>> answer =
           answers.next(
               choice
-                  .map(made -> worthWaiting(made, nodes.environment().since(start)))
+                  .map(
+                      made ->
+                          worthWaiting(made, answers.awaited(), nodes.environment().since(start)))
                   .orElse(REVOKE_TIMEOUT));
       if (answer.isEmpty()) {
         break;
@@ -138,7 +140,10 @@ final class Sealer {
   }
 
   /** On a busy machine, where the others took long, the last copy gets longer too. */
-  private static Duration worthWaiting(SealChoice choice, Duration soFar) {
+  private Duration worthWaiting(SealChoice choice, List<Node> unheard, Duration soFar) {
+    if (choice.witnessed() && unheard.stream().allMatch(nodes::isSilent)) {
+      return Duration.ZERO;
+    }
     if (!choice.witnessed() || choice.needsCopying()) {
       return WAIT_FOR_SLACK.plus(soFar.dividedBy(2));
     }
