@@ -5,31 +5,42 @@ import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.refloat.environment.Signal;
+import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
 import io.refloat.protocol.files.CopiesGrpc;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The writer's end of the stream to one copy. One thread sends; it is signalled of all news. */
+/** The writer's end of the stream to one copy. One thread sends; a network thread listens. */
 final class CopyStream extends ClientCall.Listener<AppendReply> {
   private final Node node;
   private final ClientCall<AppendRequest, AppendReply> call;
-  private final Signal news;
+  private final Environment environment;
+  private final Observer observer;
   private volatile AppendReply progress = AppendReply.getDefaultInstance();
+  private volatile long heardAtNanos;
   private volatile @Nullable Status ending;
 
-  CopyStream(GrpcNetwork network, SegmentId segment, OpenSegment.Grant grant, Signal news) {
+  /** Told of news on a network thread. */
+  interface Observer {
+    /** The copy has got beyond {@code before}. */
+    void progressed(AppendReply before);
+
+    void closed();
+  }
+
+  CopyStream(NodeDirectory nodes, SegmentId segment, OpenSegment.Grant grant, Observer observer) {
     this.node = grant.node();
-    this.news = news;
+    this.environment = nodes.environment();
+    this.observer = observer;
     // A stream opened while answering a call must not end with that call.
     Context answering = Context.ROOT.attach();
     try {
       call =
-          network
+          nodes
+              .network()
               .channel(node.address())
               .newCall(CopiesGrpc.getAppendMethod(), CallOptions.DEFAULT);
     } finally {
@@ -58,6 +69,10 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
     return (synced ? progress.getSynced() : progress.getWritten()) >= length;
   }
 
+  long heardAtNanos() {
+    return heardAtNanos;
+  }
+
   /** Why the stream has ended, if it has. */
   Optional<Status> ending() {
     return Optional.ofNullable(ending);
@@ -75,14 +90,16 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
 
   @Override
   public void onMessage(AppendReply reply) {
+    AppendReply before = progress;
+    heardAtNanos = environment.nanos();
     progress = reply;
+    observer.progressed(before);
     call.request(1);
-    news.raise();
   }
 
   @Override
   public void onClose(Status status, Metadata trailers) {
     ending = status;
-    news.raise();
+    observer.closed();
   }
 }

@@ -6,21 +6,24 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Sends batches of frames to all copies of a segment at once, and says which are stored on every
- * copy and who is holding up the rest. For one thread.
+ * copy and who is holding up the rest. For one thread, which is signalled when the slowest copy
+ * moves on or a stream ends; to see a copy lag, it must also look now and then.
  */
-final class CopyStreams {
+final class CopyStreams implements CopyStream.Observer {
   private final Environment environment;
   private final OpenSegment segment;
-  private final List<CopyStream> streams = new ArrayList<>();
+  private final Signal news;
+  private final List<CopyStream> streams = new CopyOnWriteArrayList<>();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private FrameRange sent = FrameRange.EMPTY;
   private FrameRange stored = FrameRange.EMPTY;
@@ -48,8 +51,9 @@ final class CopyStreams {
   CopyStreams(NodeDirectory nodes, OpenSegment segment, Signal news) {
     this.environment = nodes.environment();
     this.segment = segment;
+    this.news = news;
     for (OpenSegment.Grant grant : segment.grants()) {
-      streams.add(new CopyStream(nodes.network(), segment.id(), grant, news));
+      streams.add(new CopyStream(nodes, segment.id(), grant, this));
     }
   }
 
@@ -100,10 +104,12 @@ final class CopyStreams {
   void advance() {
     long now = environment.nanos();
     for (Batch batch : inFlight) {
-      if (!batch.storedByAny && copiesWith(batch) > 0) {
-        batch.storedByAny = true;
-        batch.firstStoredAtNanos = now;
-        progressAtNanos = now;
+      for (CopyStream stream : streams) {
+        if (!batch.storedByAny && batch.isStoredBy(stream)) {
+          batch.storedByAny = true;
+          batch.firstStoredAtNanos = stream.heardAtNanos();
+          progressAtNanos = now;
+        }
       }
     }
     while (!inFlight.isEmpty()
@@ -183,6 +189,24 @@ final class CopyStreams {
         stream.abandon();
       }
     }
+  }
+
+  @Override
+  public void progressed(AppendReply before) {
+    boolean allWrote = true;
+    boolean allSynced = true;
+    for (CopyStream stream : streams) {
+      allWrote &= stream.has(before.getWritten() + 1, false);
+      allSynced &= stream.has(before.getSynced() + 1, true);
+    }
+    if (allWrote || allSynced) {
+      news.raise();
+    }
+  }
+
+  @Override
+  public void closed() {
+    news.raise();
   }
 
   private int copiesWith(Batch batch) {

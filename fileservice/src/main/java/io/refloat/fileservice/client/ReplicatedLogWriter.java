@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -55,6 +56,7 @@ final class ReplicatedLogWriter implements LogWriter {
   private final Thread sender;
 
   // The sender's own.
+  private final Haste haste;
   private @Nullable CopyStreams current;
   private List<Node> culprits = List.of();
   private long progressAtNanos;
@@ -69,6 +71,7 @@ final class ReplicatedLogWriter implements LogWriter {
     this.stallLimit = stallLimit;
     this.news = new Signal(environment);
     this.spares = new Spares(nodes);
+    this.haste = new Haste(environment.nanos());
     this.keeper = new SegmentKeeper(nodes, names, self, spares, news, this::fail);
     keeper.start();
     this.sender = environment.startDedicated("writer of " + self, this::run);
@@ -195,6 +198,17 @@ final class ReplicatedLogWriter implements LogWriter {
       spares.takeAvoiding(List.of()).ifPresent(this::moveTo);
     } else if (streams.batchesInFlight() == 0 && wantsSuccessor(streams)) {
       spares.takeSuccessor().ifPresent(this::moveTo);
+    } else if (haste.isAffordable(environment.nanos())) {
+      moveEarlyFrom(streams.lagging(Haste.LAG_ALLOWED));
+    }
+  }
+
+  private void moveEarlyFrom(List<Node> slow) {
+    Optional<OpenSegment> spare = slow.isEmpty() ? Optional.empty() : spares.takeClearOf(slow);
+    if (spare.isPresent()) {
+      haste.spend(environment.nanos());
+      blame(slow);
+      moveTo(spare.get());
     }
   }
 

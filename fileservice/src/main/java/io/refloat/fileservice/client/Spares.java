@@ -63,6 +63,19 @@ final class Spares {
         .map(this::take);
   }
 
+  /**
+   * Takes a spare that has all its copies, none of them near {@code slow} or otherwise in doubt.
+   */
+  synchronized Optional<OpenSegment> takeClearOf(List<Node> slow) {
+    List<String> racks = slow.stream().map(Node::rack).toList();
+    Predicate<Node> clear =
+        node -> !racks.contains(node.rack()) && nodes.isUnchanged(node) && !nodes.isSilent(node);
+    return all()
+        .filter(spare -> count(spare, clear) == Placement.COPIES)
+        .findFirst()
+        .map(this::take);
+  }
+
   /** Removes the spares that would not serve any more, or that could now be placed better. */
   synchronized List<OpenSegment> takeStale() {
     var stale = new ArrayList<OpenSegment>();
