@@ -5,7 +5,7 @@ import io.refloat.fileservice.client.Answers.Answer;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.fileservice.segment.WireBytes;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import io.refloat.protocol.files.Segment;
@@ -86,7 +86,7 @@ final class HedgedRead {
   }
 
   private int doubt(Node node) {
-    if (!node.alive()) {
+    if (nodes.isSilent(node)) {
       return 3;
     }
     if (nodes.slowReaders().contains(node) || nodes.slowWriters().contains(node)) {
@@ -114,8 +114,7 @@ final class HedgedRead {
             .setSkipBelow(part.from > part.firstNumber ? part.from : 0)
             .setStopAt(part.end);
     long start = nodes.environment().nanos();
-    CompletableFuture<ReadReply> call =
-        nodes.call(node, CopiesGrpc.getReadMethod(), request.build(), TIMEOUT);
+    CompletableFuture<ReadReply> call = nodes.call(node, WireBytes.READ, request.build(), TIMEOUT);
     call.thenRun(() -> nodes.readPace().record(nodes.environment().since(start)));
     calls.add(call);
     answers.expect(node, call);
@@ -129,7 +128,7 @@ final class HedgedRead {
       var found =
           new Found(
               part.offset + reply.getSkipped(),
-              Frames.validPrefix(segment, first, reply.getFrames().asReadOnlyByteBuffer()));
+              Frames.validPrefix(segment, first, WireBytes.view(reply.getFrames())));
       if (isWanted(found)) {
         return Optional.of(found);
       }

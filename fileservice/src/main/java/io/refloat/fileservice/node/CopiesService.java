@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.segment.WireBytes;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
@@ -97,7 +98,7 @@ final class CopiesService implements AutoCloseable {
   /** The calls that need gRPC's flow control. */
   ServerServiceDefinition bulkCalls() {
     return ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
-        .addMethod(CopiesGrpc.getAppendMethod(), (call, headers) -> append(call))
+        .addMethod(WireBytes.APPEND, (call, headers) -> append(call))
         .addMethod(CopiesGrpc.getReadMethod(), ServerCalls.asyncUnaryCall(reads))
         .build();
   }

@@ -5,9 +5,9 @@ import io.grpc.Status;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.segment.WireBytes;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
-import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.FetchRequest;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
@@ -150,8 +150,7 @@ final class Fetcher {
       try {
         ReadReply reply = read(source, segment, have.length(), length);
         Frames frames =
-            Frames.validPrefix(
-                segment, have.nextNumber(), reply.getFrames().asReadOnlyByteBuffer());
+            Frames.validPrefix(segment, have.nextNumber(), WireBytes.view(reply.getFrames()));
         if (!frames.range().isEmpty()) {
           return frames;
         }
@@ -176,8 +175,7 @@ final class Fetcher {
             .build();
     try {
       return network
-          .call(
-              Address.parse(source.getAddress()), CopiesGrpc.getReadMethod(), request, READ_TIMEOUT)
+          .call(Address.parse(source.getAddress()), WireBytes.READ, request, READ_TIMEOUT)
           .get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
