@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.segment.WireBytes;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
 import java.io.IOException;
@@ -52,7 +53,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
       Executor diskThreads,
       Runnable onStreamEnded) {}
 
-  private record Target(SegmentId segment, LiveCopy copy, CopyFile file) {}
+  private record Target(SegmentId segment, LiveCopy copy, CopyFile file, Padding padding) {}
 
   AppendStream(ServerCall<AppendRequest, AppendReply> call, Host host) {
     this.call = call;
@@ -163,7 +164,8 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     if (!copy.claim(first.getToken(), this::onCancel)) {
       throw Refusals.tokenGone(segment);
     }
-    target = new Target(segment, copy, host.folder().open(segment));
+    CopyFile file = host.folder().open(segment);
+    target = new Target(segment, copy, file, new Padding(file));
     return target;
   }
 
@@ -189,12 +191,14 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
 
   private void write(Target to, AppendRequest request) throws IOException {
     Frames frames =
-        Frames.validPrefix(
-            to.segment, written.nextNumber(), request.getFrames().asReadOnlyByteBuffer());
+        Frames.validPrefix(to.segment, written.nextNumber(), WireBytes.view(request.getFrames()));
     if (frames.range().length() != request.getFrames().size()) {
       throw Status.INVALID_ARGUMENT
           .withDescription("damaged or misplaced frames for segment " + to.segment)
           .asRuntimeException();
+    }
+    if (to.copy.forLog()) {
+      to.padding.prepare(written.length(), frames.range().length());
     }
     to.file.write(written.length(), frames);
     written = written.plus(frames.range());
@@ -225,8 +229,8 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     if (!from.copy.forLog()) {
       host.store().forget(from.segment);
     }
-    try {
-      from.file.close();
+    try (CopyFile _ = from.file) {
+      from.padding.remove();
     } catch (IOException e) {
       log.warn("Cannot close the copy of {}: {}", from.segment, e.toString());
     }

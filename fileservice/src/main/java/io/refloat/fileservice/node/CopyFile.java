@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.function.IntConsumer;
 
-/** The open file of one copy. Only verified frames go in or come out. */
+/** The open file of one copy. Only verified frames come out. */
 final class CopyFile implements AutoCloseable {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
@@ -31,10 +31,27 @@ final class CopyFile implements AutoCloseable {
   }
 
   void write(long offset, Frames frames) throws IOException {
-    ByteBuffer bytes = frames.bytes();
-    for (int at = 0; at < bytes.limit(); ) {
-      at += disk.write(channel, transferAt(bytes, at), offset + at);
+    put(offset, frames.bytes());
+  }
+
+  void writeZeros(long offset, int length) throws IOException {
+    put(offset, ByteBuffer.allocate(length));
+  }
+
+  void truncate(long size) throws IOException {
+    channel.truncate(size);
+  }
+
+  /** The size, less any zeros at the end that may be {@link Padding}. */
+  long unpaddedSize() throws IOException {
+    long size = size();
+    long from = Math.max(size - Padding.STEP_BYTES - Padding.SMALL_BYTES, 0);
+    ByteBuffer tail = bytesAt(from, (int) (size - from));
+    int end = tail.limit();
+    while (end > 0 && tail.get(end - 1) == 0) {
+      end--;
     }
+    return from + end;
   }
 
   void sync() throws IOException {
@@ -124,6 +141,12 @@ final class CopyFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private void put(long offset, ByteBuffer bytes) throws IOException {
+    for (int at = 0; at < bytes.limit(); ) {
+      at += disk.write(channel, transferAt(bytes, at), offset + at);
+    }
   }
 
   private ByteBuffer bytesAt(long offset, int length) throws IOException {

@@ -21,8 +21,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Where copies lie on the disk: {@code copies-v1/<bucket>/<segment id>}, holding frames and nothing
- * else. A copy that is being fetched is a <em>draft</em> beside it, until it is whole.
+ * Where copies lie on the disk: {@code copies-v1/<bucket>/<segment id>}, holding frames and at most
+ * some {@link Padding}. A copy that is being fetched is a <em>draft</em> beside it, until it is
+ * whole.
  */
 final class CopyFolder implements AutoCloseable {
   static final int BUCKETS = 64;

@@ -158,9 +158,26 @@ final class CopyStore {
     var lengths = new HashMap<SegmentId, Long>();
     for (SegmentId segment : folder.list(bucket)) {
       lengths.put(
-          segment, Math.min(folder.size(segment), damagedAt.getOrDefault(segment, Long.MAX_VALUE)));
+          segment,
+          Math.min(unpaddedSize(segment), damagedAt.getOrDefault(segment, Long.MAX_VALUE)));
     }
     return lengths;
+  }
+
+  /**
+   * Counting padding would let an old disk pass for whole. Leaving out zeros that are really a
+   * frame's only has the copy verified.
+   */
+  private long unpaddedSize(SegmentId segment) {
+    long size = folder.size(segment);
+    if (size <= Padding.STEP_BYTES || size % Padding.PAGE_BYTES != 0) {
+      return size;
+    }
+    try (CopyFile file = folder.open(segment)) {
+      return file.unpaddedSize();
+    } catch (IOException e) {
+      return 0; // missing or unreadable
+    }
   }
 
   /** Keeps new segments away for a while. */

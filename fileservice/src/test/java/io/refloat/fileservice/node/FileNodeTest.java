@@ -169,6 +169,27 @@ class FileNodeTest {
     }
   }
 
+  /** Hazard 16: zeros ahead of the appends must not let an old disk pass for a longer copy. */
+  @Test
+  void paddingGoesWithItsStreamAndWhatACrashLeavesOfItCountsForNothing() throws Exception {
+    int count = Padding.STEP_BYTES / FRAME_BYTES + 3;
+    long token = calls.create();
+    NodeCalls.Stream stream = calls.open(token);
+    stream.append(calls.frames(0, count - 2));
+    stream.append(calls.frames(count - 2, count - 1));
+    stream.append(calls.frames(count - 1, count));
+    assertThat(node.sizeOf(SEGMENT)).isEqualTo(2 * Padding.STEP_BYTES);
+    var crashed = node.save();
+
+    assertSays(calls.revoke(token), Standing.WITNESS, count);
+    await().atMost(PATIENCE).until(() -> node.sizeOf(SEGMENT) == (long) count * FRAME_BYTES);
+
+    node.restore(crashed);
+    assertThat(calls.inventory().getCopies(0).getLength()).isEqualTo((long) count * FRAME_BYTES);
+    assertSays(calls.revoke(token), Standing.FOUND, count);
+    assertThat(calls.read(0, Long.MAX_VALUE, 1 << 20)).isEqualTo(calls.frames(0, count));
+  }
+
   @Test
   void aMangledCopyYieldsOnlyItsValidPrefix() throws Exception {
     calls.fill(20);
