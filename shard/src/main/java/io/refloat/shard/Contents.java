@@ -2,8 +2,8 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.environment.Environment;
 import io.refloat.shard.cells.CellCursor;
-import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Row;
 import io.refloat.shard.read.ReadPlan;
@@ -12,14 +12,15 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A shard's current {@link Sources}, and reading them. Reads take no lock. */
 final class Contents {
+  private final Environment environment;
   private final AtomicReference<Sources> sources;
 
-  Contents(Sources initial) {
+  Contents(Environment environment, Sources initial) {
+    this.environment = environment;
     sources = new AtomicReference<>(initial);
   }
 
@@ -36,21 +37,34 @@ final class Contents {
    * Runs a read over the edits up to a counter. That is asked for only after the sources are held:
    * with an earlier one, the read might need versions that a flush has since left out.
    */
-  <T> T read(
-      LongSupplier through, Predicate<SortedFile> mayMatter, Function<List<CellCursor>, T> read) {
+  <T> T read(LongSupplier through, ReadStart start, Function<List<CellCursor>, T> read) {
     Sources held = hold();
     try {
-      return read.apply(held.cursors(through.getAsLong(), mayMatter));
+      fetchSideBySide(held.stored(), start);
+      return read.apply(held.cursors(through.getAsLong(), start::mayNeed));
     } finally {
       held.readers().leave();
     }
   }
 
-  /** Caches the block at {@code key} of each file that may matter, holding one at a time. */
-  void prefetch(StoredCell key, Predicate<SortedFile> mayMatter) {
+  /**
+   * A merge seeks in one file after another, and on a cold shard would add up their round trips.
+   */
+  private void fetchSideBySide(List<SortedFile> stored, ReadStart start) {
+    if (stored.size() < 2) {
+      return;
+    }
+    List<SortedFile> cold = stored.stream().filter(start::wouldWaitFor).toList();
+    if (cold.size() >= 2) {
+      Fetches.forEach(environment, cold, start::prefetch);
+    }
+  }
+
+  /** Caches the blocks with which a read would begin, holding one at a time. */
+  void prefetch(ReadStart start) {
     Sources held = hold();
     try {
-      held.allFiles().stream().filter(mayMatter).forEach(file -> file.prefetch(key));
+      held.stored().forEach(start::prefetch);
     } finally {
       held.readers().leave();
     }
@@ -65,8 +79,7 @@ final class Contents {
   }
 
   Row row(LongSupplier through, byte[] row, ReadPlan plan, long maxBytes) {
-    StoredCell start = StoredCell.beforeRow(row);
-    return read(
-        through, file -> file.mayHave(start), cursors -> Reads.row(cursors, start, plan, maxBytes));
+    ReadStart start = ReadStart.ofRow(row);
+    return read(through, start, cursors -> Reads.row(cursors, start.key(), plan, maxBytes));
   }
 }

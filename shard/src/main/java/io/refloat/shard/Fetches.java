@@ -2,11 +2,13 @@ package io.refloat.shard;
 
 import io.refloat.environment.Environment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -28,20 +30,51 @@ final class Fetches<T, R> {
     this.wanted = wanted.iterator();
     this.fetch = fetch;
     this.atOnce = atOnce;
+    beginMore();
+  }
+
+  static <T, R> Fetches<T, R> of(Environment environment, List<T> wanted, Function<T, R> fetch) {
+    return new Fetches<>(environment, wanted, fetch, MOST_AT_ONCE);
+  }
+
+  /** Makes calls that have no result, and waits for them or for the first failure. */
+  static <T> void forEach(Environment environment, List<T> wanted, Consumer<T> fetch) {
+    Function<T, T> call =
+        item -> {
+          fetch.accept(item);
+          return item;
+        };
+    of(environment, wanted, call).all();
+  }
+
+  boolean hasNext() {
+    return !underWay.isEmpty() || wanted.hasNext();
+  }
+
+  List<R> all() {
+    List<R> results = new ArrayList<>();
+    while (hasNext()) {
+      results.add(next());
+    }
+    return List.copyOf(results);
   }
 
   /** The next result, or what its call threw. The wait is as bounded as storage's own. */
   R next() {
+    beginMore();
+    try {
+      return underWay.remove().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void beginMore() {
     while (underWay.size() < atOnce && wanted.hasNext()) {
       T item = wanted.next();
       underWay.add(
           CompletableFuture.supplyAsync(
               () -> fetch.apply(item), call -> environment.start("shard fetch", call)));
-    }
-    try {
-      return underWay.remove().join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 }

@@ -9,7 +9,6 @@ import io.refloat.shard.compaction.Sieve;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.SortedFileWriter;
-import io.refloat.shard.memory.MemoryTable;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.storage.FileWriter;
@@ -42,41 +41,42 @@ final class FileMaker {
     }
   }
 
-  /** Writes memory tables that together hold an unbroken stretch of edits. */
-  SortedFile flush(List<MemoryTable> tables, Checkpoint checkpoint, BooleanSupplier cancelled) {
-    List<CellCursor> cursors = tables.stream().map(table -> table.cursor(Long.MAX_VALUE)).toList();
-    return write(cursors, Reach.UNBROKEN, checkpoint, cancelled);
-  }
-
   SortedFile compact(CompactionPlan plan, Checkpoint checkpoint, BooleanSupplier cancelled) {
     List<CellCursor> cursors = plan.inputs().stream().map(SortedFile::uncachedCursor).toList();
     return write(cursors, plan.reach(), checkpoint, cancelled);
   }
 
-  private SortedFile write(
+  SortedFile write(
       List<CellCursor> cursors, Reach reach, Checkpoint checkpoint, BooleanSupplier cancelled) {
     check(cancelled);
-    var sieve = new Sieve(host.schema(), context.environment().wallMicros(), reach);
-    var cells = new MergedCursor(cursors, StoredCell.beforeRow(range.start()));
     StoragePath path = host.newFilePath();
     try (FileWriter file = context.storage().createFile(path)) {
-      var writer = new SortedFileWriter(file, blockBytes());
-      for (StoredCell cell = cells.current();
-          cell != null && cell.isBeforeEndOf(range);
-          cells.next(), cell = cells.current()) {
-        if (sieve.keeps(cell)) {
-          writer.add(cell);
-        }
-        if (cells.moves() % CELLS_BETWEEN_CHECKS == 0) {
-          check(cancelled);
-        }
-      }
-      var ref = new FileRef(path, writer.commit(checkpoint), range);
+      var writer = new SortedFileWriter(file::write, blockBytes());
+      sift(cursors, reach, writer, cancelled);
+      var ref = new FileRef(path, writer.finish(checkpoint), range);
+      file.commit();
       return SortedFile.open(context.storage(), context.cache(), ref);
     } catch (RuntimeException e) {
       // A commit that failed may yet take effect, so the name is never used again.
       abandoned.add(path);
       throw e;
+    }
+  }
+
+  /** Gives {@code writer} those of the cursors' cells that are worth keeping. */
+  void sift(
+      List<CellCursor> cursors, Reach reach, SortedFileWriter writer, BooleanSupplier cancelled) {
+    var sieve = new Sieve(host.schema(), context.environment().wallMicros(), reach);
+    var cells = new MergedCursor(cursors, StoredCell.beforeRow(range.start()));
+    for (StoredCell cell = cells.current();
+        cell != null && cell.isBeforeEndOf(range);
+        cells.next(), cell = cells.current()) {
+      if (sieve.keeps(cell)) {
+        writer.add(cell);
+      }
+      if (cells.moves() % CELLS_BETWEEN_CHECKS == 0) {
+        check(cancelled);
+      }
     }
   }
 

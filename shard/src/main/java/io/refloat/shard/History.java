@@ -27,7 +27,8 @@ final class History {
 
   /**
    * Takes in the checkpoints of a shard's files. One that is later than another and covers its rows
-   * knows all that the other does, so usually just one is read, or two after a merge.
+   * knows all that the other does, so usually just one is read, or two after a merge. That is not
+   * true of runs, each of which must be {@linkplain #absorb absorbed}.
    */
   void restore(List<SortedFile> files) {
     List<KeyRange> known = new ArrayList<>();
@@ -36,12 +37,16 @@ final class History {
     for (SortedFile file : files.stream().sorted(latestFirst).toList()) {
       KeyRange range = file.ref().range();
       if (known.stream().noneMatch(other -> other.covers(range))) {
-        Checkpoint checkpoint = file.readCheckpoint();
-        retries.absorb(checkpoint.retryMemory());
-        pickedTimestamp = Math.max(pickedTimestamp, checkpoint.pickedTimestamp());
+        absorb(file.readCheckpoint());
         known.add(range);
       }
     }
+  }
+
+  /** Adds what a checkpoint knows. Neither order nor overlap matters. */
+  void absorb(Checkpoint checkpoint) {
+    retries.absorb(checkpoint.retryMemory());
+    pickedTimestamp = Math.max(pickedTimestamp, checkpoint.pickedTimestamp());
   }
 
   void add(Receipt receipt) {
@@ -59,8 +64,11 @@ final class History {
     return Math.max(nowMicros, pickedTimestamp + 1);
   }
 
-  Checkpoint checkpoint(Sequence asOf, long nowMicros) {
+  void forgetOld(long nowMicros) {
     retries.forgetOld(nowMicros / 1000);
+  }
+
+  Checkpoint checkpoint(Sequence asOf) {
     return new Checkpoint(asOf, pickedTimestamp, retries.encode());
   }
 

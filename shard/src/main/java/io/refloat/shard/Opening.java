@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.Inheritance;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.LogPiece;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
  *
  * @param files in any order
  * @param pieces those of each epoch in the order of their edits
+ * @param inheritances in any order. They are flushed together with the pieces
  * @param replayMemoryBytes replayed edits beyond this much are spilled to sorted files, which are
  *     reported with the first flush
  */
@@ -19,4 +21,5 @@ public record Opening(
     KeyRange range,
     List<FileRef> files,
     List<LogPiece> pieces,
+    List<Inheritance> inheritances,
     long replayMemoryBytes) {}

@@ -9,6 +9,23 @@ final class Readers {
   private final AtomicInteger holds = new AtomicInteger(1);
 
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private final CompletableFuture<Void> earlierDrained;
+
+  Readers() {
+    this(CompletableFuture.completedFuture(null));
+  }
+
+  private Readers(CompletableFuture<Void> earlierDrained) {
+    this.earlierDrained = earlierDrained;
+  }
+
+  /**
+   * The count for the files that replace these. A flush and a compaction may both be draining, and
+   * a read that holds up the first of them also uses the files that the second has replaced.
+   */
+  Readers next() {
+    return new Readers(CompletableFuture.allOf(earlierDrained, drained));
+  }
 
   /** Returns false if it is too late, and the caller must look for the new files. */
   boolean enter() {
@@ -27,5 +44,6 @@ final class Readers {
   void drain() {
     leave();
     drained.join();
+    earlierDrained.join();
   }
 }

@@ -1,9 +1,6 @@
 package io.refloat.shard;
 
-import io.refloat.shard.cells.StoredCell;
-import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Change;
-import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
@@ -13,11 +10,8 @@ import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
@@ -27,44 +21,41 @@ import java.util.stream.Stream;
  * CorruptDataException}, change nothing when they do, and may be called again.
  */
 public final class Shard {
+  /** A larger skip list misses the processor's caches at most steps, and wastes more heap. */
+  private static final long LIVE_TABLE_BYTES = 512 << 10;
+
   private final ShardContext context;
   private final ShardHost host;
   private final KeyRange range;
   private final InFlight inFlight = new InFlight();
   private final Contents contents;
   private final WritePath writes;
+  private final Sealer sealer;
   private final Upkeep upkeep;
 
   private Shard(ShardContext context, Opening opening, ShardHost host, BooleanSupplier cancelled) {
     this.context = context;
     this.host = host;
     this.range = opening.range();
-    List<SortedFile> recorded = openFiles(context, opening.files());
-    var history = new History(context.settings().retryMemoryBytes());
-    history.restore(recorded);
+    History history = context.newHistory();
     var files = new FileMaker(context, host, range);
-    var replay = new Replay(context, opening, history, files, cancelled);
-    contents = new Contents(replay.run(recorded));
+    Sources sources = new Loader(context, opening, history).load(files, cancelled);
+    contents = new Contents(context.environment(), sources);
     writes = new WritePath(context.environment(), host, opening, contents, inFlight, history);
-    upkeep = new Upkeep(host, contents, writes, files, !opening.pieces().isEmpty());
+    sealer = new Sealer(context, opening, contents, files);
+    boolean hasPieces = !opening.pieces().isEmpty() || !opening.inheritances().isEmpty();
+    upkeep = new Upkeep(host, contents, writes, files, hasPieces);
   }
 
   /**
-   * Opens the files and replays the log pieces. The shard has all of its history when this returns,
-   * and not before, so no new edit ever races an old one.
+   * Opens the files and inherited runs, and replays the rest. The shard has all of its history when
+   * this returns, and not before, so no new edit ever races an old one.
    *
    * @throws CancellationException if cancelled
    */
   public static Shard open(
       ShardContext context, Opening opening, ShardHost host, BooleanSupplier cancelled) {
     return new Shard(context, opening, host, cancelled);
-  }
-
-  private static List<SortedFile> openFiles(ShardContext context, List<FileRef> refs) {
-    Function<FileRef, SortedFile> open =
-        ref -> SortedFile.open(context.storage(), context.cache(), ref);
-    var files = new Fetches<>(context.environment(), refs, open, Fetches.MOST_AT_ONCE);
-    return Stream.generate(files::next).limit(refs.size()).toList();
   }
 
   /**
@@ -95,19 +86,23 @@ public final class Shard {
     ReadPlan plan = plan(scan.selection());
     return contents.read(
         inFlight::durableThrough,
-        file -> file.ref().range().overlaps(scan.range()),
+        ReadStart.ofScan(scan.range()),
         cursors -> Reads.page(cursors, range, scan, plan, context.settings().pageWork()));
   }
 
   /** Caches the blocks with which a {@link #get} would begin. It takes little memory. */
   public void prefetchRow(byte[] row) {
-    StoredCell start = StoredCell.beforeRow(row);
-    contents.prefetch(start, file -> file.mayHave(start));
+    contents.prefetch(ReadStart.ofRow(row));
   }
 
   /** The same for a {@link #scan} from {@code row}. */
   public void prefetchScan(byte[] row) {
-    contents.prefetch(StoredCell.beforeRow(row), _ -> true);
+    contents.prefetch(ReadStart.ofScan(new KeyRange(row, range.end())));
+  }
+
+  /** Whether a read may have to wait for storage. */
+  public boolean readsStorage() {
+    return !contents.current().stored().isEmpty();
   }
 
   private ReadPlan plan(Selection selection) {
@@ -115,7 +110,38 @@ public final class Shard {
   }
 
   /**
-   * Writes every edit so far, and the replayed ones, to a sorted file, and reports it to {@link
+   * Begins to turn every edit so far into a run. This half waits for no append, so a server that
+   * begins all of its seals before it finishes any waits for its log just once.
+   */
+  public PendingSeal beginSeal() {
+    long through = writes.freeze();
+    return () -> {
+      sealer.sealThrough(through, inFlight::isAbandoned);
+      return upkeep.sealed();
+    };
+  }
+
+  /** Whether the live table has grown large enough to be sealed for its own sake. Cheap. */
+  public boolean needsSeal() {
+    return contents.current().live().heapBytes() >= LIVE_TABLE_BYTES;
+  }
+
+  /** Whether {@link #mergeRuns} would do anything. Cheap. */
+  public boolean needsMergeOfRuns() {
+    return sealer.needsMerge();
+  }
+
+  /**
+   * Merges some runs into one, if that is worth doing. Touches no storage, and holds nothing up.
+   *
+   * @throws CancellationException if cancelled, or if the shard is abandoned
+   */
+  public void mergeRuns(BooleanSupplier cancelled) throws InterruptedException {
+    sealer.merge(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
+  }
+
+  /**
+   * Writes every edit so far, and the inherited ones, to a sorted file, and reports it to {@link
    * ShardHost#filesChanged}. It first waits for those in flight to be applied. Does nothing if
    * there are none. Flushes take turns; writes, reads and a compaction go on meanwhile.
    *

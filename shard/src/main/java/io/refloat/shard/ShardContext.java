@@ -2,6 +2,9 @@ package io.refloat.shard;
 
 import io.refloat.environment.Environment;
 import io.refloat.shard.file.BlockCache;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.run.RunFormat;
 import io.refloat.storage.SharedStorage;
 
 /** What all the shards of one server share. */
@@ -14,5 +17,13 @@ public record ShardContext(
   public ShardContext(
       Environment environment, SharedStorage storage, BlockCache cache, ShardSettings settings) {
     this(environment, storage, cache, settings, new PieceFiles(storage));
+  }
+
+  History newHistory() {
+    return new History(settings.retryMemoryBytes());
+  }
+
+  RunFormat runFormat(Epoch epoch, KeyRange range) {
+    return new RunFormat(cache, settings.blockBytes(), epoch, range);
   }
 }

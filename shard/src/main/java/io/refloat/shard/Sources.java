@@ -4,51 +4,77 @@ import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.memory.MemoryTable;
+import io.refloat.shard.run.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Everything that holds a shard's cells at one moment.
+ * Everything that holds a shard's cells at one moment, the newest first.
  *
- * @param frozen memory tables that take no more edits, and wait for a flush
- * @param spilled files of replayed edits, which wait to be reported with the first flush
- * @param readers counts the reads of these sources, and of all since the last compaction
+ * @param readers counts the reads of these sources, and of all since something stored last left
  */
 record Sources(
     LiveTable live,
-    List<MemoryTable> frozen,
-    List<SortedFile> spilled,
+    Unflushed unflushed,
+    Inherited inherited,
     List<SortedFile> files,
     Readers readers) {
 
-  Sources withFrozen(LiveTable fresh) {
-    return new Sources(fresh, plus(frozen, List.of(live)), spilled, files, readers);
+  Sources withFrozen(Unflushed.Frozen table, LiveTable fresh) {
+    return new Sources(fresh, unflushed.withFrozen(table), inherited, files, readers);
   }
 
-  /** {@code file} holds all the frozen tables. */
+  Sources withUnflushed(UnaryOperator<Unflushed> change) {
+    return new Sources(live, change.apply(unflushed), inherited, files, readers);
+  }
+
+  /**
+   * {@code file} holds all that the flush has taken, and all that was inherited but not spilled.
+   */
   Sources withFlushed(SortedFile file) {
-    return new Sources(live, List.of(), List.of(), plus(allFiles(), List.of(file)), readers);
+    return new Sources(
+        live,
+        unflushed.withoutTaken(),
+        Inherited.NOTHING,
+        plus(allFiles(), List.of(file)),
+        inherited.runs().isEmpty() ? readers : readers.next());
   }
 
   Sources withCompacted(List<SortedFile> inputs, SortedFile output) {
     List<SortedFile> kept = files.stream().filter(file -> !inputs.contains(file)).toList();
-    return new Sources(live, frozen, spilled, plus(kept, List.of(output)), new Readers());
+    return new Sources(live, unflushed, inherited, plus(kept, List.of(output)), readers.next());
   }
 
   List<SortedFile> allFiles() {
-    return spilled.isEmpty() ? files : plus(files, spilled);
+    return plus(files, inherited.spilled());
   }
 
-  /** Cursors over the memory tables, up to a counter, and over the files that may matter. */
+  /** All that a read may have to ask storage for. */
+  List<SortedFile> stored() {
+    return plus(allFiles(), inherited.runs());
+  }
+
+  /**
+   * Cursors over the memory tables, up to a counter, and over the runs and files that may matter.
+   */
   List<CellCursor> cursors(long through, Predicate<SortedFile> mayMatter) {
     List<CellCursor> cursors = new ArrayList<>();
     cursors.add(live.cursor(through));
-    for (MemoryTable table : frozen) {
+    for (Unflushed.Frozen frozen : unflushed.frozen()) {
+      cursors.add(frozen.table().cursor(through));
+    }
+    for (Run run : unflushed.runs()) {
+      if (mayMatter.test(run.cells())) {
+        cursors.add(run.cells().cursor());
+      }
+    }
+    for (MemoryTable table : inherited.tables()) {
       cursors.add(table.cursor(through));
     }
-    for (SortedFile file : allFiles()) {
+    for (SortedFile file : stored()) {
       if (mayMatter.test(file)) {
         cursors.add(file.cursor());
       }
@@ -57,14 +83,10 @@ record Sources(
   }
 
   long heapBytes() {
-    long bytes = live.heapBytes();
-    for (MemoryTable table : frozen) {
-      bytes += table.heapBytes();
-    }
-    return bytes;
+    return live.heapBytes() + unflushed.heapBytes() + inherited.heapBytes();
   }
 
-  private static <T> List<T> plus(List<T> first, List<T> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
+  static <T> List<T> plus(List<T> first, List<T> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 }

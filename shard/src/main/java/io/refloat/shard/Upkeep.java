@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,23 +40,40 @@ final class Upkeep {
   void flush(BooleanSupplier cancelled) throws InterruptedException {
     flushing.lockInterruptibly();
     try {
-      if (flushed.pieces() && flushed.through() == writes.lastCounter()) {
-        return;
+      if (flushed.through() < writes.lastCounter() || !contents.current().inherited().isEmpty()) {
+        flush(writes.takeForFlush().awaitDurable(), cancelled);
+      } else if (!flushed.pieces()) {
+        flushed = new Flushed(flushed.through(), true);
+        report(List.of(), List.of());
       }
-      Checkpoint checkpoint = writes.freeze().awaitDurable();
-      SortedFile file = files.flush(contents.current().frozen(), checkpoint, cancelled);
-      installFlushed(file, checkpoint.asOf().counter());
     } finally {
       flushing.unlock();
     }
   }
 
-  private void installFlushed(SortedFile file, long through) {
+  private void flush(Checkpoint checkpoint, BooleanSupplier cancelled) {
+    Sources sources = contents.current();
+    Inherited inherited = sources.inherited();
+    var cursors = Sources.plus(sources.unflushed().takenCursors(), inherited.cursorsToFlush());
+    SortedFile file = files.write(cursors, inherited.reachOfFlush(), checkpoint, cancelled);
     reporting.lock();
     try {
-      Sources before = contents.replace(sources -> sources.withFlushed(file));
-      flushed = new Flushed(through, true);
-      report(Stream.concat(before.spilled().stream(), Stream.of(file)).toList(), List.of());
+      Sources before = contents.replace(current -> current.withFlushed(file));
+      if (!inherited.runs().isEmpty()) {
+        before.readers().drain(); // the report lets their files be deleted
+      }
+      flushed = new Flushed(checkpoint.asOf().counter(), true);
+      report(Sources.plus(inherited.spilled(), List.of(file)), List.of());
+    } finally {
+      reporting.unlock();
+    }
+  }
+
+  /** The runs, and the flush that they follow. Never between a flush's install and its report. */
+  Sealed sealed() throws InterruptedException {
+    reporting.lockInterruptibly();
+    try {
+      return new Sealed(flushed.through(), contents.current().unflushed().runs());
     } finally {
       reporting.unlock();
     }

@@ -18,9 +18,7 @@ import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -34,14 +32,8 @@ final class WritePath {
   /** A checkpoint that may still include edits in flight, and so is not yet fit to be stored. */
   record PendingCheckpoint(Checkpoint checkpoint, CompletableFuture<Outcome> lastEdit) {
     Checkpoint awaitDurable() throws InterruptedException {
-      try {
-        if (lastEdit.get() instanceof Outcome.Decided) {
-          return checkpoint;
-        }
-      } catch (ExecutionException e) {
-        throw new IllegalStateException("an outcome never fails", e);
-      }
-      throw new CancellationException("the shard was abandoned");
+      InFlight.awaitDurable(lastEdit);
+      return checkpoint;
     }
   }
 
@@ -143,7 +135,7 @@ final class WritePath {
 
   /** Reads once without the lock, so that other writers seldom wait for this change's storage. */
   private void warmCache(byte[] row, List<Column> columns) {
-    if (columns.isEmpty() || contents.current().allFiles().isEmpty()) {
+    if (columns.isEmpty() || contents.current().stored().isEmpty()) {
       return;
     }
     Schema schema = host.schema();
@@ -159,15 +151,31 @@ final class WritePath {
     return contents.row(() -> lastCounter, row, plan, MAX_BYTES_READ);
   }
 
-  /** Freezes the live table. The frozen ones then hold exactly what the checkpoint covers. */
-  PendingCheckpoint freeze() {
+  /**
+   * Freezes the live table, and returns the counter of the last edit that is not in the new one.
+   */
+  long freeze() {
     lock.lock();
     try {
       if (lastCounter > frozenThrough) {
+        LiveTable table = contents.current().live();
+        var frozen = new Unflushed.Frozen(table, frozenThrough, lastCounter, lastEdit);
         var fresh = new LiveTable(opening.epoch());
-        contents.replace(sources -> sources.withFrozen(fresh));
+        contents.replace(sources -> sources.withFrozen(frozen, fresh));
         frozenThrough = lastCounter;
       }
+      return frozenThrough;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Marks every edit so far as taken by a flush. The checkpoint covers exactly those. */
+  PendingCheckpoint takeForFlush() {
+    lock.lock();
+    try {
+      long through = freeze();
+      contents.replace(sources -> sources.withUnflushed(all -> all.withTakenThrough(through)));
       return checkpoint();
     } finally {
       lock.unlock();
@@ -178,7 +186,8 @@ final class WritePath {
     lock.lock();
     try {
       var asOf = new Sequence(opening.epoch().value(), lastCounter);
-      Checkpoint checkpoint = history.checkpoint(asOf, environment.wallMicros());
+      history.forgetOld(environment.wallMicros());
+      Checkpoint checkpoint = history.checkpoint(asOf);
       retryMemoryBytes = history.heapBytes();
       return new PendingCheckpoint(checkpoint, lastEdit);
     } finally {

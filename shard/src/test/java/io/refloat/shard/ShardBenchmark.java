@@ -145,7 +145,8 @@ class ShardBenchmark {
           @Override
           public void filesChanged(FileChange change) {}
         };
-    var opening = new Opening(new Epoch(cluster.nextId()), KeyRange.ALL, List.of(), List.of(), 0);
+    var opening =
+        new Opening(new Epoch(cluster.nextId()), KeyRange.ALL, List.of(), List.of(), List.of(), 0);
     return Shard.open(cluster.context(), opening, host, () -> false);
   }
 

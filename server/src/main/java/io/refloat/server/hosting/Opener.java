@@ -7,6 +7,7 @@ import io.refloat.shard.Opening;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +78,13 @@ public final class Opener {
   private void load(HostedShard shard, long replayMemoryBytes) {
     Assignment given = shard.assignment();
     var opening =
-        new Opening(given.epoch(), given.range(), given.files(), given.pieces(), replayMemoryBytes);
+        new Opening(
+            given.epoch(),
+            given.range(),
+            given.files(),
+            given.pieces(),
+            List.of(),
+            replayMemoryBytes);
     try {
       shard.load(Shard.open(context, opening, shard.newShardHost(), shard::isLeaving));
     } catch (RuntimeException e) {

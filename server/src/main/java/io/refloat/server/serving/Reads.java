@@ -129,7 +129,7 @@ public final class Reads {
   private Optional<Shard> withFiles(long shardId) {
     return Optional.ofNullable(shards.find(new ShardId(shardId)))
         .map(HostedShard::serving)
-        .filter(shard -> shard.usage().files() > 0);
+        .filter(Shard::readsStorage);
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Uncompressed blocks of sorted files, indexes and filters included. One serves a whole server. */
 public final class BlockCache {
@@ -49,6 +50,10 @@ public final class BlockCache {
       loading.remove(key);
       ours.complete(null);
     }
+  }
+
+  byte @Nullable [] getIfPresent(StoragePath file, long offset) {
+    return blocks.getIfPresent(new Key(file, offset));
   }
 
   // Looking and adding are apart so that storage is never read under one of the cache's locks.

@@ -2,7 +2,6 @@ package io.refloat.shard.file;
 
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.model.CorruptDataException;
-import io.refloat.storage.FileReader;
 import java.nio.ByteBuffer;
 
 /**
@@ -11,11 +10,11 @@ import java.nio.ByteBuffer;
 final class ReadAhead {
   private static final int LARGEST_READ = (1 << 20) - 64;
 
-  private final FileReader file;
+  private final FileBytes file;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long start;
 
-  ReadAhead(FileReader file) {
+  ReadAhead(FileBytes file) {
     this.file = file;
   }
 

@@ -9,19 +9,38 @@ import io.refloat.shard.model.FileRef;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.SharedStorage;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import net.jpountz.lz4.LZ4Exception;
+import org.jspecify.annotations.Nullable;
 
 /** A sorted file, as far as a shard refers to it. Any number of threads may read. */
 public final class SortedFile {
   private static final int LARGEST_PREFETCH_BYTES = 128 << 10;
 
   private final FileRef ref;
-  private final FileReader reader;
+  private final FileBytes reader;
   private final BlockCache cache;
   private final Footer footer;
 
-  private SortedFile(FileRef ref, FileReader reader, BlockCache cache, Footer footer) {
+  /** Blocks that are kept here rather than in the cache. Filled only while the file is opened. */
+  private final List<Held> held = new ArrayList<>();
+
+  private static final class Held {
+    final long offset;
+    final byte[] block;
+
+    Held(long offset, byte[] block) {
+      this.offset = offset;
+      this.block = block;
+    }
+  }
+
+  /** A file, and the checkpoint that came with its tail. */
+  public record Opened(SortedFile file, Checkpoint checkpoint) {}
+
+  private SortedFile(FileRef ref, FileBytes reader, BlockCache cache, Footer footer) {
     this.ref = ref;
     this.reader = reader;
     this.cache = cache;
@@ -30,7 +49,8 @@ public final class SortedFile {
 
   /** Reads the footer and nothing else. */
   public static SortedFile open(SharedStorage storage, BlockCache cache, FileRef ref) {
-    FileReader reader = storage.openFile(ref.path());
+    FileReader file = storage.openFile(ref.path());
+    FileBytes reader = new FileBytes.Slice(file, 0, file.length());
     try {
       if (reader.length() != ref.bytes() || reader.length() < Footer.BYTES) {
         throw new CorruptDataException(
@@ -41,6 +61,41 @@ public final class SortedFile {
     } catch (CorruptDataException e) {
       throw new CorruptDataException("sorted file " + ref.path(), e);
     }
+  }
+
+  /**
+   * Makes one read, of what {@link SortedFileWriter#tailBytes} measured, and keeps the indexes and
+   * the filter in there. In a file of one section, a get then reads only its block of cells.
+   */
+  public static Opened openHoldingTail(
+      FileBytes reader, BlockCache cache, FileRef ref, int tailBytes) {
+    long tailStart = ref.bytes() - tailBytes;
+    var tail = new ReadAhead(reader);
+    tail.read(new Extent(tailStart, tailBytes));
+    Footer footer = Footer.decode(tail.read(new Extent(ref.bytes() - Footer.BYTES, Footer.BYTES)));
+    var file = new SortedFile(ref, reader, cache, footer);
+    file.hold(footer.topIndex(), tail);
+    BlockCursor sections = file.topIndex();
+    for (StoredCell section = sections.next(); section != null; section = sections.next()) {
+      if (indexOf(section).offset() >= tailStart) {
+        file.hold(indexOf(section), tail);
+        file.hold(filterOf(section), tail);
+      }
+    }
+    return new Opened(file, file.readCheckpoint(tail));
+  }
+
+  private void hold(Extent extent, ReadAhead source) {
+    held.add(new Held(extent.offset(), load(extent, source)));
+  }
+
+  /** What the file keeps outside the cache. */
+  public long heapBytes() {
+    long bytes = 0;
+    for (Held one : held) {
+      bytes += one.block.length;
+    }
+    return bytes;
   }
 
   public FileRef ref() {
@@ -67,23 +122,65 @@ public final class SortedFile {
   }
 
   public Checkpoint readCheckpoint() {
-    byte[] retryMemory = load(footer.retryMemory(), new ReadAhead(reader));
+    return readCheckpoint(new ReadAhead(reader));
+  }
+
+  private Checkpoint readCheckpoint(ReadAhead source) {
+    byte[] retryMemory = load(footer.retryMemory(), source);
     return new Checkpoint(footer.checkpointAsOf(), footer.pickedTimestamp(), retryMemory);
   }
 
   /** False if the file certainly has nothing for the row of {@code beforeRow}. */
   public boolean mayHave(StoredCell beforeRow) {
-    if (!ref.range().contains(beforeRow.array(), beforeRow.rowFrom(), beforeRow.rowTo())) {
+    if (!covers(beforeRow)) {
       return false;
     }
     StoredCell section = topIndex().seek(beforeRow);
+    return section != null
+        && BloomFilter.mayContain(
+            cached(filterOf(section), new ReadAhead(reader)), BloomFilter.hashOfRow(beforeRow));
+  }
+
+  /** Whether {@link #mayHave}, or the seek that may follow it, would ask storage. */
+  public boolean wouldWaitForRow(StoredCell beforeRow) {
+    return covers(beforeRow) && wouldWait(beforeRow, true);
+  }
+
+  /** Whether a cursor's first seek would ask storage. */
+  public boolean wouldWaitAt(StoredCell key) {
+    StoredCell start = StoredCell.beforeRow(ref.range().start());
+    return wouldWait(key.compareTo(start) < 0 ? start : key, false);
+  }
+
+  private boolean wouldWait(StoredCell key, boolean asksFilter) {
+    byte[] top = ifPresent(footer.topIndex());
+    StoredCell section = top == null ? null : new BlockCursor(top).seek(key);
     if (section == null) {
-      return false;
+      return top == null;
     }
+    if (asksFilter) {
+      byte[] filter = ifPresent(filterOf(section));
+      if (filter == null || !BloomFilter.mayContain(filter, BloomFilter.hashOfRow(key))) {
+        return filter == null;
+      }
+    }
+    byte[] index = ifPresent(indexOf(section));
+    StoredCell entry = index == null ? null : new BlockCursor(index).seek(key);
+    return entry == null || ifPresent(Extent.read(entry.value())) == null;
+  }
+
+  private boolean covers(StoredCell key) {
+    return ref.range().contains(key.array(), key.rowFrom(), key.rowTo());
+  }
+
+  private static Extent indexOf(StoredCell section) {
+    return Extent.read(section.value());
+  }
+
+  private static Extent filterOf(StoredCell section) {
     ByteReader places = section.value();
     Extent.read(places); // the section's index
-    byte[] filter = cached(Extent.read(places), new ReadAhead(reader));
-    return BloomFilter.mayContain(filter, BloomFilter.hashOfRow(beforeRow));
+    return Extent.read(places);
   }
 
   /** A cursor for serving reads, which goes through the block cache. */
@@ -114,7 +211,24 @@ public final class SortedFile {
   }
 
   private byte[] cached(Extent extent, ReadAhead source) {
-    return cache.get(ref.path(), extent.offset(), () -> load(extent, source));
+    byte[] block = ifHeld(extent);
+    return block != null
+        ? block
+        : cache.get(ref.path(), extent.offset(), () -> load(extent, source));
+  }
+
+  private byte @Nullable [] ifPresent(Extent extent) {
+    byte[] block = ifHeld(extent);
+    return block != null ? block : cache.getIfPresent(ref.path(), extent.offset());
+  }
+
+  private byte @Nullable [] ifHeld(Extent extent) {
+    for (Held one : held) {
+      if (one.offset == extent.offset()) {
+        return one.block;
+      }
+    }
+    return null;
   }
 
   private byte[] load(Extent extent, ReadAhead source) {

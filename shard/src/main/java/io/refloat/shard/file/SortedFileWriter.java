@@ -3,15 +3,15 @@ package io.refloat.shard.file;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
-import io.refloat.storage.FileWriter;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Writes cells, in order, as a sorted file. It holds one section's index and filter at a time. */
 public final class SortedFileWriter {
   private static final int BLOCKS_PER_SECTION = 128;
 
-  private final FileWriter file;
+  private final Consumer<ByteBuffer> file;
   private final int blockBytes;
   private final BlockBuilder cells = new BlockBuilder();
   private final BlockBuilder index = new BlockBuilder();
@@ -20,9 +20,9 @@ public final class SortedFileWriter {
   private Sequence oldest = Sequence.LAST;
   private Sequence newest = Sequence.FIRST;
   private long length;
+  private long tailStart;
 
-  /** The caller closes {@code file}. */
-  public SortedFileWriter(FileWriter file, int blockBytes) {
+  public SortedFileWriter(Consumer<ByteBuffer> file, int blockBytes) {
     this.file = file;
     this.blockBytes = blockBytes;
   }
@@ -41,8 +41,8 @@ public final class SortedFileWriter {
     }
   }
 
-  /** Ends and commits the file, and returns its length. It may have no cells. */
-  public long commit(Checkpoint checkpoint) {
+  /** Ends the file, and returns its length. It may have no cells. */
+  public long finish(Checkpoint checkpoint) {
     if (cells.cells() > 0) {
       endBlock();
     }
@@ -57,9 +57,13 @@ public final class SortedFileWriter {
             newest,
             checkpoint.asOf(),
             checkpoint.pickedTimestamp());
-    file.write(ByteBuffer.wrap(footer.encode()));
-    file.commit();
+    file.accept(ByteBuffer.wrap(footer.encode()));
     return length + Footer.BYTES;
+  }
+
+  /** Of a finished file: the size of all that follows its last block of cells. */
+  public int tailBytes() {
+    return Math.toIntExact(length + Footer.BYTES - tailStart);
   }
 
   private void endBlock() {
@@ -69,6 +73,7 @@ public final class SortedFileWriter {
   }
 
   private void endSection() {
+    tailStart = length;
     var places = new ByteWriter(24);
     write(index.finish()).writeTo(places);
     write(BloomFilter.of(rowHashes.build().toArray())).writeTo(places);
@@ -79,7 +84,7 @@ public final class SortedFileWriter {
   private Extent write(byte[] block) {
     ByteBuffer stored = BlockCodec.pack(block);
     var extent = new Extent(length, stored.remaining());
-    file.write(stored);
+    file.accept(stored);
     length = extent.end();
     return extent;
   }

@@ -16,6 +16,7 @@ final class Arena {
   private volatile byte[][] chunks = new byte[0][];
   private int count;
   private int used;
+  private int[] usedBefore = new int[0];
   private long heapBytes;
 
   /** Copies {@code bytes} into the chunk that is then the {@link #lastChunk}, and shows where. */
@@ -33,6 +34,10 @@ final class Arena {
     int usual = Math.clamp(heapBytes / 16, SMALLEST_CHUNK, LARGEST_CHUNK);
     int size = needed > usual / 4 ? needed : usual;
     byte[][] grown = count < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * count + 2);
+    if (count > 0) {
+      usedBefore = count <= usedBefore.length ? usedBefore : Arrays.copyOf(usedBefore, 2 * count);
+      usedBefore[count - 1] = used;
+    }
     grown[count++] = new byte[size];
     chunks = grown;
     used = 0;
@@ -45,6 +50,11 @@ final class Arena {
 
   byte[] chunk(int number) {
     return chunks[number];
+  }
+
+  /** What has been added to a chunk. For an arena that takes no more. */
+  ByteBuffer filled(int number) {
+    return ByteBuffer.wrap(chunks[number], 0, number == lastChunk() ? used : usedBefore[number]);
   }
 
   long heapBytes() {

@@ -6,7 +6,9 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.edit.EditFormat;
 import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.edit.Receipt;
 import io.refloat.shard.model.Epoch;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,16 @@ public final class LiveTable implements MemoryTable {
     scanner.read(this::insert);
     lastCounter = scanner.counter();
     heapBytes = arena.heapBytes() + nodes.heapBytes();
+  }
+
+  /** Goes through the edits in order. For a table that takes no more. */
+  public void forEachReceipt(Consumer<Receipt> action) {
+    for (int chunk = 0; chunk <= arena.lastChunk(); chunk++) {
+      var edits = new EditScanner(arena.filled(chunk));
+      while (edits.next()) {
+        action.accept(edits.read(_ -> {}));
+      }
+    }
   }
 
   private void insert(int position) {

@@ -1,0 +1,116 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.memory.LiveTable;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.Inheritance;
+import io.refloat.shard.model.InheritedRun;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.RunOutline;
+import io.refloat.shard.run.RunFormat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Gathers a shard's past: opens its files and inherited runs, and replays what is in neither. */
+final class Loader {
+  private record WantedRun(RunFormat format, InheritedRun run) {
+    SortedFile.Opened open() {
+      return format.open(run);
+    }
+  }
+
+  private final ShardContext context;
+  private final Opening opening;
+  private final History history;
+  private final List<Inheritance> inheritances;
+
+  Loader(ShardContext context, Opening opening, History history) {
+    this.context = context;
+    this.opening = opening;
+    this.history = history;
+    inheritances =
+        opening.inheritances().stream()
+            .sorted(Comparator.comparingLong(inheritance -> inheritance.epoch().value()))
+            .toList();
+  }
+
+  /** Fills the history, and returns the shard's sources. */
+  Sources load(FileMaker files, BooleanSupplier cancelled) {
+    var runFetches = Fetches.of(context.environment(), wantedRuns(), WantedRun::open);
+    List<SortedFile> recorded =
+        Fetches.of(context.environment(), opening.files(), this::open).all();
+    history.restore(recorded);
+    List<SortedFile> runs = new ArrayList<>();
+    while (runFetches.hasNext()) {
+      SortedFile.Opened run = runFetches.next();
+      history.absorb(run.checkpoint());
+      runs.add(run.file());
+    }
+    var replay =
+        new Replay(history, files, List.copyOf(runs), opening.replayMemoryBytes(), cancelled);
+    Sequence filed =
+        recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
+    var pieces = new PieceReader(context, opening, replay, filed);
+    for (Inheritance inheritance : inheritances) {
+      pieces.replayThrough(inheritance.epoch());
+      replayTail(inheritance, replay, filed);
+    }
+    pieces.replayThrough(new Epoch(Long.MAX_VALUE));
+    var live = new LiveTable(opening.epoch());
+    return new Sources(live, Unflushed.NONE, replay.finish(), recorded, new Readers());
+  }
+
+  private SortedFile open(FileRef ref) {
+    return SortedFile.open(context.storage(), context.cache(), ref);
+  }
+
+  private List<WantedRun> wantedRuns() {
+    List<WantedRun> wanted = new ArrayList<>();
+    for (Inheritance inheritance : inheritances) {
+      RunFormat format = context.runFormat(inheritance.epoch(), rangeOf(inheritance));
+      unflushedRuns(inheritance).forEach(run -> wanted.add(new WantedRun(format, run)));
+    }
+    return wanted;
+  }
+
+  /** The list of runs may be older than the last flush, which then ended where one of them does. */
+  private static List<InheritedRun> unflushedRuns(Inheritance inheritance) {
+    List<InheritedRun> runs =
+        inheritance.runs().stream()
+            .dropWhile(run -> run.outline().through() <= inheritance.flushedThrough())
+            .toList();
+    long counter = inheritance.flushedThrough();
+    for (InheritedRun run : runs) {
+      RunOutline outline = run.outline();
+      if (outline.after() != counter) {
+        throw new CorruptDataException(
+            "a run of %s from edit %d on follows edit %d"
+                .formatted(inheritance.epoch(), outline.after() + 1, counter));
+      }
+      counter = outline.through();
+    }
+    return runs;
+  }
+
+  private void replayTail(Inheritance inheritance, Replay replay, Sequence filed) {
+    List<InheritedRun> runs = unflushedRuns(inheritance);
+    long covered =
+        runs.isEmpty() ? inheritance.flushedThrough() : runs.getLast().outline().through();
+    try {
+      Strand.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
+      var strand = new Strand(inheritance.epoch(), rangeOf(inheritance), covered);
+      replay.takeAll(strand, inheritance.tail());
+    } catch (CorruptDataException e) {
+      throw new CorruptDataException("the log of " + inheritance.epoch(), e);
+    }
+  }
+
+  private KeyRange rangeOf(Inheritance inheritance) {
+    return inheritance.range().intersect(opening.range());
+  }
+}

@@ -1,0 +1,37 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.model.KeyRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a read begins, and so which files it needs.
+ *
+ * @param scanned null for a read of one row
+ */
+record ReadStart(StoredCell key, @Nullable KeyRange scanned) {
+  static ReadStart ofRow(byte[] row) {
+    return new ReadStart(StoredCell.beforeRow(row), null);
+  }
+
+  static ReadStart ofScan(KeyRange range) {
+    return new ReadStart(StoredCell.beforeRow(range.start()), range);
+  }
+
+  /** May have to read the file's filter. */
+  boolean mayNeed(SortedFile file) {
+    return scanned == null ? file.mayHave(key) : file.ref().range().overlaps(scanned);
+  }
+
+  /** Touches no storage. */
+  boolean wouldWaitFor(SortedFile file) {
+    return scanned == null ? file.wouldWaitForRow(key) : mayNeed(file) && file.wouldWaitAt(key);
+  }
+
+  void prefetch(SortedFile file) {
+    if (mayNeed(file)) {
+      file.prefetch(key);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.compaction.Reach;
+import io.refloat.shard.run.Run;
+import io.refloat.shard.run.RunFormat;
+import io.refloat.shard.run.Tiering;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes runs of frozen tables, and merges runs. Neither waits for the other, or for a flush.
+ *
+ * <p>A run's checkpoint is what replaying its edits would give, and no more. So it is as small as
+ * the run is, however many clients the shard remembers, and is made without the write lock.
+ */
+final class Sealer {
+  private final ShardContext context;
+  private final RunFormat format;
+  private final Tiering tiering;
+  private final Contents contents;
+  private final FileMaker files;
+  private final Lock sealing = new ReentrantLock();
+  private final Lock merging = new ReentrantLock();
+
+  Sealer(ShardContext context, Opening opening, Contents contents, FileMaker files) {
+    this.context = context;
+    this.format = context.runFormat(opening.epoch(), opening.range());
+    this.tiering = Tiering.of(opening.epoch());
+    this.contents = contents;
+    this.files = files;
+  }
+
+  /** Seals the tables that were frozen with no edit above {@code counter}. */
+  void sealThrough(long counter, BooleanSupplier cancelled) throws InterruptedException {
+    sealing.lockInterruptibly();
+    try {
+      for (Unflushed.Frozen frozen : contents.current().unflushed().frozen()) {
+        if (frozen.through() <= counter) {
+          seal(frozen, cancelled);
+        }
+      }
+    } finally {
+      sealing.unlock();
+    }
+  }
+
+  /** A run leaves out what later edits in it hide, so those must be visible before it is. */
+  private void seal(Unflushed.Frozen frozen, BooleanSupplier cancelled)
+      throws InterruptedException {
+    InFlight.awaitDurable(frozen.lastEdit());
+    History history = context.newHistory();
+    frozen.table().forEachReceipt(history::add);
+    List<CellCursor> cursors = List.of(frozen.table().cursor(Long.MAX_VALUE));
+    Run run = make(frozen.after(), frozen.through(), 1, cursors, history, cancelled);
+    contents.replace(sources -> sources.withUnflushed(all -> all.withSealed(frozen, run)));
+  }
+
+  boolean needsMerge() {
+    return plan(contents.current().unflushed().untakenRuns()) != null;
+  }
+
+  void merge(BooleanSupplier cancelled) throws InterruptedException {
+    merging.lockInterruptibly();
+    try {
+      List<Run> runs = contents.current().unflushed().untakenRuns();
+      Tiering.Merge plan = plan(runs);
+      if (plan != null) {
+        merge(runs.subList(plan.from(), runs.size()), plan.depth(), cancelled);
+      }
+    } finally {
+      merging.unlock();
+    }
+  }
+
+  private void merge(List<Run> inputs, int depth, BooleanSupplier cancelled) {
+    History history = context.newHistory();
+    inputs.forEach(input -> history.absorb(input.cells().readCheckpoint()));
+    List<CellCursor> cursors = inputs.stream().map(run -> run.cells().uncachedCursor()).toList();
+    long after = inputs.getFirst().outline().after();
+    Run run = make(after, inputs.getLast().outline().through(), depth, cursors, history, cancelled);
+    contents.replace(sources -> sources.withUnflushed(all -> all.withMerged(inputs, run)));
+  }
+
+  private Tiering.@Nullable Merge plan(List<Run> runs) {
+    return tiering.plan(runs.stream().map(Run::weight).toList());
+  }
+
+  private Run make(
+      long after,
+      long through,
+      int depth,
+      List<CellCursor> cursors,
+      History history,
+      BooleanSupplier cancelled) {
+    return format.make(
+        after,
+        depth,
+        writer -> files.sift(cursors, Reach.UNBROKEN, writer, cancelled),
+        history.checkpoint(new Sequence(format.epoch().value(), through)));
+  }
+}

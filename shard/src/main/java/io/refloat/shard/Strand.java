@@ -1,0 +1,49 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.KeyRange;
+
+/** The edits of one epoch, as one ancestor of this shard inherited them. None may be missing. */
+final class Strand {
+  private final Epoch epoch;
+  private final KeyRange range;
+  private final long covered;
+  private long counter;
+
+  /** The edits up to {@code covered} are in files or runs. */
+  Strand(Epoch epoch, KeyRange range, long covered) {
+    this.epoch = epoch;
+    this.range = range;
+    this.covered = covered;
+    this.counter = covered;
+  }
+
+  /**
+   * An epoch counts from 1, so whatever came before its unflushed edits must have been flushed.
+   *
+   * @param filed no file holds a later edit than this
+   */
+  static void requireFiled(Epoch epoch, long counter, Sequence filed) {
+    if (counter > 0 && filed.isBefore(new Sequence(epoch.value(), counter))) {
+      throw new CorruptDataException("edit " + counter + " is in no file and no earlier piece");
+    }
+  }
+
+  /** Checks the next edit, and says whether the shard needs it. */
+  boolean admit(EditScanner edit) {
+    if (edit.epoch() != epoch.value()) {
+      throw new CorruptDataException("it has an edit of another epoch, " + edit.epoch());
+    }
+    if (counter == covered && edit.counter() <= covered) {
+      return false;
+    }
+    if (edit.counter() != counter + 1) {
+      throw new CorruptDataException("edit " + edit.counter() + " follows edit " + counter);
+    }
+    counter++;
+    return edit.isIn(range);
+  }
+}

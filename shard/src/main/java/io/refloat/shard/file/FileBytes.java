@@ -1,0 +1,28 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.storage.FileReader;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+
+/** The bytes of a sorted file: a whole stored file, part of one, or some memory. */
+public interface FileBytes {
+  long length();
+
+  /** As {@link FileReader#read}. */
+  ByteBuffer read(long offset, int count);
+
+  /** Part of a stored file. */
+  record Slice(FileReader file, long start, long length) implements FileBytes {
+    public Slice {
+      if (start < 0 || length < 0 || length > file.length() - start) {
+        throw new CorruptDataException("it lies outside its file");
+      }
+    }
+
+    @Override
+    public ByteBuffer read(long offset, int count) {
+      return file.read(start + Objects.checkFromIndexSize(offset, count, length), count);
+    }
+  }
+}

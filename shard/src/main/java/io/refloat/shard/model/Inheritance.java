@@ -1,0 +1,22 @@
+package io.refloat.shard.model;
+
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * What one dead epoch left unflushed. Counters must go on with no gap from {@code flushedThrough},
+ * through the runs, to the end of the tail; whatever is covered already is skipped.
+ *
+ * @param range only rows in here count. Two inheritances of one epoch must not overlap
+ * @param flushedThrough the shard's files hold the edits up to this counter
+ * @param runs in order of counter
+ * @param tail array-backed buffers of whole edits of the epoch, in order of counter, whose bytes
+ *     never change. It is gone through once, by the opening thread, and may block or throw
+ */
+public record Inheritance(
+    Epoch epoch,
+    KeyRange range,
+    long flushedThrough,
+    List<InheritedRun> runs,
+    Iterator<ByteBuffer> tail) {}
