@@ -1,6 +1,7 @@
 package io.refloat.server;
 
 import io.refloat.protocol.control.InspectReply;
+import io.refloat.server.ahead.Rounds;
 import io.refloat.server.hosting.Commands;
 import io.refloat.server.hosting.FileReports;
 import io.refloat.server.hosting.Host;
@@ -33,6 +34,7 @@ final class Incarnation {
   private final HostedShards shards = new HostedShards();
   private final MemoryGauge memory;
   private final Upkeep upkeep;
+  private final Rounds rounds;
   private final Commands commands;
   private final LogSplitter splitter;
   private final DataService.Desk desk;
@@ -58,6 +60,7 @@ final class Incarnation {
     memory = new MemoryGauge(shards, log, settings.flush().memoryLimit());
     upkeep =
         new Upkeep(settings.flush(), settings.retryMemoryBytes(), shards, host, memory, counters);
+    rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
     commands = new Commands(shards, host, new Opener(context, memory, lifetime, counters));
     splitter = new LogSplitter(process.storage(), settings.splitBytes(), lifetime, counters);
     var lease = new ReadLease(log, settings.lease(), lifetime);
@@ -124,6 +127,7 @@ final class Incarnation {
         .setOpenShards(open)
         .setUnflushedBytes(unflushedBytes)
         .setUnflushedEdits(unflushedEdits)
+        .setUnsplitBytes(rounds.unsplitBytes())
         .setMemoryTableBytes(memory.measure())
         .setFlushesRunning(upkeep.flushesRunning());
   }

@@ -1,6 +1,7 @@
 package io.refloat.server;
 
 import io.refloat.protocol.Address;
+import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import io.refloat.shard.ShardSettings;
 import java.time.Duration;
@@ -19,7 +20,8 @@ public record ServerSettings(
     List<Address> coordinators,
     Duration lease,
     long heapBytes,
-    FlushThresholds flush) {
+    FlushThresholds flush,
+    AheadPace ahead) {
   public static final Duration DEFAULT_LEASE = Duration.ofMillis(50);
 
   private static final Duration MAX_LEASE = Duration.ofSeconds(10);
@@ -42,21 +44,30 @@ public record ServerSettings(
   public static ServerSettings of(Identity identity, List<Address> coordinators) {
     long heap = Runtime.getRuntime().maxMemory();
     return new ServerSettings(
-        identity, coordinators, DEFAULT_LEASE, heap, FlushThresholds.forHeap(heap));
+        identity,
+        coordinators,
+        DEFAULT_LEASE,
+        heap,
+        FlushThresholds.forHeap(heap),
+        AheadPace.DEFAULT);
   }
 
   public ServerSettings withLease(Duration lease) {
-    return new ServerSettings(identity, coordinators, lease, heapBytes, flush);
+    return new ServerSettings(identity, coordinators, lease, heapBytes, flush, ahead);
   }
 
   /** Also resets the flush thresholds to those that suit this heap. */
   public ServerSettings withHeap(long heapBytes) {
     return new ServerSettings(
-        identity, coordinators, lease, heapBytes, FlushThresholds.forHeap(heapBytes));
+        identity, coordinators, lease, heapBytes, FlushThresholds.forHeap(heapBytes), ahead);
   }
 
   public ServerSettings withFlush(FlushThresholds flush) {
-    return new ServerSettings(identity, coordinators, lease, heapBytes, flush);
+    return new ServerSettings(identity, coordinators, lease, heapBytes, flush, ahead);
+  }
+
+  public ServerSettings withAhead(AheadPace ahead) {
+    return new ServerSettings(identity, coordinators, lease, heapBytes, flush, ahead);
   }
 
   long blockCacheBytes() {

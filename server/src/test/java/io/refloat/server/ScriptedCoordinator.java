@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +18,8 @@ import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.RecordManifestReply;
+import io.refloat.protocol.control.RecordManifestRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /** Answers servers as a coordinator would, but decides nothing: the test does. */
 final class ScriptedCoordinator {
@@ -33,7 +37,9 @@ final class ScriptedCoordinator {
   final List<JoinRequest> joins = new ArrayList<>();
   final List<HeartbeatRequest> heartbeats = new ArrayList<>();
   final Set<Long> dismissed = new HashSet<>();
+  final Map<Long, RecordManifestRequest> manifests = new HashMap<>();
   boolean recordsFiles = true;
+  boolean recordsManifests = true;
   boolean rejectsReports;
   int largestReport;
   int largestReportBytes;
@@ -50,6 +56,9 @@ final class ScriptedCoordinator {
                     .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
                     .add(MembershipGrpc.getJoinMethod(), request -> completedFuture(join(request)))
                     .add(MembershipGrpc.getHeartbeatMethod(), beat -> completedFuture(heard(beat)))
+                    .add(
+                        MembershipGrpc.getRecordManifestMethod(),
+                        request -> completedFuture(recordManifest(request)))
                     .add(
                         MembershipGrpc.getRecordFilesMethod(),
                         request -> completedFuture(record(request))))
@@ -73,6 +82,17 @@ final class ScriptedCoordinator {
     heartbeats.add(beat);
     liveByName.merge(joins.get((int) incarnation - 1).getName(), incarnation, Math::max);
     return HeartbeatReply.newBuilder().setDismissed(dismissed.contains(incarnation)).build();
+  }
+
+  private synchronized RecordManifestReply recordManifest(RecordManifestRequest request) {
+    if (!recordsManifests) {
+      throw Status.UNAVAILABLE.asRuntimeException();
+    }
+    manifests.merge(
+        request.getIncarnation(),
+        request,
+        BinaryOperator.maxBy(comparingLong(report -> report.getManifest().getFile())));
+    return RecordManifestReply.newBuilder().setRecorded(true).build();
   }
 
   private synchronized RecordFilesReply record(RecordFilesRequest request) {

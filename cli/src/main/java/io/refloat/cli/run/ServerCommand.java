@@ -10,6 +10,7 @@ import io.refloat.protocol.GrpcNetwork;
 import io.refloat.server.Identity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
+import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,20 @@ final class ServerCommand extends NodeCommand {
       description = "Flush a shard whose oldest unflushed edit is this old. Default: 1800.")
   private @Nullable Integer flushAgeSeconds;
 
+  @Option(
+      names = "--split-ahead-kb",
+      paramLabel = "N",
+      description =
+          "Split the log ahead of a death when it has grown this much in one interval, half this"
+              + " much in two, and so on. 0 leaves it all for the recovery. Default: 8192.")
+  private int splitAheadKib = (int) (AheadPace.DEFAULT.bytes() >> 10);
+
+  @Option(
+      names = "--split-ahead-interval-ms",
+      paramLabel = "N",
+      description = "The least time between two rounds of splitting ahead. Default: 1000.")
+  private long splitAheadMillis = AheadPace.DEFAULT.interval().toMillis();
+
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
     ServerSettings settings = settings();
@@ -88,6 +103,7 @@ final class ServerCommand extends NodeCommand {
       FlushThresholds flush = usual.flush();
       return usual
           .withLease(Duration.ofMillis(leaseMillis))
+          .withAhead(new AheadPace((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))
           .withFlush(
               new FlushThresholds(
                   bytes(flushMemoryMib, flush.memoryBytes()),

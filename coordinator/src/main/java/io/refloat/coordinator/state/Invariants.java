@@ -123,7 +123,9 @@ public final class Invariants {
     Server server = servers.get(manifest.server());
     Recovery recovery = recoveries.get(manifest.server());
     expect(
-        (server != null && !server.isDead()) || (recovery != null && recovery.needsLog()),
+        (server != null && !server.isDead())
+            || (recovery != null && recovery.needsLog())
+            || image.deadLogs().stream().map(DeadLog::server).anyMatch(manifest.server()::equals),
         "the manifest of %s is kept, though its log is not",
         manifest.server());
   }

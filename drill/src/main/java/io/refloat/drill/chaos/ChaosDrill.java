@@ -38,7 +38,9 @@ public record ChaosDrill(Duration length) implements Drill {
               node -> node.role() == Role.SERVER,
               "--flush-shard-mb=1",
               "--flush-log-mb=8",
-              "--flush-age-s=4")
+              "--flush-age-s=4",
+              "--split-ahead-kb=16",
+              "--split-ahead-interval-ms=250")
           .withArguments(node -> node.role() == Role.COORDINATOR, "--snapshot-every=300")
           .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
 

@@ -40,16 +40,23 @@ final class Backlog {
     this.carries = plan.shape() == Shape.SMALL ? server : server.and(lost::contains);
   }
 
-  /** The only settings that differ from the shipped ones: room for the log, and no flush of it. */
+  /**
+   * The only settings that differ from the shipped ones: room for the log, no flush of it, and if
+   * the plan says so no splitting ahead.
+   */
   Tuning tuning() {
     long roomMb = 2L * plan.log().mb() + (plan.shape() == Shape.TINY ? 96 : 384);
-    return Tuning.DEFAULTS
-        .withJvmOptions(carries, "-Xmx" + 2 * roomMb + "m")
-        .withArguments(
-            carries,
-            "--flush-memory-mb=" + roomMb,
-            "--flush-log-mb=" + roomMb,
-            "--flush-shard-mb=" + roomMb);
+    Tuning roomy =
+        Tuning.DEFAULTS
+            .withJvmOptions(carries, "-Xmx" + 2 * roomMb + "m")
+            .withArguments(
+                carries,
+                "--flush-memory-mb=" + roomMb,
+                "--flush-log-mb=" + roomMb,
+                "--flush-shard-mb=" + roomMb);
+    return plan.log().unsplit()
+        ? roomy.withArguments(node -> node.role() == Role.SERVER, "--split-ahead-kb=0")
+        : roomy;
   }
 
   Built build(DrillRun run, Stage stage) throws InterruptedException {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * that touched no orphan.
  *
  * @param unflushedBytes as the lost servers counted it, just before the fault
- * @param unsplitBytes the log that had to be split after the fault
+ * @param unsplitBytes the part of their logs that they had not split ahead by then
  * @param backlogAbsorbedS from the fault until every request due in the blackout was answered
  * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
  * @param p99BeforeMs of all requests, in the last seconds before the fault
@@ -186,7 +186,7 @@ public record RackLossFigures(
         blackout.orphans().size(),
         blackout.victims().stream().mapToLong(InspectReply::getUnflushedBytes).sum(),
         blackout.victims().stream().mapToLong(InspectReply::getUnflushedEdits).sum(),
-        blackout.recoveries().stream().mapToLong(Recovery::getLogBytes).sum(),
+        blackout.victims().stream().mapToLong(InspectReply::getUnsplitBytes).sum(),
         seconds(blackout.window().length()),
         seconds(blackout.fromDetection()),
         millis(bystanders.percentile(99)),

@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
@@ -20,7 +21,8 @@ record Knobs(
     Duration storageLatency,
     Duration clientTimeout,
     Duration betweenOperations,
-    Duration betweenFaults) {
+    Duration betweenFaults,
+    AheadPace ahead) {
 
   static Knobs draw(RandomGenerator random) {
     return new Knobs(
@@ -39,7 +41,9 @@ record Knobs(
         Duration.ofMillis(oneOf(random, 1, 3, 20)),
         Duration.ofSeconds(oneOf(random, 5, 70, 70)),
         Duration.ofMillis(oneOf(random, 100, 500, 2_000)),
-        Duration.ofMillis(oneOf(random, 500, 1_500, 4_000)));
+        Duration.ofMillis(oneOf(random, 500, 1_500, 4_000)),
+        new AheadPace(
+            oneOf(random, 0, 1, 1, 4_096), Duration.ofMillis(oneOf(random, 30, 200, 1_000))));
   }
 
   private static int oneOf(RandomGenerator random, int... choices) {

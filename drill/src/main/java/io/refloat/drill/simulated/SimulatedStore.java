@@ -90,6 +90,7 @@ final class SimulatedStore {
         ServerSettings.of(identity, addresses())
             .withHeap(HEAP_BYTES)
             .withFlush(knobs.flush())
+            .withAhead(knobs.ahead())
             .withLease(knobs.lease());
     return StorageServer.start(settings, node, node.network(), storage);
   }

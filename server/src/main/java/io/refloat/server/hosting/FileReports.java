@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
@@ -9,6 +10,7 @@ import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.server.life.Lifetime;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -58,6 +60,11 @@ public final class FileReports {
     work.raise();
   }
 
+  /** Blocks until a manifest is recorded; false if the incarnation has been declared dead. */
+  public boolean record(RecordManifestRequest manifest) throws InterruptedException {
+    return sendUntilAnswered(MembershipGrpc.getRecordManifestMethod(), manifest).getRecorded();
+  }
+
   private void reportUntilOver() throws InterruptedException {
     while (!lifetime.isOver()) {
       List<Report> batch = takeOldestOfEachEpoch();
@@ -65,7 +72,7 @@ public final class FileReports {
         work.await();
         continue;
       }
-      RecordFilesReply reply = sendUntilAnswered(batch);
+      RecordFilesReply reply = send(batch);
       for (int i = 0; i < batch.size(); i++) {
         batch.get(i).answer().accept(reply.getRecorded(i));
       }
@@ -85,16 +92,21 @@ public final class FileReports {
     return batch;
   }
 
-  private RecordFilesReply sendUntilAnswered(List<Report> batch) throws InterruptedException {
+  private RecordFilesReply send(List<Report> batch) throws InterruptedException {
     RecordFilesRequest request =
         RecordFilesRequest.newBuilder()
             .setIncarnation(incarnation)
             .addAllChanges(batch.stream().map(Report::change).toList())
             .build();
+    return sendUntilAnswered(MembershipGrpc.getRecordFilesMethod(), request);
+  }
+
+  private <Q, R> R sendUntilAnswered(MethodDescriptor<Q, R> method, Q request)
+      throws InterruptedException {
     Environment environment = lifetime.environment();
     for (int failures = 1; ; failures++) {
       try {
-        return coordinator.call(MembershipGrpc.getRecordFilesMethod(), request, TIMEOUT).get();
+        return coordinator.call(method, request, TIMEOUT).get();
       } catch (ExecutionException e) {
         if (Status.fromThrowable(e).getCode() == Status.Code.INVALID_ARGUMENT) {
           // It would block every later report, and so in the end every write. The log has it all.

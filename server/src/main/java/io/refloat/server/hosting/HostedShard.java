@@ -122,7 +122,7 @@ public final class HostedShard {
     return opened;
   }
 
-  synchronized boolean hasServed() {
+  public synchronized boolean hasServed() {
     return hasServed;
   }
 

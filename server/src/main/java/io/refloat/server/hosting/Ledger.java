@@ -57,6 +57,11 @@ public final class Ledger {
     return backlog.lastCounter() - recorded.counter() + (recorded.pieces() ? 0 : pieceEdits);
   }
 
+  /** Whether this epoch's edits up to {@code counter} are in recorded files. */
+  public synchronized boolean hasRecorded(long counter) {
+    return recorded.counter() >= counter;
+  }
+
   /** Whether anything that a flush would write has been here since before {@code nanos}. */
   public synchronized boolean hasUnwrittenFromBefore(long nanos) {
     if (!written.pieces()) {

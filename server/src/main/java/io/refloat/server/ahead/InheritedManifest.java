@@ -1,0 +1,81 @@
+package io.refloat.server.ahead;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.server.ahead.Manifest.Listing;
+import io.refloat.server.ahead.Manifest.PlacedRun;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.InheritedRun;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.Locator;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** A dead server's last manifest, which an heir reads once for all the shards that it inherits. */
+public final class InheritedManifest {
+  private final SharedStorage storage;
+  private final long dead;
+  private final ManifestPlace place;
+
+  // The lock guards the rest. A file that has a locator is opened without a call to anyone.
+  private final Lock lock = new ReentrantLock();
+  private final Map<Long, FileReader> opened = new HashMap<>();
+  private @Nullable Manifest manifest;
+
+  public InheritedManifest(SharedStorage storage, long deadIncarnation, ManifestPlace place) {
+    this.storage = storage;
+    this.dead = deadIncarnation;
+    this.place = place;
+  }
+
+  /**
+   * The runs of an epoch with edits above {@code flushedThrough}, in order. Blocks. If storage
+   * fails, the next caller tries again.
+   */
+  public List<InheritedRun> runsOf(Epoch epoch, long flushedThrough) {
+    lock.lock();
+    try {
+      Manifest read = read();
+      Listing listing = read.of(epoch);
+      // If nothing follows the missing edits, no gap in the counters would give them away.
+      if (flushedThrough < listing.flushedThrough()) {
+        throw new CorruptDataException(
+            "edit %d of %s is in no file and no run".formatted(flushedThrough + 1, epoch));
+      }
+      return listing.runs().stream()
+          .filter(run -> run.outline().through() > flushedThrough)
+          .map(run -> inherit(run, read))
+          .toList();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Manifest read() {
+    if (manifest == null) {
+      FileReader file = open(place.file(), place.locator());
+      manifest = Manifest.decode(file.read(place.offset(), place.bytes()));
+    }
+    return manifest;
+  }
+
+  private InheritedRun inherit(PlacedRun run, Manifest read) {
+    Locator locator = read.earlierFiles().getOrDefault(run.file(), place.locator());
+    return new InheritedRun(
+        run.outline(), pathOf(run.file()), open(run.file(), locator), run.offset());
+  }
+
+  private FileReader open(long file, Locator locator) {
+    return opened.computeIfAbsent(file, _ -> storage.openFile(pathOf(file), locator));
+  }
+
+  private StoragePath pathOf(long file) {
+    return new StoragePath(StorageLayout.aheadFile(dead, file));
+  }
+}

@@ -1,0 +1,100 @@
+package io.refloat.server.ahead;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.refloat.protocol.manifest.EpochRuns;
+import io.refloat.protocol.manifest.StoredManifest;
+import io.refloat.protocol.manifest.StoredRun;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.RunOutline;
+import io.refloat.storage.Locator;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * Where the runs of a server's shards lie. Its maps are not changed once it has been made.
+ *
+ * @param earlierFiles by number, those that hold runs, apart from the manifest's own
+ */
+record Manifest(SequencedMap<Long, Locator> earlierFiles, SequencedMap<Epoch, Listing> epochs) {
+  /**
+   * The edits of one epoch.
+   *
+   * @param flushedThrough those up to this counter are in recorded files
+   * @param runs those that follow, in order
+   */
+  record Listing(long flushedThrough, List<PlacedRun> runs) {
+    static final Listing NOTHING = new Listing(0, List.of());
+  }
+
+  record PlacedRun(RunOutline outline, long file, long offset) {}
+
+  static Manifest empty() {
+    return new Manifest(new LinkedHashMap<>(), new LinkedHashMap<>());
+  }
+
+  Listing of(Epoch epoch) {
+    return epochs.getOrDefault(epoch, Listing.NOTHING);
+  }
+
+  byte[] encode() {
+    var stored = StoredManifest.newBuilder();
+    earlierFiles.forEach(
+        (number, locator) ->
+            stored
+                .addFilesBuilder()
+                .setNumber(number)
+                .setLocator(ByteString.copyFrom(locator.toBytes())));
+    for (Map.Entry<Epoch, Listing> listed : epochs.entrySet()) {
+      stored
+          .addEpochsBuilder()
+          .setEpoch(listed.getKey().value())
+          .setFlushedThrough(listed.getValue().flushedThrough())
+          .addAllRuns(listed.getValue().runs().stream().map(Manifest::encodeRun).toList());
+    }
+    return stored.build().toByteArray();
+  }
+
+  static Manifest decode(ByteBuffer bytes) {
+    StoredManifest stored;
+    try {
+      stored = StoredManifest.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CorruptDataException("a manifest cannot be read: " + e.getMessage());
+    }
+    var files = new LinkedHashMap<Long, Locator>();
+    stored
+        .getFilesList()
+        .forEach(
+            file ->
+                files.put(file.getNumber(), Locator.fromBytes(file.getLocator().toByteArray())));
+    var epochs = new LinkedHashMap<Epoch, Listing>();
+    for (EpochRuns listed : stored.getEpochsList()) {
+      List<PlacedRun> runs = listed.getRunsList().stream().map(Manifest::decodeRun).toList();
+      epochs.put(new Epoch(listed.getEpoch()), new Listing(listed.getFlushedThrough(), runs));
+    }
+    return new Manifest(files, epochs);
+  }
+
+  private static StoredRun encodeRun(PlacedRun run) {
+    return StoredRun.newBuilder()
+        .setFile(run.file())
+        .setOffset(run.offset())
+        .setBytes(run.outline().bytes())
+        .setTailBytes(run.outline().tailBytes())
+        .setAfter(run.outline().after())
+        .setThrough(run.outline().through())
+        .build();
+  }
+
+  private static PlacedRun decodeRun(StoredRun run) {
+    return new PlacedRun(
+        new RunOutline(run.getAfter(), run.getThrough(), run.getBytes(), run.getTailBytes()),
+        run.getFile(),
+        run.getOffset());
+  }
+}

@@ -1,0 +1,117 @@
+package io.refloat.server.ahead;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.server.ahead.RoundFile.Written;
+import io.refloat.server.hosting.Host;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.log.LogPosition;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Splits one incarnation's log ahead, a round at a time. A round counts only once the coordinator
+ * has recorded it. One that fails is forgotten, and the sweep deletes whatever it wrote.
+ */
+public final class Rounds {
+  private static final Logger log = LoggerFactory.getLogger(Rounds.class);
+
+  private final long incarnation;
+  private final HostedShards shards;
+  private final Host host;
+  private final SharedStorage storage;
+  private final Environment environment;
+
+  private Written recorded = Written.nothing();
+  private long lastFile;
+  private boolean failing;
+  private volatile long tailOffset;
+
+  public Rounds(
+      long incarnation, AheadPace pace, HostedShards shards, Host host, SharedStorage storage) {
+    this.incarnation = incarnation;
+    this.shards = shards;
+    this.host = host;
+    this.storage = storage;
+    this.environment = host.lifetime().environment();
+    if (!pace.isOff()) {
+      host.lifetime().startDedicated("split-ahead", () -> splitUntilOver(pace));
+    }
+  }
+
+  /** How much of the log would have to be split if the server died now. */
+  public long unsplitBytes() {
+    long from = Math.max(tailOffset, shards.oldestNeededIn(host.log()).offset());
+    return host.log().end().offset() - from;
+  }
+
+  private void splitUntilOver(AheadPace pace) throws InterruptedException {
+    for (long waited = 1; !host.lifetime().isOver(); waited++) {
+      environment.sleep(pace.interval());
+      if (pace.isDue(host.log().end().offset() - tailOffset, waited) && tryRound()) {
+        waited = 0;
+      }
+    }
+  }
+
+  private boolean tryRound() throws InterruptedException {
+    try {
+      Unreported round = write();
+      if (round != null) {
+        report(round);
+      }
+      failing = false;
+      return true;
+    } catch (CancellationException _) {
+      return false; // the shard that was dropped is about to leave the list, or all is over
+    } catch (StorageException e) {
+      if (!failing && !host.lifetime().isOver()) {
+        log.warn("Could not split the log ahead, and will keep trying: {}", e.getMessage());
+      }
+      failing = true;
+      return false;
+    }
+  }
+
+  /** Null if nothing has changed since the last round. */
+  private @Nullable Unreported write() throws InterruptedException {
+    Cut cut = Cut.of(shards, host.log());
+    var file = new RoundFile(++lastFile, cut, recorded);
+    if (!file.hasNews() && cut.tail().offset() == tailOffset) {
+      return null;
+    }
+    var path = new StoragePath(StorageLayout.aheadFile(incarnation, lastFile));
+    try (FileWriter writer = storage.createFile(path)) {
+      return new Unreported(file.writeTo(writer), cut.tail(), cut.flushes());
+    }
+  }
+
+  private void report(Unreported round) throws InterruptedException {
+    for (Cut.Flush flush : round.flushes()) {
+      flush.awaitRecorded(environment);
+    }
+    if (host.reports().record(reportOf(round.written(), round.tail()))) {
+      recorded = round.written();
+      tailOffset = round.tail().offset();
+    } else {
+      host.lifetime().end("the coordinator has declared it dead");
+    }
+  }
+
+  private RecordManifestRequest reportOf(Written written, LogPosition tail) {
+    var report = RecordManifestRequest.newBuilder().setIncarnation(incarnation);
+    written.place().encodeInto(report.getManifestBuilder().setTailEntry(tail.entry()));
+    return report.addAllEarlierFiles(written.manifest().earlierFiles().keySet()).build();
+  }
+
+  /** It may wait long for a coordinator, and so must not keep flushed runs in memory. */
+  private record Unreported(Written written, LogPosition tail, List<Cut.Flush> flushes) {}
+}
