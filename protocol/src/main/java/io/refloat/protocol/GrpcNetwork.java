@@ -1,10 +1,12 @@
 package io.refloat.protocol;
 
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
@@ -49,25 +51,32 @@ public final class GrpcNetwork implements Network {
 
   /** The channel to a peer, for streams. Ask for it anew for each call: that is what reconnects. */
   public Channel channel(Address to) {
-    Peer peer = peers.computeIfAbsent(to, Peer::new);
+    return peer(to).channel;
+  }
+
+  private Peer peer(Address address) {
+    Peer peer = peers.computeIfAbsent(address, Peer::new);
     if (closed) {
       peer.channel.shutdownNow();
     }
     peer.reconnectIfDue();
-    return peer.channel;
+    return peer;
   }
 
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    ClientCall<Q, R> call;
-    // A call made while answering another must not inherit its deadline or end with it.
-    Context answering = Context.ROOT.attach();
-    try {
-      call = channel(to).newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
-    } finally {
-      Context.ROOT.detach(answering);
+    if (!CallStreams.mayShare(method) || Intake.isLarge(request)) {
+      return callAlone(peer(to), method, request, timeout);
     }
+    return peer(to)
+        .ask(method, CallStreams.encode(request), timeout)
+        .thenApply(reply -> CallStreams.decode(method.getResponseMarshaller(), reply));
+  }
+
+  private static <Q, R> CompletableFuture<R> callAlone(
+      Peer peer, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    ClientCall<Q, R> call = peer.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
     var reply = new CompletableFuture<R>();
     call.start(new ReplyListener<>(reply), Intake.announce(request));
     call.request(1);
@@ -143,6 +152,11 @@ public final class GrpcNetwork implements Network {
     ServerCallHandler<Q, R> handler =
         ServerCalls.asyncUnaryCall((request, caller) -> answer(route, request, caller));
     service.addMethod(route.method(), new Intake<>(handler, route.arrivingBytes()));
+    if (CallStreams.mayShare(route.method())) {
+      service.addMethod(
+          CallStreams.twinOf(route.method()),
+          (call, headers) -> new AnsweringStream<>(call, route));
+    }
   }
 
   private static <Q, R> void answer(Routes.Route<Q, R> route, Q request, StreamObserver<R> caller) {
@@ -163,6 +177,7 @@ public final class GrpcNetwork implements Network {
 
   private static final class Peer {
     final ManagedChannel channel;
+    private final Map<String, AskingStream> streamsByMethod = new ConcurrentHashMap<>();
     private volatile long lastReconnectNanos = System.nanoTime();
 
     Peer(Address address) {
@@ -180,6 +195,37 @@ public final class GrpcNetwork implements Network {
               .keepAliveWithoutCalls(true)
               .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
               .build();
+    }
+
+    <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+      // A call made while answering another must not inherit its deadline or end with it.
+      Context answering = Context.ROOT.attach();
+      try {
+        return channel.newCall(method, options);
+      } finally {
+        Context.ROOT.detach(answering);
+      }
+    }
+
+    CompletableFuture<ByteString> ask(
+        MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
+      AskingStream current = streamsByMethod.get(method.getFullMethodName());
+      CompletableFuture<ByteString> reply =
+          current == null ? null : current.tryAsk(request, timeout);
+      return reply == null ? askOnNewStream(method, request, timeout) : reply;
+    }
+
+    private CompletableFuture<ByteString> askOnNewStream(
+        MethodDescriptor<?, ?> method, ByteString request, Duration timeout) {
+      Deadline deadline = AskingStream.deadlineFor(timeout);
+      var options = CallOptions.DEFAULT.withDeadline(deadline);
+      var stream = AskingStream.open(newCall(CallStreams.twinOf(method), options), deadline);
+      CompletableFuture<ByteString> reply = stream.ask(request);
+      AskingStream replaced = streamsByMethod.put(method.getFullMethodName(), stream);
+      if (replaced != null) {
+        replaced.retire();
+      }
+      return reply;
     }
 
     void reconnectIfDue() {

@@ -33,10 +33,14 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
   /** The headers that announce a request. */
   static Metadata announce(Object request) {
     var headers = new Metadata();
-    if (request instanceof MessageLite message && message.getSerializedSize() >= LARGE_BYTES) {
-      headers.put(SIZE, Integer.toString(message.getSerializedSize()));
+    if (isLarge(request)) {
+      headers.put(SIZE, Integer.toString(((MessageLite) request).getSerializedSize()));
     }
     return headers;
+  }
+
+  static boolean isLarge(Object request) {
+    return request instanceof MessageLite message && message.getSerializedSize() >= LARGE_BYTES;
   }
 
   @Override

@@ -1,0 +1,50 @@
+package io.refloat.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import io.refloat.protocol.calls.Answered;
+import io.refloat.protocol.calls.Asked;
+import io.refloat.protocol.data.DataGrpc;
+import java.util.Objects;
+
+/**
+ * What both ends know about calls that share a stream. A gRPC call of its own costs headers,
+ * trailers and a timer at each end, which is more than the work of a small read or write.
+ */
+final class CallStreams {
+  private CallStreams() {}
+
+  /** Only clients' reads and writes are frequent enough to gain. */
+  static boolean mayShare(MethodDescriptor<?, ?> method) {
+    return DataGrpc.SERVICE_NAME.equals(method.getServiceName());
+  }
+
+  /** Each method has its own, so that no write's answer stands behind a page of a scan. */
+  static MethodDescriptor<Asked, Answered> twinOf(MethodDescriptor<?, ?> method) {
+    return MethodDescriptor.newBuilder(
+            ProtoUtils.marshaller(Asked.getDefaultInstance()),
+            ProtoUtils.marshaller(Answered.getDefaultInstance()))
+        .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+        .setFullMethodName(method.getFullMethodName() + "Stream")
+        .build();
+  }
+
+  static ByteString encode(Object message) {
+    return ((MessageLite) message).toByteString();
+  }
+
+  /** Throws the status that a gRPC call of its own would have ended with. */
+  static <T> T decode(MethodDescriptor.Marshaller<T> marshaller, ByteString bytes) {
+    var kind = (MethodDescriptor.PrototypeMarshaller<T>) marshaller;
+    var prototype = (MessageLite) Objects.requireNonNull(kind.getMessagePrototype());
+    try {
+      return kind.getMessageClass().cast(prototype.getParserForType().parseFrom(bytes));
+    } catch (InvalidProtocolBufferException e) {
+      throw Status.INTERNAL.withDescription("a message cannot be parsed").asRuntimeException();
+    }
+  }
+}

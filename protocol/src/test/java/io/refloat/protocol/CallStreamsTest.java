@@ -1,0 +1,106 @@
+package io.refloat.protocol;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A request's shard says how it is to be treated, and its number of rows the size of its reply. */
+class CallStreamsTest {
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final int ANSWERED = 0;
+  private static final int HELD = 1;
+  private static final int REFUSED = 2;
+
+  private final CompletableFuture<ScanReply> held = new CompletableFuture<>();
+  @AutoClose private final GrpcNetwork network = new GrpcNetwork();
+  @AutoClose private Network.Listener server = listen(new Address("127.0.0.1", 0));
+
+  @Test
+  void eachOfManyCallsGetsItsOwnAnswerThoughTheyOutgrowTheConnectionsWindow() {
+    List<CompletableFuture<ScanReply>> replies =
+        IntStream.range(0, 1_000).mapToObj(i -> send(ANSWERED, i * 50, LONG)).toList();
+
+    for (int i = 0; i < replies.size(); i++) {
+      assertThat(replies.get(i).join().getResumeAt().size()).isEqualTo(i * 50);
+    }
+  }
+
+  @Test
+  void neitherASlowCallNorARefusedOneHoldsUpTheOthers() {
+    CompletableFuture<ScanReply> slow = send(HELD, 0, LONG);
+    Status refusal = Status.fromThrowable(failureOf(send(REFUSED, 0, LONG)));
+    send(ANSWERED, 0, LONG).join();
+
+    assertThat(refusal.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    assertThat(refusal.getDescription()).isEqualTo("no");
+    assertThat(slow).isNotDone();
+  }
+
+  @Test
+  void aCallTimesOutByItsOwnTimeoutAndOneOnARetiredStreamIsStillAnswered() {
+    CompletableFuture<ScanReply> patient = send(HELD, 0, LONG);
+    Throwable failure = failureOf(send(HELD, 0, Duration.ofMillis(100)));
+
+    assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+    assertThat(Network.neverSent(failure)).isFalse();
+    held.complete(ScanReply.getDefaultInstance());
+    assertThat(patient.join()).isEqualTo(ScanReply.getDefaultInstance());
+  }
+
+  @Test
+  void onlyACallThatNeverLeftIsSaidToHaveReachedNobodyAndARestartedServerIsFound() {
+    CompletableFuture<ScanReply> delivered = send(HELD, 0, LONG);
+    send(ANSWERED, 0, LONG).join();
+    Address address = server.address();
+    server.close();
+
+    assertThat(Network.neverSent(failureOf(delivered))).isFalse();
+    await()
+        .atMost(LONG)
+        .until(() -> Network.neverSent(failureOf(send(ANSWERED, 0, LONG, address))));
+
+    server = listen(address);
+    await().atMost(LONG).ignoreExceptions().until(() -> send(ANSWERED, 0, LONG).join() != null);
+  }
+
+  private Network.Listener listen(Address address) {
+    return network.listen(address, new Routes().add(DataGrpc.getScanMethod(), this::answer));
+  }
+
+  private CompletableFuture<ScanReply> answer(ScanRequest request) {
+    if (request.getShardId() == REFUSED) {
+      throw new IllegalArgumentException("no");
+    }
+    var bytes = ByteString.copyFrom(new byte[request.getMaxRows()]);
+    return request.getShardId() == HELD
+        ? held
+        : completedFuture(ScanReply.newBuilder().setResumeAt(bytes).build());
+  }
+
+  private CompletableFuture<ScanReply> send(int treatment, int replyBytes, Duration timeout) {
+    return send(treatment, replyBytes, timeout, server.address());
+  }
+
+  private CompletableFuture<ScanReply> send(
+      int treatment, int replyBytes, Duration timeout, Address to) {
+    var request = ScanRequest.newBuilder().setShardId(treatment).setMaxRows(replyBytes).build();
+    return network.call(to, DataGrpc.getScanMethod(), request, timeout);
+  }
+
+  private static Throwable failureOf(CompletableFuture<?> call) {
+    return catchThrowable(call::join);
+  }
+}
