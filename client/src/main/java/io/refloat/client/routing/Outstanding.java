@@ -1,8 +1,7 @@
 package io.refloat.client.routing;
 
 import io.refloat.environment.Environment;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class Outstanding {
   final long clientId;
   private final Environment environment;
-  private final Set<Request> requests = new LinkedHashSet<>();
+  private final RequestList requests = new RequestList();
+  private int count;
   private long bytes;
   private long nextNumber = 1;
 
@@ -27,21 +27,23 @@ final class Outstanding {
     request.number = nextNumber++;
     request.admittedNanos = nowNanos;
     request.stamp = millis(nowNanos) + stampOffset;
-    requests.add(request);
+    request.placeInOutstanding = requests.add(request);
+    count++;
     bytes += request.bytes;
   }
 
   void remove(Request request) {
-    requests.remove(request);
+    Objects.requireNonNull(request.placeInOutstanding).leave();
+    count--;
     bytes -= request.bytes;
   }
 
   @Nullable Request oldest() {
-    return requests.isEmpty() ? null : requests.iterator().next();
+    return requests.first();
   }
 
   int count() {
-    return requests.size();
+    return count;
   }
 
   long bytes() {

@@ -22,8 +22,14 @@ final class Request {
   long admittedNanos;
   boolean ended;
 
+  /** What the map showed just before it was admitted. */
+  @Nullable Route foreseen;
+
   /** Where it is listed, to be sent on when that shard changes. Null while the map is unknown. */
   @Nullable Route route;
+
+  RequestList.@Nullable Place placeInRoute;
+  RequestList.@Nullable Place placeInOutstanding;
 
   /** The attempt that counts. Earlier ones may still succeed, but their refusals are ignored. */
   @Nullable Attempt attempt;

@@ -3,9 +3,9 @@ package io.refloat.client.routing;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ShardLocation;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One shard as the map last showed it, with the requests that rely on that. */
@@ -17,11 +17,16 @@ final class Route {
   final long shardId;
   final long epoch;
   final byte[] start;
+
+  /** Empty for the last shard. */
+  final byte[] end;
+
   final ShardLocation.State state;
   final @Nullable Address server;
-  final Set<Request> requests = new LinkedHashSet<>();
 
+  private final RequestList requests = new RequestList();
   private final long coldUntilNanos;
+  private boolean replaced;
   private boolean onlyScout;
   private @Nullable Request scout;
 
@@ -30,10 +35,37 @@ final class Route {
     this.shardId = location.getShardId();
     this.epoch = location.getEpoch();
     this.start = location.getRange().getStart().toByteArray();
+    this.end = location.getRange().getEnd().toByteArray();
     this.state = location.getState();
     this.server = server;
     this.coldUntilNanos = coldUntilNanos;
     this.onlyScout = state == ShardLocation.State.OPENING;
+  }
+
+  /** May be called without the router's lock. */
+  boolean endsAfter(byte[] row) {
+    return end.length == 0 || Arrays.compareUnsigned(row, end) < 0;
+  }
+
+  boolean isReplaced() {
+    return replaced;
+  }
+
+  /** Notes that the map no longer shows this, and returns the requests that relied on it. */
+  List<Request> replace() {
+    replaced = true;
+    return requests.toList();
+  }
+
+  /** Lists a request here, and nowhere else. */
+  void add(Request request) {
+    if (!equals(request.route)) {
+      if (request.placeInRoute != null) {
+        request.placeInRoute.leave();
+      }
+      request.route = this;
+      request.placeInRoute = requests.add(request);
+    }
   }
 
   boolean isCold(long nowNanos) {
@@ -54,13 +86,13 @@ final class Route {
 
   /** Unlists a request that has ended. If it was the scout, returns those that it held back. */
   List<Request> remove(Request request) {
-    requests.remove(request);
+    Objects.requireNonNull(request.placeInRoute).leave();
     if (!request.equals(scout)) {
       return List.of();
     }
     scout = null;
     onlyScout = false;
-    return requests.stream().filter(each -> each.attempt == null).toList();
+    return requests.toList().stream().filter(each -> each.attempt == null).toList();
   }
 
   /** Whether an attempt made by way of {@code earlier} is already going to the right place. */

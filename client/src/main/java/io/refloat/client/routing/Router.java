@@ -30,6 +30,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,7 @@ public final class Router implements AutoCloseable {
   private final long maxOutstandingBytes;
 
   private final Outstanding outstanding;
-  private final Map<String, ShardMap> maps = new HashMap<>();
+  private final Map<String, ShardMap> maps = new ConcurrentHashMap<>();
   private final Map<Lane.Key, Lane> lanes = new HashMap<>();
   private final Set<Lane> lanesWithNews = new LinkedHashSet<>();
   private final Set<Lane> lanesHeldUp = new LinkedHashSet<>();
@@ -85,6 +86,7 @@ public final class Router implements AutoCloseable {
   public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
     List<Request> requests =
         changes.stream().map(each -> new Request(Kind.WRITE, table, each.getRow(), each)).toList();
+    requests.forEach(this::foresee);
     turn(() -> requests.forEach(this::admit));
     return requests.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
   }
@@ -110,8 +112,15 @@ public final class Router implements AutoCloseable {
   }
 
   private CompletableFuture<Message> submit(Request request) {
+    foresee(request);
     turn(() -> admit(request));
     return request.result;
+  }
+
+  /** Searching a large map is most of what admitting costs, so it is done before the turn. */
+  private void foresee(Request request) {
+    ShardMap map = maps.get(request.table);
+    request.foreseen = map == null ? null : map.foresee(request.row);
   }
 
   private void turn(Runnable event) {
@@ -136,6 +145,9 @@ public final class Router implements AutoCloseable {
       giveUp(request, Reason.CLOSED, "the client was closed");
     } else if (outstanding.bytes() > maxOutstandingBytes) {
       giveUp(request, Reason.TOO_MUCH_OUTSTANDING, "too many requests are waiting for an answer");
+    } else if (request.foreseen != null && !request.foreseen.isReplaced()) {
+      request.foreseen.add(request);
+      attempt(request, request.foreseen);
     } else {
       route(request);
     }
@@ -156,8 +168,7 @@ public final class Router implements AutoCloseable {
       }
     } else {
       request.failures = route.equals(before) ? request.failures : 0;
-      request.route = route;
-      route.requests.add(request);
+      route.add(request);
       if (request.attempt == null || before == null || !route.sameOwnerAs(before)) {
         attempt(request, route);
       }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** This client's copy of one table's shards. */
@@ -23,7 +23,8 @@ final class ShardMap {
   /** Requests that came before the first copy did. */
   final Set<Request> waiting = new LinkedHashSet<>();
 
-  private final NavigableMap<byte[], Route> byStart = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], Route> byStart =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   private long tableId;
   private long version;
 
@@ -34,6 +35,12 @@ final class ShardMap {
   @Nullable Route routeFor(byte[] row) {
     Map.Entry<byte[], Route> entry = byStart.floorEntry(row);
     return entry == null ? null : entry.getValue();
+  }
+
+  /** The same without the router's lock. The result holds the row, but may have been replaced. */
+  @Nullable Route foresee(byte[] row) {
+    Route route = routeFor(row);
+    return route != null && route.endsAfter(row) ? route : null;
   }
 
   WatchMapRequest.Builder whatIsKnown() {
@@ -55,9 +62,10 @@ final class ShardMap {
     }
     for (ShardLocation shard : news.getShardsList()) {
       var route = new Route(tableId, shard, servers.get(shard.getIncarnation()), coldUntilNanos);
-      byte[] end = shard.getRange().getEnd().toByteArray();
       remove(
-          end.length == 0 ? byStart.tailMap(route.start) : byStart.subMap(route.start, end),
+          route.end.length == 0
+              ? byStart.tailMap(route.start)
+              : byStart.subMap(route.start, route.end),
           displaced);
       byStart.put(route.start, route);
     }
@@ -75,7 +83,7 @@ final class ShardMap {
   }
 
   private static void remove(Map<byte[], Route> routes, List<Request> displaced) {
-    routes.values().forEach(route -> displaced.addAll(route.requests));
+    routes.values().forEach(route -> displaced.addAll(route.replace()));
     routes.clear();
   }
 }
