@@ -40,7 +40,7 @@ class LaneTest {
 
   @Test
   void whatComesDuringACallGathersUntilThePaceAllowsAnother() {
-    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET));
+    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET, false));
     lane.add(attempt(1));
     List<Attempt> first = lane.takeBatch(0, CROWDED);
     lane.add(attempt(2));
@@ -54,7 +54,7 @@ class LaneTest {
 
   @Test
   void aLoneCallerNeverWaits() {
-    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET));
+    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET, false));
     for (int number = 0; number < 3; number++) {
       lane.add(attempt(number));
       List<Attempt> batch = lane.takeBatch(0, CROWDED);
@@ -65,7 +65,7 @@ class LaneTest {
 
   @Test
   void aLargeBatchDoesNotWaitForThePace() {
-    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET));
+    var lane = new Lane(new Lane.Key(new Address("server", 1), Kind.GET, false));
     lane.add(attempt(0));
     lane.takeBatch(0, CROWDED);
     LongStream.rangeClosed(1, 200).forEach(number -> lane.add(attempt(number)));
