@@ -48,7 +48,7 @@ public record CoordinatorSettings(
         listen,
         Duration.ofMillis(USUAL_SILENCE_MILLIS),
         RunnerSettings.USUAL_SNAPSHOT_EVERY,
-        RecoveryDesign.STORAGE,
+        RecoveryDesign.HEIRS,
         USUAL_SHORT_TAIL_BYTES);
   }
 

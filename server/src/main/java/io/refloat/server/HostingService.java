@@ -8,21 +8,27 @@ import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.FetchEditsReply;
+import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectReply;
 import io.refloat.protocol.control.SplitLogReply;
 import io.refloat.protocol.control.SplitLogRequest;
-import io.refloat.protocol.control.UnflushedEpoch;
+import io.refloat.server.inheritance.Heir;
+import io.refloat.server.inheritance.InheritanceWire;
+import io.refloat.server.inheritance.StretchCache;
 import io.refloat.server.life.Counters;
 import io.refloat.server.recovery.SplitTask;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
-/** The door for coordinators. It turns away deposed ones, and calls for another incarnation. */
+/**
+ * The door for coordinators and heirs. It turns away deposed ones, and calls for another
+ * incarnation.
+ */
 final class HostingService {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
@@ -38,6 +44,7 @@ final class HostingService {
     routes
         .addBlocking(HostingGrpc.getCommandMethod(), process.environment(), this::command)
         .add(HostingGrpc.getSplitLogMethod(), this::splitLog)
+        .addBlocking(HostingGrpc.getFetchEditsMethod(), process.environment(), this::fetchEdits)
         .add(HostingGrpc.getAttendMethod(), this::attend)
         .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
   }
@@ -47,22 +54,19 @@ final class HostingService {
     Incarnation incarnation = addressed(request.getTo());
     CommandReply reply = incarnation.commands().obey(request, bounded(request.getWaitMillis()));
     if (incarnation.lifetime().isOver()) {
-      throw notAlive(request.getTo());
+      throw notAlive(incarnation.number());
     }
     return reply;
   }
 
   private CompletableFuture<SplitLogReply> splitLog(SplitLogRequest request) {
-    var flushedThrough = new TreeMap<Long, Long>();
-    for (UnflushedEpoch epoch : request.getEpochsList()) {
-      flushedThrough.merge(epoch.getEpoch(), epoch.getFlushedThrough(), Math::min);
-    }
+
     var task =
         new SplitTask(
             new StoragePath(request.getLog()),
             request.getFirstEntry(),
             request.getEndEntry(),
-            flushedThrough,
+            InheritanceWire.decode(request.getEpochsList()),
             new StoragePath(request.getOutput()));
     return addressed(request.getTo()).splitter().split(task).thenApply(HostingService::piecesOf);
   }
@@ -78,6 +82,12 @@ final class HostingService {
           .setEdits(extent.edits());
     }
     return reply.build();
+  }
+
+  private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {
+    StretchCache stretches = living(request.getSplitterIncarnation()).stretches();
+    return InheritanceWire.encode(
+        stretches.take(InheritanceWire.decode(request), Heir.SPLITTER_ANSWERS_WITHIN));
   }
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {
@@ -98,6 +108,7 @@ final class HostingService {
             .setCompactions(counters.compactions().sum())
             .setLogBytesSplit(counters.logBytesSplit().sum())
             .setEditsReplayed(counters.editsReplayed().sum())
+            .setTailsReadMicros(counters.tailsReadMicros().get())
             .setChangesApplied(counters.changesApplied().sum())
             .setRequestsRefused(counters.requestsRefused().sum());
     Incarnation incarnation = incarnations.current();
@@ -107,12 +118,16 @@ final class HostingService {
     return reply.build();
   }
 
-  private Incarnation addressed(Addressee to) {
-
+  private Incarnation living(long number) {
     Incarnation incarnation = incarnations.current();
-    if (incarnation == null || incarnation.number() != to.getIncarnation()) {
-      throw notAlive(to);
+    if (incarnation == null || incarnation.number() != number) {
+      throw notAlive(number);
     }
+    return incarnation;
+  }
+
+  private Incarnation addressed(Addressee to) {
+    Incarnation incarnation = living(to.getIncarnation());
     long highest = incarnation.calledBy(to.getGeneration());
     if (to.getGeneration() < highest) {
       throw refusal("generation " + to.getGeneration() + " has been succeeded by " + highest);
@@ -124,8 +139,8 @@ final class HostingService {
     return Duration.ofMillis(Math.min(Integer.toUnsignedLong(waitMillis), LONGEST_WAIT.toMillis()));
   }
 
-  private static StatusRuntimeException notAlive(Addressee to) {
-    return refusal("incarnation " + to.getIncarnation() + " is not alive here");
+  private static StatusRuntimeException notAlive(long incarnation) {
+    return refusal("incarnation " + incarnation + " is not alive here");
   }
 
   private static StatusRuntimeException refusal(String why) {

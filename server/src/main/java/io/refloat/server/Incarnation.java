@@ -9,6 +9,8 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.MemoryGauge;
 import io.refloat.server.hosting.Opener;
+import io.refloat.server.inheritance.Heir;
+import io.refloat.server.inheritance.StretchCache;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
 import io.refloat.server.log.ReadLease;
@@ -37,6 +39,7 @@ final class Incarnation {
   private final Rounds rounds;
   private final Commands commands;
   private final LogSplitter splitter;
+  private final StretchCache stretches;
   private final DataService.Desk desk;
   private final StorageProbe probe;
   private final Heartbeats heartbeats;
@@ -61,7 +64,10 @@ final class Incarnation {
     upkeep =
         new Upkeep(settings.flush(), settings.retryMemoryBytes(), shards, host, memory, counters);
     rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
-    commands = new Commands(shards, host, new Opener(context, memory, lifetime, counters));
+    stretches = new StretchCache(process.storage(), settings.splitBytes(), lifetime, counters);
+    var heir = new Heir(number, lifetime, process.network(), stretches, memory, counters);
+    commands = new Commands(shards, host, new Opener(context, memory, heir));
+
     splitter = new LogSplitter(process.storage(), settings.splitBytes(), lifetime, counters);
     var lease = new ReadLease(log, settings.lease(), lifetime);
     desk =
@@ -107,6 +113,10 @@ final class Incarnation {
 
   LogSplitter splitter() {
     return splitter;
+  }
+
+  StretchCache stretches() {
+    return stretches;
   }
 
   DataService.Desk desk() {

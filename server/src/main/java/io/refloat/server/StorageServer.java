@@ -20,7 +20,7 @@ public final class StorageServer implements AutoCloseable {
   private final Address address;
   private final Thread joiner;
 
-  private StorageServer(Surroundings process, Network network) {
+  private StorageServer(Surroundings process) {
     ServerSettings settings = process.settings();
     Environment environment = process.environment();
     incarnations = new Incarnations(process);
@@ -28,7 +28,7 @@ public final class StorageServer implements AutoCloseable {
     new DataService(this::desk, settings.requestBytes(), environment, process.counters())
         .addTo(routes);
     new HostingService(incarnations, process).addTo(routes);
-    listener = network.listen(settings.identity().listen(), routes);
+    listener = process.network().listen(settings.identity().listen(), routes);
     address = settings.identity().advertisedWhenBoundTo(listener.address());
     joiner = environment.startDedicated("incarnations", () -> incarnations.run(address));
   }
@@ -41,7 +41,7 @@ public final class StorageServer implements AutoCloseable {
       ServerSettings settings, Environment environment, Network network, SharedStorage storage) {
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
     return new StorageServer(
-        new Surroundings(settings, environment, storage, coordinator, new Counters()), network);
+        new Surroundings(settings, environment, network, storage, coordinator, new Counters()));
   }
 
   /** Where others reach this server. */

@@ -2,6 +2,7 @@ package io.refloat.server;
 
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Network;
 import io.refloat.server.life.Counters;
 import io.refloat.storage.SharedStorage;
 
@@ -9,6 +10,7 @@ import io.refloat.storage.SharedStorage;
 record Surroundings(
     ServerSettings settings,
     Environment environment,
+    Network network,
     SharedStorage storage,
     ActiveCoordinator coordinator,
     Counters counters) {}

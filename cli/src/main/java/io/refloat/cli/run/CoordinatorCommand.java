@@ -44,7 +44,7 @@ final class CoordinatorCommand extends NodeCommand {
       paramLabel = "VIA",
       description =
           "Split a dead server's log straight to the 'heirs' (the default), or into files on 'storage' first.")
-  private RecoveryDesign recovery = RecoveryDesign.STORAGE;
+  private RecoveryDesign recovery = RecoveryDesign.HEIRS;
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) {

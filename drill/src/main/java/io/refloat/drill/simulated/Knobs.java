@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import java.time.Duration;
@@ -22,7 +23,9 @@ record Knobs(
     Duration clientTimeout,
     Duration betweenOperations,
     Duration betweenFaults,
-    AheadPace ahead) {
+    AheadPace ahead,
+    RecoveryDesign recovery,
+    long shortTailBytes) {
 
   static Knobs draw(RandomGenerator random) {
     return new Knobs(
@@ -43,7 +46,9 @@ record Knobs(
         Duration.ofMillis(oneOf(random, 100, 500, 2_000)),
         Duration.ofMillis(oneOf(random, 500, 1_500, 4_000)),
         new AheadPace(
-            oneOf(random, 0, 1, 1, 4_096), Duration.ofMillis(oneOf(random, 30, 200, 1_000))));
+            oneOf(random, 0, 1, 1, 4_096), Duration.ofMillis(oneOf(random, 30, 200, 1_000))),
+        random.nextInt(4) == 0 ? RecoveryDesign.STORAGE : RecoveryDesign.HEIRS,
+        oneOf(random, 0, 8, 16_384) << 10);
   }
 
   private static int oneOf(RandomGenerator random, int... choices) {

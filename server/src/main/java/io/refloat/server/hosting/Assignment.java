@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.refloat.server.inheritance.Bequest;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
@@ -17,4 +18,5 @@ record Assignment(
     KeyRange range,
     List<FileRef> files,
     List<LogPiece> pieces,
+    List<Bequest> bequests,
     long serveFromNanos) {}

@@ -7,10 +7,14 @@ import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.server.inheritance.DeadLog;
+import io.refloat.server.inheritance.InheritanceWire;
 import io.refloat.shard.model.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -67,21 +71,23 @@ public final class Commands {
   private synchronized List<CompletableFuture<Result>> begin(CommandRequest request) {
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     var results = new ArrayList<CompletableFuture<Result>>();
+    var openings = new Openings(request);
     for (ShardCommand command : request.getCommandsList()) {
       results.add(
           switch (command.getKindCase()) {
-            case OPEN -> open(command);
+            case OPEN -> open(command, openings);
             case FLUSH -> flush(command);
             case CLOSE -> command.getClose().getDiscard() ? discard(command) : close(command);
             case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
           });
     }
+    opener.open(openings.shards);
     closedEpochs.headSet(opensSettledBelow).clear();
     discardedEpochs.headSet(opensSettledBelow).clear();
     return results;
   }
 
-  private CompletableFuture<Result> open(ShardCommand command) {
+  private CompletableFuture<Result> open(ShardCommand command, Openings openings) {
     long epoch = command.getEpoch();
     HostedShard present = shards.find(new ShardId(command.getShardId()));
     if (present != null && present.epoch().value() == epoch) {
@@ -98,7 +104,7 @@ public final class Commands {
     }
     Assignment assignment;
     try {
-      assignment = ControlWire.decodeOpen(command, environment.nanos());
+      assignment = ControlWire.decodeOpen(command, openings::deadLog, environment.nanos());
     } catch (IllegalArgumentException e) {
       return failed("the command is malformed: " + e.getMessage());
     }
@@ -107,7 +113,7 @@ public final class Commands {
     }
     var shard = new HostedShard(assignment, schema, host);
     shards.add(shard);
-    opener.open(shard);
+    openings.shards.add(shard);
     return shard.opened();
   }
 
@@ -170,5 +176,21 @@ public final class Commands {
 
   private static CompletableFuture<Result> failed(String why) {
     return completedFuture(new Result.Failed(why));
+  }
+
+  /** The shards that one request begins to open, and the dead logs that they share. */
+  private static final class Openings {
+    final List<HostedShard> shards = new ArrayList<>();
+    private final CommandRequest request;
+    private final Map<Long, DeadLog> deadLogs = new HashMap<>();
+
+    Openings(CommandRequest request) {
+      this.request = request;
+    }
+
+    DeadLog deadLog(long incarnation) {
+      return deadLogs.computeIfAbsent(
+          incarnation, _ -> InheritanceWire.decodeDeadLog(request, incarnation));
+    }
   }
 }

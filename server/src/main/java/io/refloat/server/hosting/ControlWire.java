@@ -1,6 +1,7 @@
 package io.refloat.server.hosting;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.control.BequestOrBuilder;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.LogPieceOrBuilder;
 import io.refloat.protocol.control.Open;
@@ -9,6 +10,8 @@ import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.KeyRangeOrBuilder;
 import io.refloat.protocol.table.TableSchema;
+import io.refloat.server.inheritance.Bequest;
+import io.refloat.server.inheritance.DeadLog;
 import io.refloat.shard.FileChange;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.Family;
@@ -19,6 +22,7 @@ import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /** Between the messages of {@code control.proto} and the server's own types. */
 public final class ControlWire {
@@ -28,7 +32,8 @@ public final class ControlWire {
     return new KeyRange(range.getStart().toByteArray(), range.getEnd().toByteArray());
   }
 
-  static Assignment decodeOpen(ShardCommand command, long arrivedNanos) {
+  static Assignment decodeOpen(
+      ShardCommand command, LongFunction<DeadLog> deadLogs, long arrivedNanos) {
     Open open = command.getOpen();
     KeyRange range = decode(open.getRange());
     Duration wait = Duration.ofMillis(Integer.toUnsignedLong(open.getServeAfterMillis()));
@@ -38,6 +43,7 @@ public final class ControlWire {
         range,
         open.getFilesList().stream().map(ControlWire::decodeFile).toList(),
         open.getPiecesList().stream().map(piece -> decodePiece(piece, range)).toList(),
+        open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
         arrivedNanos + wait.toNanos());
   }
 
@@ -91,6 +97,15 @@ public final class ControlWire {
         piece.getEdits(),
         new Epoch(piece.getEpoch()),
         piece.hasRange() ? decode(piece.getRange()) : shardRange);
+  }
+
+  private static Bequest decodeBequest(
+      BequestOrBuilder bequest, LongFunction<DeadLog> deadLogs, KeyRange shardRange) {
+    return new Bequest(
+        deadLogs.apply(bequest.getDeadIncarnation()),
+        new Epoch(bequest.getEpoch()),
+        bequest.hasRange() ? decode(bequest.getRange()) : shardRange,
+        bequest.getFlushedThrough());
   }
 
   private static Family decodeFamily(FamilySchema family) {

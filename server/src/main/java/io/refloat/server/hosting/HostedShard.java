@@ -50,7 +50,7 @@ public final class HostedShard {
     this.assignment = assignment;
     this.schema = schema;
     this.host = host;
-    this.ledger = new Ledger(assignment.pieces(), host.lifetime().environment());
+    this.ledger = new Ledger(assignment, host.lifetime().environment());
   }
 
   public ShardId id() {

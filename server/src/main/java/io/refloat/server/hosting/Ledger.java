@@ -18,18 +18,21 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   private final Backlog backlog;
   private final long openedNanos;
-  private final long pieceBytes;
-  private final long pieceEdits;
+  private final boolean hasBequests;
   private final List<Wait> waits = new ArrayList<>();
+  private long pieceBytes;
+  private long pieceEdits;
   private Watermark written;
   private Watermark recorded;
 
-  Ledger(List<LogPiece> pieces, Environment environment) {
+  Ledger(Assignment assignment, Environment environment) {
+    List<LogPiece> pieces = assignment.pieces();
+    hasBequests = !assignment.bequests().isEmpty();
     backlog = new Backlog(environment);
     openedNanos = environment.nanos();
     pieceBytes = pieces.stream().mapToLong(LogPiece::bytes).sum();
     pieceEdits = pieces.stream().mapToLong(LogPiece::edits).sum();
-    written = new Watermark(0, pieces.isEmpty());
+    written = new Watermark(0, pieces.isEmpty() && !hasBequests);
     recorded = written;
   }
 
@@ -71,16 +74,27 @@ public final class Ledger {
     return tail != null && tail.sinceNanos() - nanos < 0;
   }
 
+  /** Whether it was opened before {@code nanos}, and still keeps a dead server's log from going. */
+  public synchronized boolean hasUnwrittenBequestsFromBefore(long nanos) {
+    return hasBequests && !written.pieces() && openedNanos - nanos < 0;
+  }
+
   /** Whether a command is waiting for a flush that has not been made. */
   public synchronized boolean isFlushAwaited() {
     return waits.stream().anyMatch(wait -> !written.covers(wait.goal()));
   }
 
-  long pieceBytes() {
+  /** Counts what its bequests turned out to hold, as so many more pieces. */
+  synchronized void inherited(long bytes, long edits) {
+    pieceBytes += bytes;
+    pieceEdits += edits;
+  }
+
+  synchronized long pieceBytes() {
     return pieceBytes;
   }
 
-  long pieceEdits() {
+  synchronized long pieceEdits() {
     return pieceEdits;
   }
 

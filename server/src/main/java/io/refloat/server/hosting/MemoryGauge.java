@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.refloat.server.inheritance.Heir;
 import io.refloat.server.log.WriteAheadLog;
 import io.refloat.shard.Shard;
 import java.util.concurrent.atomic.AtomicLong;
@@ -8,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * The memory that memory tables take, or have been promised for a replay. Adding up hundreds of
  * shards is too slow for each write, so between two measurements it goes by the growth of the log.
  */
-public final class MemoryGauge {
+public final class MemoryGauge implements Heir.Memory {
   /** Errs on the high side for small edits, which is where the ratio is worst. */
   private static final int HEAP_PER_LOG_BYTE = 2;
 
@@ -18,6 +19,7 @@ public final class MemoryGauge {
   private final WriteAheadLog log;
   private final long limit;
   private final AtomicLong promised = new AtomicLong();
+  private final AtomicLong held = new AtomicLong();
   private volatile Measurement last = new Measurement(0, 0);
 
   public MemoryGauge(HostedShards shards, WriteAheadLog log, long limitBytes) {
@@ -42,7 +44,7 @@ public final class MemoryGauge {
   public long bytes() {
     Measurement measured = last;
     long logged = log.end().offset() - measured.logOffset();
-    return measured.bytes() + logged * HEAP_PER_LOG_BYTE + promised.get();
+    return measured.bytes() + logged * HEAP_PER_LOG_BYTE + promised.get() + held.get();
   }
 
   public boolean isFull() {
@@ -55,7 +57,8 @@ public final class MemoryGauge {
    */
   synchronized long promiseForReplay(long logBytes) {
     long free = limit - bytes();
-    if (free <= 0) {
+    // What is held for gathered edits is given back only as they are replayed.
+    if (free + held.get() <= 0) {
       return 0;
     }
     long least = Math.max(limit / 32, 1);
@@ -63,6 +66,20 @@ public final class MemoryGauge {
     long promise = Math.min(wanted, Math.max(free / 2, least));
     promised.addAndGet(promise);
     return promise;
+  }
+
+  /** Half of what is free; but with next to nothing, each shard would fetch each stretch alone. */
+  @Override
+  public synchronized long hold(long wanted) {
+    long least = held.get() < limit / 4 ? limit / 32 : 0;
+    long bytes = Math.min(wanted, Math.max((limit - bytes()) / 2, least));
+    held.addAndGet(bytes);
+    return bytes;
+  }
+
+  @Override
+  public void release(long bytes) {
+    held.addAndGet(-bytes);
   }
 
   /** The replay is over, and what it kept is now in a loaded shard. */

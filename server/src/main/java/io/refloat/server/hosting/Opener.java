@@ -1,11 +1,15 @@
 package io.refloat.server.hosting;
 
 import io.refloat.environment.Environment;
+import io.refloat.server.inheritance.Bequest;
+import io.refloat.server.inheritance.Heir;
+import io.refloat.server.inheritance.Inheritances;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
 import io.refloat.shard.Opening;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardContext;
+import io.refloat.shard.model.Inheritance;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -25,49 +29,67 @@ public final class Opener {
 
   private final ShardContext context;
   private final MemoryGauge memory;
+  private final Heir heir;
   private final Lifetime lifetime;
   private final Environment environment;
   private final Counters counters;
   private final Semaphore shortOpens = new Semaphore(16, true);
   private final Semaphore longOpens = new Semaphore(4, true);
 
-  public Opener(ShardContext context, MemoryGauge memory, Lifetime lifetime, Counters counters) {
+  public Opener(ShardContext context, MemoryGauge memory, Heir heir) {
     this.context = context;
     this.memory = memory;
-    this.lifetime = lifetime;
+    this.heir = heir;
+    this.lifetime = heir.lifetime();
     this.environment = lifetime.environment();
-    this.counters = counters;
+    this.counters = heir.counters();
   }
 
-  /** Returns at once. The shard ends up serving, or gone. */
-  void open(HostedShard shard) {
+  /** Returns at once. Each shard ends up serving, or gone. */
+  void open(List<HostedShard> shards) {
+    List<Bequest> bequests =
+        shards.stream().flatMap(shard -> shard.assignment().bequests().stream()).toList();
+    Inheritances gathered =
+        heir.gather(bequests, () -> shards.stream().allMatch(HostedShard::isLeaving));
+    shards.forEach(shard -> lifetime.start("queue-to-open", () -> loadInTurn(shard, gathered)));
+  }
+
+  private void loadInTurn(HostedShard shard, Inheritances gathered) throws InterruptedException {
+    List<Bequest> bequests = shard.assignment().bequests();
+    Inheritances.Share share;
+    try {
+      share = gathered.await(bequests);
+    } catch (RuntimeException e) {
+      gathered.letGo(bequests);
+      fail(shard, e);
+      return;
+    }
+    shard.ledger().inherited(share.bytes(), share.edits());
     Semaphore turns = shard.ledger().pieceBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
-    lifetime.start(
-        "queue-to-open",
+    turns.acquire();
+    gathered.letGo(bequests);
+    lifetime.startDedicated(
+        "open-shard",
         () -> {
-          turns.acquire();
-          lifetime.startDedicated(
-              "open-shard",
-              () -> {
-                try {
-                  loadWhenThereIsRoom(shard);
-                } finally {
-                  turns.release();
-                }
-              });
+          try {
+            loadWhenThereIsRoom(shard, share.inheritances());
+          } finally {
+            turns.release();
+          }
         });
   }
 
-  private void loadWhenThereIsRoom(HostedShard shard) throws InterruptedException {
+  private void loadWhenThereIsRoom(HostedShard shard, List<Inheritance> inheritances)
+      throws InterruptedException {
     long pieceBytes = shard.ledger().pieceBytes();
     if (pieceBytes == 0) {
-      load(shard, 0);
+      load(shard, inheritances, 0);
       return;
     }
     while (!shard.isLeaving()) {
       long promise = memory.promiseForReplay(pieceBytes);
       if (promise > 0) {
-        load(shard, promise);
+        load(shard, inheritances, promise);
         memory.settle(promise);
         return;
       }
@@ -75,7 +97,15 @@ public final class Opener {
     }
   }
 
-  private void load(HostedShard shard, long replayMemoryBytes) {
+  /** Nothing else has seen the shard yet, so whatever went wrong is dropped with it. */
+  private void fail(HostedShard shard, RuntimeException why) {
+    if (!shard.isLeaving() && !lifetime.isOver()) {
+      log.warn("Could not open {} at {}: {}", shard.id(), shard.epoch(), why.toString());
+    }
+    shard.abandon(why.toString());
+  }
+
+  private void load(HostedShard shard, List<Inheritance> inheritances, long replayMemoryBytes) {
     Assignment given = shard.assignment();
     var opening =
         new Opening(
@@ -83,16 +113,12 @@ public final class Opener {
             given.range(),
             given.files(),
             given.pieces(),
-            List.of(),
+            inheritances,
             replayMemoryBytes);
     try {
       shard.load(Shard.open(context, opening, shard.newShardHost(), shard::isLeaving));
     } catch (RuntimeException e) {
-      // Nothing else has seen the shard yet, so whatever went wrong is dropped with it.
-      if (!shard.isLeaving() && !lifetime.isOver()) {
-        log.warn("Could not open {} at {}: {}", shard.id(), shard.epoch(), e.toString());
-      }
-      shard.abandon(e.toString());
+      fail(shard, e);
       return;
     }
     counters.editsReplayed().add(shard.ledger().pieceEdits());

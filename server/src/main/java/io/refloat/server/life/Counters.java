@@ -1,15 +1,21 @@
 package io.refloat.server.life;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
-/** What a server process has done since it started, over all its incarnations. */
+/**
+ * What a server process has done since it started, over all its incarnations.
+ *
+ * @param tailsReadMicros when, by the wall clock, it last had gathered its edits from a dead log
+ */
 public record Counters(
     LongAdder flushes,
     LongAdder compactions,
     LongAdder logBytesSplit,
     LongAdder editsReplayed,
     LongAdder changesApplied,
-    LongAdder requestsRefused) {
+    LongAdder requestsRefused,
+    AtomicLong tailsReadMicros) {
   public Counters() {
     this(
         new LongAdder(),
@@ -17,6 +23,7 @@ public record Counters(
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),
-        new LongAdder());
+        new LongAdder(),
+        new AtomicLong());
   }
 }

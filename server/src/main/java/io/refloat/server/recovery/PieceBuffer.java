@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The unflushed edits of one epoch that a split has found and not yet written. */
-final class PieceBuffer {
+/** The unflushed edits of one epoch that a split has found and not yet handed on. */
+public final class PieceBuffer {
   private static final int SMALLEST_CHUNK_BYTES = 512;
   private static final int LARGEST_CHUNK_BYTES = 256 << 10;
 
@@ -16,15 +16,16 @@ final class PieceBuffer {
   private List<ByteBuffer> chunks = new ArrayList<>();
   private long bytes;
   private long edits;
+  private long editBytes;
   private long lastCounter;
 
-  PieceBuffer(long epoch, long flushedThrough) {
+  public PieceBuffer(long epoch, long flushedThrough) {
     this.epoch = epoch;
     this.flushedThrough = flushedThrough;
   }
 
   /** Keeps the edit unless it was flushed, and returns how much more memory that took. */
-  long offer(EditScanner edit) {
+  public long offer(EditScanner edit) {
     long counter = edit.counter();
     if (counter <= flushedThrough) {
       return 0;
@@ -35,6 +36,7 @@ final class PieceBuffer {
     }
     lastCounter = counter;
     edits++;
+    editBytes += edit.length();
     long before = bytes;
     if (chunks.isEmpty() || chunks.getLast().remaining() < edit.length()) {
       // Chunks grow with the piece, so that hundreds of quiet shards take little room.
@@ -47,7 +49,7 @@ final class PieceBuffer {
   }
 
   /** Hands over the edits that are held, and goes on with none. */
-  List<ByteBuffer> drain() {
+  public List<ByteBuffer> drain() {
     List<ByteBuffer> drained = chunks;
     drained.forEach(ByteBuffer::flip);
     chunks = new ArrayList<>();
@@ -55,17 +57,26 @@ final class PieceBuffer {
     return drained;
   }
 
-  long epoch() {
+  public long epoch() {
     return epoch;
   }
 
   /** The memory that is held now. */
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 
   /** All that were kept, drained or not. */
-  long edits() {
+  public long edits() {
     return edits;
+  }
+
+  /** The length of all that were kept. */
+  public long editBytes() {
+    return editBytes;
+  }
+
+  public long lastCounter() {
+    return lastCounter;
   }
 }

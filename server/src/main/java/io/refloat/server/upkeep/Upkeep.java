@@ -28,6 +28,12 @@ public final class Upkeep {
 
   private static final int COMPACTIONS = 2;
   private static final int MAX_FILES_PER_SHARD = 64;
+
+  /** The clients' backlog comes first: a dead log is as durable as a file. */
+  private static final Duration BEQUESTS_WAIT = Duration.ofSeconds(5);
+
+  private static final double BEQUEST_BYTES_PER_SECOND = 8 << 20;
+  private static final Duration LEAST_BETWEEN_BEQUESTS = Duration.ofMillis(50);
   private static final Backoff AFTER_FAILED_FLUSH =
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
   private static final Backoff AFTER_FAILED_COMPACTION =
@@ -41,6 +47,7 @@ public final class Upkeep {
   private final Chores compactions;
   private final RetryBudget retryBudget;
   private volatile long neededLogOffset;
+  private long nextBequestNanos;
 
   public Upkeep(
       FlushThresholds thresholds,
@@ -54,6 +61,7 @@ public final class Upkeep {
     this.host = host;
     this.memory = memory;
     Lifetime lifetime = host.lifetime();
+    nextBequestNanos = lifetime.environment().nanos();
     retryBudget = new RetryBudget(retryMemoryBytes, lifetime);
     flushes =
         new Chores("flush", AFTER_FAILED_FLUSH, lifetime, host.flushWanted(), counters.flushes());
@@ -91,6 +99,7 @@ public final class Upkeep {
       flushAwaited(sights);
       flushLargest(sights);
       flushOverdue(sights);
+      flushABequest(sights);
       compact(sights);
       retryBudget.enforce(sights.stream().map(Sight::shard).toList());
       sights.forEach(sight -> sight.hosted().setOverload(overloadOf(sight)));
@@ -145,6 +154,23 @@ public final class Upkeep {
                     || sight.hosted().ledger().hasUnwrittenFromBefore(oldNanos))
         .sorted(comparingLong(Sight::pinsLogOffset))
         .forEach(sight -> flush(sight, FLUSHES));
+  }
+
+  /** Lets dead logs go, slowly enough that all heirs together are not noticed. */
+  private void flushABequest(List<Sight> sights) {
+    long now = host.lifetime().environment().nanos();
+    if (now - nextBequestNanos < 0) {
+      return;
+    }
+    for (Sight sight : sights) {
+      if (sight.hosted().ledger().hasUnwrittenBequestsFromBefore(now - BEQUESTS_WAIT.toNanos())
+          && flush(sight, FLUSHES)) {
+        long rest =
+            (long) (sight.hosted().ledger().unrecordedBytes() / BEQUEST_BYTES_PER_SECOND * 1e9);
+        nextBequestNanos = now + Math.max(rest, LEAST_BETWEEN_BEQUESTS.toNanos());
+        return;
+      }
+    }
   }
 
   private boolean flush(Sight sight, int most) {

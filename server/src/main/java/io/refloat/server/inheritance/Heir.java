@@ -1,0 +1,50 @@
+package io.refloat.server.inheritance;
+
+import io.refloat.protocol.Network;
+import io.refloat.server.life.Counters;
+import io.refloat.server.life.Lifetime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One incarnation, as far as it inherits shards.
+ *
+ * @param stretches its own splitter, which is all that it needs
+ */
+public record Heir(
+    long incarnation,
+    Lifetime lifetime,
+    Network network,
+    StretchCache stretches,
+    Memory memory,
+    Counters counters) {
+
+  /** How long a splitter may hold a call. Silence for much longer means that it is gone. */
+  public static final Duration SPLITTER_ANSWERS_WITHIN = Duration.ofSeconds(1);
+
+  /** Room for edits that have been gathered and are not yet being replayed. */
+  public interface Memory {
+    /** Sets aside up to {@code wanted} bytes, and says how many. Never waits. */
+    long hold(long wanted);
+
+    void release(long bytes);
+  }
+
+  /**
+   * Begins to gather the edits of all these bequests, in one pass over each log. Never blocks.
+   *
+   * @param cancelled whether none of them is wanted any more
+   */
+  public Inheritances gather(List<Bequest> bequests, BooleanSupplier cancelled) {
+    var byLog = new TreeMap<Long, List<Bequest>>();
+    bequests.forEach(
+        it -> byLog.computeIfAbsent(it.log().incarnation(), _ -> new ArrayList<>()).add(it));
+    var gatherings = new TreeMap<Long, Gathering>();
+    byLog.forEach((dead, ofLog) -> gatherings.put(dead, new Gathering(ofLog, this, cancelled)));
+    gatherings.values().forEach(Gathering::start);
+    return new Inheritances(gatherings);
+  }
+}

@@ -1,0 +1,191 @@
+package io.refloat.server.inheritance;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.server.life.Counters;
+import io.refloat.server.life.Lifetime;
+import io.refloat.server.recovery.LogStretch;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's work as a splitter. It reads a stretch when the first heir asks for it, and keeps it
+ * until the others have had their part. It is only a cache: whatever it has dropped, it reads
+ * again. For any thread.
+ */
+public final class StretchCache {
+  private static final Logger log = LoggerFactory.getLogger(StretchCache.class);
+  private static final int READ_AT_ONCE = 3;
+  private static final int MOST_STRETCHES = 4_096;
+
+  /** While memory is short, a quick heir waits this long for a slow one, to save a second read. */
+  private static final Duration KEPT_AT_LEAST = Duration.ofMillis(500);
+
+  private static final Duration KEPT_USUALLY = Duration.ofSeconds(15);
+  private static final Duration LOOK_FOR_ROOM_EVERY = Duration.ofMillis(10);
+
+  private final SharedStorage storage;
+  private final long memoryBytes;
+  private final Lifetime lifetime;
+  private final Environment environment;
+  private final Counters counters;
+  private final Semaphore turns = new Semaphore(READ_AT_ONCE, true);
+
+  /** The one asked for longest ago comes first. Guarded by this, as are the slots' fields. */
+  private final LinkedHashMap<Key, Slot> slots = new LinkedHashMap<>();
+
+  private record Key(long dead, Span stretch) {}
+
+  private static final class Slot {
+    final Key key;
+    final CompletableFuture<SplitStretch> split = new CompletableFuture<>();
+    @Nullable SplitStretch ready;
+    boolean hasRoom;
+    long askedNanos;
+
+    Slot(Key key) {
+      this.key = key;
+    }
+
+    long bytes() {
+      if (ready != null) {
+        return ready.bytes();
+      }
+      return hasRoom ? key.stretch().bytes() : 0;
+    }
+  }
+
+  /** Holds about {@code memoryBytes}, or one stretch if that is more. */
+  public StretchCache(
+      SharedStorage storage, long memoryBytes, Lifetime lifetime, Counters counters) {
+    this.storage = storage;
+    this.memoryBytes = memoryBytes;
+    this.lifetime = lifetime;
+    this.environment = lifetime.environment();
+    this.counters = counters;
+  }
+
+  /**
+   * The wanted edits, or empty if they are not ready within {@code wait}: then ask again.
+   *
+   * @throws StatusRuntimeException if the stretch cannot be read whole
+   */
+  public Optional<List<EditGroup>> take(Wanted wanted, Duration wait) throws InterruptedException {
+    try {
+      return environment.await(slotFor(wanted).split, wait).take(wanted);
+    } catch (TimeoutException _) {
+      return Optional.empty();
+    } catch (ExecutionException e) {
+      throw Status.ABORTED.withDescription(e.getMessage()).asRuntimeException();
+    }
+  }
+
+  private synchronized Slot slotFor(Wanted wanted) {
+    var key = new Key(wanted.dead(), wanted.stretch());
+    Slot known = slots.get(key);
+    if (known == null && slots.size() >= MOST_STRETCHES) {
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription("too many stretches of log are being split here")
+          .asRuntimeException();
+    }
+    boolean usable = known != null && (known.ready == null || known.ready.stillHas(wanted));
+    Slot slot = usable ? requireNonNull(known) : begin(key);
+    slot.askedNanos = environment.nanos();
+    slots.putLast(key, slot);
+    return slot;
+  }
+
+  private Slot begin(Key key) {
+    var slot = new Slot(key);
+    lifetime.start(
+        "queue-to-split",
+        () -> {
+          turns.acquire();
+          while (!makeRoomFor(slot)) {
+            environment.sleep(LOOK_FOR_ROOM_EVERY);
+          }
+          lifetime.startDedicated("split-stretch", () -> split(slot));
+        });
+    return slot;
+  }
+
+  private synchronized boolean makeRoomFor(Slot next) {
+    long held = slots.values().stream().mapToLong(Slot::bytes).sum();
+    long most = Math.max(memoryBytes - next.key.stretch().bytes(), 0);
+    for (Iterator<Slot> oldest = slots.values().iterator(); held > most && oldest.hasNext(); ) {
+      Slot slot = oldest.next();
+      if (slot.ready != null && isIdle(slot)) {
+        held -= slot.bytes();
+        oldest.remove();
+      }
+    }
+    next.hasRoom = held <= most;
+    return next.hasRoom;
+  }
+
+  private void split(Slot slot) throws InterruptedException {
+    var path = new StoragePath(StorageLayout.serverLog(slot.key.dead()));
+    var split = new SplitStretch();
+    try {
+      new LogStretch(path, slot.key.stretch(), storage, environment)
+          .forEach(
+              entry -> {
+                counters.logBytesSplit().add(entry.length);
+                split.add(entry);
+              });
+      keep(slot, split);
+      slot.split.complete(split);
+    } catch (RuntimeException e) {
+      // A split shares no memory with the shards, so even a bug in it is no reason to give up.
+      log.warn(
+          "Could not split {} from entry {}: {}", path, slot.key.stretch().first(), e.toString());
+      forget(slot);
+      slot.split.completeExceptionally(e);
+    } finally {
+      turns.release();
+    }
+  }
+
+  private synchronized void keep(Slot slot, SplitStretch split) {
+    slot.ready = split;
+    slot.askedNanos = environment.nanos();
+    Key key = slot.key; // The alarm must not keep a dropped stretch in memory.
+    environment.after(KEPT_USUALLY, () -> expire(key));
+  }
+
+  private synchronized void expire(Key key) {
+    Slot slot = slots.get(key);
+    if (slot != null && slot.ready != null) {
+      if (isIdle(slot)) {
+        slots.remove(key);
+      } else {
+        environment.after(KEPT_USUALLY, () -> expire(key));
+      }
+    }
+  }
+
+  private synchronized void forget(Slot slot) {
+    slots.remove(slot.key, slot);
+  }
+
+  private boolean isIdle(Slot slot) {
+    return environment.since(slot.askedNanos).compareTo(KEPT_AT_LEAST) >= 0;
+  }
+}
