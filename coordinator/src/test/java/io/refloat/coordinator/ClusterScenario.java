@@ -9,6 +9,7 @@ import io.refloat.coordinator.garbage.Strays;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Family;
@@ -66,6 +67,7 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   private @Nullable Leadership leadership;
   private @Nullable Engine<ClusterState, Change, Effect> engine;
   private Incarnation doomed = Incarnation.NONE;
+  private RecoveryDesign design = RecoveryDesign.STORAGE;
   private boolean onTrial;
 
   ClusterScenario(
@@ -86,6 +88,11 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
     return this;
   }
 
+  ClusterScenario bequeathing() {
+    design = RecoveryDesign.HEIRS;
+    return this;
+  }
+
   static RowKey key(String text) {
     return new RowKey(text.getBytes(StandardCharsets.UTF_8));
   }
@@ -103,7 +110,7 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   @Override
   public Leader<ClusterState, Change, Effect> lead(Engine<ClusterState, Change, Effect> next) {
     engine = next;
-    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
+    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1)).withRecovery(design);
     leadership = new Leadership(new Term(next, outside, outside, storage), settings, () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);

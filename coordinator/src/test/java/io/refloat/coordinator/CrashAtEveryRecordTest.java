@@ -134,7 +134,8 @@ class CrashAtEveryRecordTest {
   }
 
   /**
-   * Steps must be right whether or not they get to see a recovery. Reports the case that they do.
+   * Steps must be right whether or not they get to see a recovery, of either design. Reports the
+   * case that they do.
    *
    * @param undoneOnlyIfSeen whether the operation rolls back only on seeing a shard in recovery
    */
@@ -143,7 +144,10 @@ class CrashAtEveryRecordTest {
     Report unseen =
         CrashHarness.check(new ClusterDomain(), () -> scenarios.get().splittingAtOnce());
     Report seen = CrashHarness.check(new ClusterDomain(), scenarios);
-    assertThat(List.of(unseen, seen)).allMatch(report -> report.completed() > 0);
+    Report bequeathed =
+        CrashHarness.check(new ClusterDomain(), () -> scenarios.get().bequeathing());
+    assertThat(bequeathed.rolledBack() > 0).isEqualTo(unseen.rolledBack() > 0);
+    assertThat(List.of(unseen, seen, bequeathed)).allMatch(report -> report.completed() > 0);
     assertThat(unseen.rolledBack() > 0)
         .as("whether any run rolls back when recoveries are missed")
         .isEqualTo(seen.rolledBack() > 0 && !undoneOnlyIfSeen);

@@ -3,6 +3,7 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.control.MembershipGrpc;
@@ -22,7 +23,7 @@ class GarbageTest {
 
   @Test
   void aDroppedTableAndADeadServerLeaveNothingBehind() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         3,
@@ -41,6 +42,7 @@ class GarbageTest {
   @Test
   void theSweepDeletesStraysAndSparesWhatMayYetBeReported() {
     SimulatedCluster.run(
+        RecoveryDesign.STORAGE,
         1,
         1,
         2,
@@ -74,8 +76,29 @@ class GarbageTest {
   }
 
   @Test
-  void straysAreSweptThoughNoCoordinatorLastsForLong() {
+  void aDeadLogOutlivesSweepsAndRestartsUntilItsBequestsAreFlushed() {
     SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          String log = StorageLayout.serverLog(cluster.servers.get(0).standIn().incarnation);
+          cluster.servers.get(0).node.kill();
+          cluster.awaitRecovered(1);
+          cluster.restartCoordinator(0);
+          cluster.sleep(A_SWEEP);
+          assertThat(cluster.world.paths()).contains(log);
+
+          for (char key = 'a'; key <= 'x'; key++) {
+            cluster.complete(Ask.split("t", key + "m"));
+          }
+          cluster.await("the log is deleted", () -> !cluster.world.paths().contains(log));
+        });
+  }
+
+  @Test
+  void straysAreSweptThoughNoCoordinatorLastsForLong() {
+    SimulatedCluster.runUnderEach(
         1,
         1,
         2,
@@ -94,7 +117,7 @@ class GarbageTest {
   /** Hazard 12: a former owner's clean-up deletes the new owner's files. */
   @Test
   void aFormerOwnersReportChangesNoFile() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         2,
@@ -118,7 +141,7 @@ class GarbageTest {
   /** Hazards 12 and 23, for a coordinator that wakes with a stale view and a sweep due. */
   @Test
   void aDeposedCoordinatorDeletesNothingOfItsSuccessors() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         2,
         3,

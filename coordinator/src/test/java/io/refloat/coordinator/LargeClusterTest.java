@@ -9,6 +9,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
@@ -49,7 +50,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The core alone, with servers of 400 shards that answer at once. It asserts only how many records
@@ -65,10 +67,14 @@ class LargeClusterTest {
   private final InstantWorld outside = new InstantWorld();
   private final ClusterDomain domain = new ClusterDomain();
   private final Obliging servers = new Obliging();
-  private final Rig<ClusterState, Change, Effect> rig = new Rig<>(domain, this::lead);
 
-  @Test
-  void losingARackCostsRecordsAndCallsByTheServerAndNotByTheShard() {
+  @SuppressWarnings("NullAway.Init") // the test makes it first, for its design
+  private Rig<ClusterState, Change, Effect> rig;
+
+  @ParameterizedTest
+  @EnumSource
+  void losingARackCostsRecordsAndCallsByTheServerAndNotByTheShard(RecoveryDesign design) {
+    rig = new Rig<>(domain, engine -> lead(engine, design));
     timed("create", this::createCluster);
     timed("record the files", this::addFiles);
     int lost = SERVERS / RACKS;
@@ -157,9 +163,9 @@ class LargeClusterTest {
     assertThat(rig.bugs()).isEmpty();
   }
 
-  private Leadership lead(Engine<ClusterState, Change, Effect> engine) {
+  private Leadership lead(Engine<ClusterState, Change, Effect> engine, RecoveryDesign design) {
     var storage = new WorldStorage(outside.world, new MemoryStorage(outside));
-    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
+    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1)).withRecovery(design);
     return new Leadership(new Term(engine, outside, servers, storage), settings, () -> {});
   }
 

@@ -3,6 +3,7 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
@@ -19,12 +20,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Operations as an operator sees them, also with servers that will not do as they are told. */
 class OperationsTest {
   @Test
   void aBadRequestGetsOneClearLineAndChangesNothing() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         2,
@@ -73,7 +76,7 @@ class OperationsTest {
 
   @Test
   void aLateCopyOfARefusedRequestHasNoEffect() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         2,
@@ -93,7 +96,7 @@ class OperationsTest {
 
   @Test
   void aRetryIsNotRefusedBecauseItsFirstTrySucceeded() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         2,
@@ -108,7 +111,7 @@ class OperationsTest {
 
   @Test
   void operationsQueuedOnOneShardTakeEffectOneAfterAnother() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -130,7 +133,7 @@ class OperationsTest {
   /** Hazard 8: a table is created again under its old name, and old edits reappear. */
   @Test
   void aTableMadeUnderAnOldNameSharesNothingWithIt() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -151,7 +154,7 @@ class OperationsTest {
   /** Hazard 6: a dying server's refusal is taken for a clean close. */
   @Test
   void aCloseThatCannotFinishEndsInEviction() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -170,7 +173,7 @@ class OperationsTest {
 
   @Test
   void aMoveToAServerThatCannotOpenTheShardGoesBack() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -188,7 +191,7 @@ class OperationsTest {
 
   @Test
   void anOrphanThatOneServerCannotOpenGoesToAnother() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         3,
@@ -203,7 +206,7 @@ class OperationsTest {
   /** Hazard 29: a merge that rolls back leaves both parents closed. */
   @Test
   void aMergeWhoseOtherServerDiesReopensTheHealthyShardAtOnce() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -222,9 +225,11 @@ class OperationsTest {
   }
 
   /** Hazard 9: the parent's server dies during a split, and the children miss its edits. */
-  @Test
-  void theChildrenOfAnOrphanInheritItsPiecesOfLog() {
+  @ParameterizedTest
+  @EnumSource
+  void theChildrenOfAnOrphanInheritItsUnflushedEdits(RecoveryDesign design) {
     SimulatedCluster.run(
+        design,
         1,
         1,
         4,
@@ -239,13 +244,18 @@ class OperationsTest {
           assertThat(cluster.image().shards())
               .filteredOn(shard -> shard.range().start().escaped().startsWith("m"))
               .hasSize(2)
-              .allMatch(child -> !child.contents().pieces().isEmpty());
+              .extracting(
+                  child ->
+                      design == RecoveryDesign.HEIRS
+                          ? child.contents().bequests().size()
+                          : child.contents().pieces().size())
+              .doesNotContain(0);
         });
   }
 
   @Test
   void aTableThatNoServerOpensIsRolledBackAtItsDeadline() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         2,
@@ -260,7 +270,7 @@ class OperationsTest {
 
   @Test
   void aFollowerOfTheMapGetsOnlyWhatChangedEvenFromAnotherCoordinator() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,

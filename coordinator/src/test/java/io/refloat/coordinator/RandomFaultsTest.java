@@ -31,7 +31,7 @@ class RandomFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noWriteIsLostAndEverythingEndsAndServesAgain(long seed) {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         seed,
         2,
         5,

@@ -3,6 +3,7 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
+import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
@@ -25,6 +26,7 @@ class RecoveryTest {
   @Test
   void aLostRackIsSplitByAllSurvivorsAndSharedAmongThem() {
     SimulatedCluster.run(
+        RecoveryDesign.STORAGE,
         1,
         1,
         8,
@@ -42,8 +44,29 @@ class RecoveryTest {
   }
 
   @Test
-  void aRackThatTakesTheCoordinatorWithItIsBackWithinSevenSeconds() {
+  void eachHeirOfALostRackLooksThroughOneLogAndNothingIsWritten() {
     SimulatedCluster.run(
+        1,
+        1,
+        8,
+        cluster -> {
+          cluster.sleep(Duration.ofSeconds(10));
+          var lost = cluster.servers.stream().filter(server -> server.rack.equals("r0")).toList();
+          lost.forEach(server -> cluster.silence(server.node));
+
+          assertThat(cluster.awaitRecovered(2)).isLessThan(Duration.ofSeconds(3));
+          assertThat(cluster.servers)
+              .filteredOn(server -> !lost.contains(server))
+              .allMatch(server -> server.standIn().shardsServed() == 4)
+              .allMatch(server -> server.standIn().deadLogs.stream().distinct().count() == 1);
+          assertThat(cluster.world.paths())
+              .noneMatch(path -> path.startsWith(StorageLayout.SPLIT_OUTPUTS));
+        });
+  }
+
+  @Test
+  void aRackThatTakesTheCoordinatorWithItIsBackWithinSevenSeconds() {
+    SimulatedCluster.runUnderEach(
         1,
         2,
         8,
@@ -60,7 +83,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 8, 12, 20, 30, 35, 40, 50, 70, 100, 300, 550})
   void theCoordinatorMayDieAtAnyMomentOfARecovery(int afterMillis) {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         afterMillis,
         2,
         4,
@@ -77,7 +100,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 10, 20, 30, 40, 60, 100, 300, 550, 600})
   void aSplitterOrHeirMayDieAtAnyMomentOfARecovery(int afterMillis) {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         afterMillis,
         1,
         4,
@@ -93,6 +116,7 @@ class RecoveryTest {
   @Test
   void aStalledSplitterIsOvertakenAndItsLateOutputThrownAway() {
     SimulatedCluster.run(
+        RecoveryDesign.STORAGE,
         1,
         1,
         4,
@@ -107,7 +131,7 @@ class RecoveryTest {
 
   @Test
   void nothingIsReopenedUntilTheFenceHasFinished() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -124,7 +148,7 @@ class RecoveryTest {
 
   @Test
   void oneLogThatCannotBeFencedHoldsUpNoOther() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -145,7 +169,7 @@ class RecoveryTest {
   /** Hazard 24: a table operation and a recovery wait for each other. */
   @Test
   void aStuckHolderOfTheTablesLockKeepsNoOrphanOffline() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -163,7 +187,7 @@ class RecoveryTest {
   /** Hazard 25: a shard moves away just as its server dies, and recovery disturbs the new copy. */
   @Test
   void aShardThatHasMovedAwayIsLeftAloneByItsOldServersRecovery() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -179,7 +203,7 @@ class RecoveryTest {
 
   @Test
   void aZombieIsDismissedAndJoinsAgain() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,
@@ -195,7 +219,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void afterAllServersRestartTheFirstBackDoesNotGetEveryShard(boolean coordinatorToo) {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         6,
@@ -220,7 +244,7 @@ class RecoveryTest {
 
   @Test
   void shardsDoNotWaitForServersThatNeverReturn() {
-    SimulatedCluster.run(
+    SimulatedCluster.runUnderEach(
         1,
         1,
         4,

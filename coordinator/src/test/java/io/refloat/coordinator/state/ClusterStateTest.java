@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.coordinator.state.Change.Advance;
 import io.refloat.protocol.Address;
+import io.refloat.storage.FencedLog.Span;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
   private static final Incarnation SERVER = new Incarnation(1);
+  private static final Incarnation HEIR = new Incarnation(2);
   private static final ShardId FIRST = new ShardId(1);
   private static final SortedFile FILE = new SortedFile("sorted/1/1", 10, KeyRange.ALL);
 
@@ -59,6 +61,30 @@ class ClusterStateTest {
   }
 
   @Test
+  void aDeadLogIsKeptUntilTheLastChildOfItsLastOrphanHasFlushed() {
+    bequeathAndSplitAtM();
+    apply(new Change.ServerJoined("heir", "r", new Address("heir", 1), 2, Duration.ZERO));
+    apply(new Change.ServerReady(HEIR));
+    for (ShardId child : List.of(new ShardId(2), new ShardId(3))) {
+      assertThat(state.deadLog(SERVER)).isPresent();
+      apply(new Change.ShardsAssigned(HEIR, List.of(child)));
+      apply(new Change.FilesChanged(child, List.of(), List.of(), 0, false));
+      assertThat(state.files().garbage()).isEmpty();
+      apply(new Change.FilesChanged(child, List.of(), List.of(), 0, true));
+    }
+    assertThat(state.deadLog(SERVER)).isEmpty();
+    assertThat(state.files().garbage()).containsExactly("logs/1");
+  }
+
+  @Test
+  void aMergeJoinsTheHalvesOfABequestAgain() {
+    bequeathAndSplitAtM();
+    apply(new Change.ShardsMerged(new ShardId(2), new ShardId(3)));
+    assertThat(state.shard(new ShardId(4)).contents().bequests())
+        .containsExactly(new Bequest(SERVER, new Epoch(1), KeyRange.ALL, 1, 500));
+  }
+
+  @Test
   void theInvariantsNoticeEachKindOfDamage() {
     splitAtM();
     apply(new Change.ShardsAssigned(SERVER, List.of(new ShardId(2), new ShardId(3))));
@@ -92,6 +118,13 @@ class ClusterStateTest {
             image.deadLogs());
 
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
+  }
+
+  private void bequeathAndSplitAtM() {
+    apply(new Change.ServerDied(SERVER, "test", 1));
+    apply(new Change.LogBequeathed(SERVER, List.of(new Span(0, 5, 500)), List.of(1L), 2));
+    apply(new Change.ShardsAdvanced(Advance.LEASE_ENDED, List.of(FIRST)));
+    apply(new Change.ShardSplit(FIRST, new RowKey(new byte[] {'m'})));
   }
 
   private void splitAtM() {

@@ -5,10 +5,13 @@ import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.world.World.Edit;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.Bequest;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
+import io.refloat.protocol.control.Stretch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -36,7 +39,7 @@ final class HostedShard {
   private long changes;
   private @Nullable FileChange unrecorded;
 
-  HostedShard(World world, StandIn server, ShardCommand opening) {
+  HostedShard(World world, StandIn server, ShardCommand opening, List<DeadLog> deadLogs) {
     this.world = world;
     this.server = server;
     this.opening = opening;
@@ -51,6 +54,25 @@ final class HostedShard {
           .skip(piece.getOffset())
           .limit(piece.getBytes())
           .filter(edit -> edit.isIn(table, bounds))
+          .forEach(unflushed::add);
+    }
+    for (Bequest bequest : open.getBequestsList()) {
+      deadLogs.stream()
+          .filter(log -> log.getIncarnation() == bequest.getDeadIncarnation())
+          .forEach(log -> inherit(bequest, log));
+    }
+  }
+
+  private void inherit(Bequest bequest, DeadLog log) {
+    String path = StorageLayout.serverLog(log.getIncarnation());
+    world.expect(world.fencedAt.containsKey(path), "a live log is being inherited");
+    KeyRange bounds = bequest.hasRange() ? Wire.range(bequest.getRange()) : range;
+    for (Stretch stretch : log.getTailList()) {
+      world.read(path).stream()
+          .limit(stretch.getEndEntry())
+          .skip(stretch.getFirstEntry())
+          .filter(edit -> edit.epoch() == bequest.getEpoch() && edit.isIn(table, bounds))
+          .filter(edit -> edit.counter() > bequest.getFlushedThrough())
           .forEach(unflushed::add);
     }
   }
@@ -95,7 +117,7 @@ final class HostedShard {
     return isRecorded() && flushRequests.contains(request);
   }
 
-  /** Edits that it only replayed are left in their pieces, as the contract allows. */
+  /** Edits that it only replayed are left in their pieces and bequests, as the contract allows. */
   boolean close(boolean discard) {
     serving = false;
     if (discard) {

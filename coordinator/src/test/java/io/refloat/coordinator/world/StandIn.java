@@ -9,6 +9,7 @@ import io.refloat.protocol.control.Addressee;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
@@ -39,6 +40,9 @@ public final class StandIn {
   public Predicate<ShardCommand> failing = _ -> false;
 
   public int splitsDone;
+
+  /** Every dead log that it has been told of. */
+  public final List<DeadLog> deadLogs = new ArrayList<>();
 
   final String log;
   private final World world;
@@ -73,8 +77,11 @@ public final class StandIn {
         .getSchemasList()
         .forEach(schema -> schemaVersions.merge(schema.getId(), schema.getVersion(), Math::max));
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
+    deadLogs.addAll(request.getDeadLogsList());
     var reply = CommandReply.newBuilder();
-    request.getCommandsList().forEach(each -> reply.addResultsBuilder().setState(obey(each)));
+    request
+        .getCommandsList()
+        .forEach(each -> reply.addResultsBuilder().setState(obey(each, request)));
     return reply.build();
   }
 
@@ -146,7 +153,7 @@ public final class StandIn {
             });
   }
 
-  private CommandResult.State obey(ShardCommand command) {
+  private CommandResult.State obey(ShardCommand command, CommandRequest request) {
     long epoch = command.getEpoch();
     boolean refusedOpen =
         command.hasOpen()
@@ -157,7 +164,7 @@ public final class StandIn {
     }
     boolean done =
         switch (command.getKindCase()) {
-          case OPEN -> open(command);
+          case OPEN -> open(command, request.getDeadLogsList());
           case FLUSH -> flush(command);
           case CLOSE -> close(command);
           case KIND_NOT_SET -> throw new IllegalArgumentException("no command");
@@ -165,9 +172,10 @@ public final class StandIn {
     return done ? CommandResult.State.DONE : CommandResult.State.WORKING;
   }
 
-  private boolean open(ShardCommand command) {
+  private boolean open(ShardCommand command, List<DeadLog> logs) {
     HostedShard shard =
-        byEpoch.computeIfAbsent(command.getEpoch(), _ -> new HostedShard(world, this, command));
+        byEpoch.computeIfAbsent(
+            command.getEpoch(), _ -> new HostedShard(world, this, command, logs));
     boolean serves = shard.serve();
     IntStream.range(0, 4).forEach(_ -> shard.write());
     return serves;

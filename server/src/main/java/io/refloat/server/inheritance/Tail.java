@@ -54,22 +54,33 @@ final class Tail {
 
   /** Whole edits, in order. Each step may block, or throw. */
   Iterator<ByteBuffer> contents() {
-    return groups.entrySet().stream().map(it -> contentOf(it.getKey(), it.getValue())).iterator();
+    return new Contents(source, epoch, flushedThrough, new TreeMap<>(groups));
   }
 
-  private ByteBuffer contentOf(int stretch, EditGroup group) {
-    ByteBuffer content = group.content();
-    return content == null ? fetch(stretch) : content.slice();
-  }
+  /** Lets go of each group as it passes, so whoever keeps it afterwards keeps no edits. */
+  private record Contents(
+      EditSource source, long epoch, long flushedThrough, SortedMap<Integer, EditGroup> left)
+      implements Iterator<ByteBuffer> {
+    @Override
+    public boolean hasNext() {
+      return !left.isEmpty();
+    }
 
-  private ByteBuffer fetch(int stretch) {
-    try {
-      var only = new TreeMap<>(Map.of(epoch, flushedThrough));
-      return requireNonNull(source.fetch(stretch, only, Long.MAX_VALUE).getFirst().content())
-          .slice();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new CancellationException("interrupted while fetching edits");
+    @Override
+    public ByteBuffer next() {
+      int stretch = left.firstKey();
+      ByteBuffer content = requireNonNull(left.remove(stretch)).content();
+      return (content == null ? fetch(stretch) : content).slice();
+    }
+
+    private ByteBuffer fetch(int stretch) {
+      try {
+        var only = new TreeMap<>(Map.of(epoch, flushedThrough));
+        return requireNonNull(source.fetch(stretch, only, Long.MAX_VALUE).getFirst().content());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new CancellationException("interrupted while fetching edits");
+      }
     }
   }
 }
