@@ -32,9 +32,18 @@ class ConcurrencyTest {
   private final AtomicLongArray acknowledged = new AtomicLongArray(ROWS);
   private final AtomicBoolean over = new AtomicBoolean();
 
-  /** Each change adds one to two counters of a row. */
+  @Test
+  void andWhileRunsAreSealedAndMerged() throws Exception {
+    writeAmid(List.of(repeat(shard::seal), repeat(shard::seal), repeat(shard::mergeRuns)));
+  }
+
   @Test
   void readersSeeWholeChangesAndEveryAcknowledgedOneWhileFilesComeAndGo() throws Exception {
+    writeAmid(List.of());
+  }
+
+  /** Each change adds one to two counters of a row. */
+  private void writeAmid(List<Background<Void>> more) throws Exception {
     List<Background<Void>> others =
         List.of(
             repeat(this::get),
@@ -50,7 +59,7 @@ class ConcurrencyTest {
     } finally {
       over.set(true);
     }
-    for (Background<Void> other : others) {
+    for (Background<Void> other : Sources.plus(others, more)) {
       other.result();
     }
 

@@ -52,10 +52,17 @@ class ModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void shardsAnswerAsANaiveTableDoes(long seed) throws InterruptedException {
-    new Run(new SplittableRandom(seed)).run();
+    new Trial(new SplittableRandom(seed), false).run();
   }
 
-  private static final class Run {
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andSoTheyDoWhenHeirsOpenFromRunsAndATail(long seed) throws InterruptedException {
+    new Trial(new SplittableRandom(seed), true).run();
+  }
+
+  private static final class Trial {
+    private final boolean withRuns;
     private final RandomGenerator random;
     private final TestCluster cluster;
     private final RandomRequests requests;
@@ -67,7 +74,8 @@ class ModelTest {
     /** An expired cell would come back if the clock did, so a run has one or the other. */
     private final boolean cellsExpire;
 
-    Run(RandomGenerator random) {
+    Trial(RandomGenerator random, boolean withRuns) {
+      this.withRuns = withRuns;
       this.random = random;
       cluster =
           new TestCluster(
@@ -91,11 +99,24 @@ class ModelTest {
           get();
         } else if (dice < 76) {
           scan(new KeyRange(requests.row(), requests.row()), requests.selection());
+        } else if (withRuns && dice < 90) {
+          disturbRuns(random.nextInt(shards.size()));
         } else {
           disturb(random.nextInt(shards.size()));
         }
       }
       scan(KeyRange.ALL, Words.EVERYTHING);
+    }
+
+    private void disturbRuns(int at) throws InterruptedException {
+      HostedShard shard = shards.get(at);
+      switch (random.nextInt(10)) {
+        case 0 -> shard.shard().beginSeal();
+        case 1 -> shard.seal();
+        case 2, 3 -> shard.mergeRuns();
+        case 4, 5 -> shards.set(at, open(shard.die()));
+        default -> shard.splitAhead();
+      }
     }
 
     private void disturb(int at) throws InterruptedException {
@@ -223,7 +244,7 @@ class ModelTest {
       }
       Change lost = requests.change(newId());
       shard.shard().write(lost);
-      return shard.crash();
+      return withRuns && random.nextInt(4) > 0 ? shard.die() : shard.crash();
     }
 
     private HostedShard open(ShardRecord record) {
@@ -231,7 +252,8 @@ class ModelTest {
       Collections.shuffle(files, random);
       cluster.replaceCache(random.nextBoolean() ? 0 : 1 << 20);
       long memory = random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(4000);
-      return cluster.open(new ShardRecord(record.range(), files, record.pieces()), memory);
+      return cluster.open(
+          new ShardRecord(record.range(), files, record.pieces(), record.dead()), memory);
     }
 
     private HostedShard shardOf(byte[] row) {
