@@ -133,7 +133,7 @@ class RunsTest {
       live += shard.shard().usage().memoryTableBytes() - before;
       shard.seal();
       shard.mergeRuns();
-      assertThat(shard.seal().runs()).hasSizeLessThanOrEqualTo(12);
+      assertThat(shard.seal().runs()).hasSizeLessThanOrEqualTo(13);
     }
 
     assertThat(shard.shard().usage().memoryTableBytes()).isBetween(live / 10, live / 2);

@@ -16,8 +16,8 @@ public record Tiering(int mostRuns) {
   /** Runs this small together cost less to write again than to open and read apart. */
   private static final long TINY_BYTES = 4 << 10;
 
-  private static final int FEWEST_ALLOWED = 7;
-  private static final int LIMITS = 6;
+  private static final int FEWEST_ALLOWED = 9;
+  private static final int LIMITS = 5;
 
   /**
    * What the rule looks at in a run.
