@@ -1,0 +1,49 @@
+package io.refloat.server.upkeep;
+
+import io.refloat.environment.Environment;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.shard.Shard;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+
+/**
+ * Keeps live tables small and runs few, whether or not the log is split ahead. Nothing waits for
+ * it: when it falls behind, tables are larger and each merge takes more runs.
+ */
+final class RunKeeper {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  private final HostedShards shards;
+  private final Environment environment;
+
+  RunKeeper(HostedShards shards, Environment environment) {
+    this.shards = shards;
+    this.environment = environment;
+  }
+
+  void keepUntilInterrupted() throws InterruptedException {
+    while (true) {
+      for (HostedShard hosted : shards.all()) {
+        Shard shard = hosted.serving();
+        if (shard != null && !hosted.isLeaving()) {
+          keep(hosted, shard);
+        }
+      }
+      environment.sleep(LOOK_EVERY);
+    }
+  }
+
+  private static void keep(HostedShard hosted, Shard shard) throws InterruptedException {
+    try {
+      if (shard.needsSeal()) {
+        shard.beginSeal().finish();
+      }
+      while (shard.needsMergeOfRuns()) {
+        shard.mergeRuns(hosted::isLeaving);
+      }
+    } catch (CancellationException ignored) {
+      // The shard is leaving, and its runs go with it.
+    }
+  }
+}
