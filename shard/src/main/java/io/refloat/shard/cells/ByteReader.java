@@ -16,6 +16,8 @@ public final class ByteReader {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int LONGEST_NUMBER = 10;
+
   private final byte[] bytes;
   private final int limit;
   private int position;
@@ -52,14 +54,21 @@ public final class ByteReader {
   /** Moves past {@code count} bytes, and returns where they begin. */
   public int skip(int count) {
     if (count < 0 || count > limit - position) {
-      throw new CorruptDataException("the data is cut short");
+      throw cutShort();
     }
     position += count;
     return position - count;
   }
 
+  private static CorruptDataException cutShort() {
+    return new CorruptDataException("the data is cut short");
+  }
+
   public int readByte() {
-    return bytes[skip(1)] & 0xff;
+    if (position >= limit) {
+      throw cutShort();
+    }
+    return bytes[position++] & 0xff;
   }
 
   public int readInt() {
@@ -72,18 +81,23 @@ public final class ByteReader {
 
   public long readVarLong() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
+    int end = Math.min(limit, position + LONGEST_NUMBER);
+    for (int at = position, shift = 0; at < end; shift += 7) {
+      byte next = bytes[at++];
       value |= (long) (next & 0x7f) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = at;
         return value;
       }
     }
-    throw new CorruptDataException("a number is too long");
+    throw end == limit ? cutShort() : new CorruptDataException("a number is too long");
   }
 
   /** A length, count or id, which is never negative. */
   public int readVarInt() {
+    if (position < limit && bytes[position] >= 0) {
+      return bytes[position++];
+    }
     long value = readVarLong();
     if (value >>> 31 != 0) {
       throw new CorruptDataException("a length is out of range");

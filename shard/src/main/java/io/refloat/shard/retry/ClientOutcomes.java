@@ -16,10 +16,10 @@ final class ClientOutcomes {
   static final int OVERHEAD_BYTES = 160;
 
   /**
-   * Each run holds numbers from its key up to the next run's. A client's backlog arrives in any
-   * order, and runs that overlapped would all have to be searched for each of its changes.
+   * Each pack holds numbers from its key up to the next pack's. A client's backlog arrives in any
+   * order, and packs that overlapped would all have to be searched for each of its changes.
    */
-  private final NavigableMap<Long, OutcomeRun> runs = new TreeMap<>();
+  private final NavigableMap<Long, OutcomePack> packs = new TreeMap<>();
 
   private long finishedBelow;
 
@@ -29,93 +29,93 @@ final class ClientOutcomes {
   private long heapBytes = OVERHEAD_BYTES;
 
   Outcome.@Nullable Decided find(long number) {
-    Map.Entry<Long, OutcomeRun> holder = runs.floorEntry(number);
+    Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
     return holder == null ? null : holder.getValue().find(number);
   }
 
   /** An outcome that is known already is kept once, with the higher of its stamps. */
   void add(long number, long stamp, Outcome.Decided outcome) {
     highestStamp = Math.max(highestStamp, stamp);
-    Map.Entry<Long, OutcomeRun> holder = runs.floorEntry(number);
+    Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
     if (holder != null && holder.getValue().find(number) != null) {
       holder.getValue().raiseStamp(stamp);
       return;
     }
-    OutcomeRun run = runWithRoomFor(number);
-    heapBytes -= run.heapBytes();
-    run.add(number, stamp, outcome);
-    heapBytes += run.heapBytes();
+    OutcomePack pack = packWithRoomFor(number);
+    heapBytes -= pack.heapBytes();
+    pack.add(number, stamp, outcome);
+    heapBytes += pack.heapBytes();
   }
 
-  private OutcomeRun runWithRoomFor(long number) {
-    Map.Entry<Long, OutcomeRun> holder = runs.floorEntry(number);
+  private OutcomePack packWithRoomFor(long number) {
+    Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
     if (holder == null) {
-      return beginRun(0);
+      return beginPack(0);
     }
-    OutcomeRun run = holder.getValue();
-    if (!run.isFull()) {
-      return run;
+    OutcomePack pack = holder.getValue();
+    if (!pack.isFull()) {
+      return pack;
     }
-    if (number > run.highest() && holder.getKey().equals(runs.lastKey())) {
-      return beginRun(number);
+    if (number > pack.highest() && holder.getKey().equals(packs.lastKey())) {
+      return beginPack(number);
     }
-    halve(holder.getKey(), run, number);
-    return runs.floorEntry(number).getValue();
+    halve(holder.getKey(), pack, number);
+    return packs.floorEntry(number).getValue();
   }
 
-  /** Cuts a run at the middle of its numbers, counting one that is about to join them. */
-  private void halve(long key, OutcomeRun run, long coming) {
-    var entries = new ArrayList<OutcomeRun.Entry>();
-    run.forEach(entries::add);
+  /** Cuts a pack at the middle of its numbers, counting one that is about to join them. */
+  private void halve(long key, OutcomePack pack, long coming) {
+    var entries = new ArrayList<OutcomePack.Entry>();
+    pack.forEach(entries::add);
     long middle =
         LongStream.concat(
-                entries.stream().mapToLong(OutcomeRun.Entry::number), LongStream.of(coming))
+                entries.stream().mapToLong(OutcomePack.Entry::number), LongStream.of(coming))
             .sorted()
             .toArray()[(entries.size() + 1) / 2];
-    heapBytes -= run.heapBytes();
-    var lower = new OutcomeRun();
-    var upper = new OutcomeRun();
-    for (OutcomeRun.Entry entry : entries) {
+    heapBytes -= pack.heapBytes();
+    var lower = new OutcomePack();
+    var upper = new OutcomePack();
+    for (OutcomePack.Entry entry : entries) {
       (entry.number() < middle ? lower : upper).add(entry.number(), entry.stamp(), entry.outcome());
     }
-    runs.put(key, lower);
-    runs.put(middle, upper);
+    packs.put(key, lower);
+    packs.put(middle, upper);
     heapBytes += lower.heapBytes() + upper.heapBytes();
   }
 
-  private OutcomeRun beginRun(long key) {
-    var run = new OutcomeRun();
-    runs.put(key, run);
-    heapBytes += run.heapBytes();
-    return run;
+  private OutcomePack beginPack(long key) {
+    var pack = new OutcomePack();
+    packs.put(key, pack);
+    heapBytes += pack.heapBytes();
+    return pack;
   }
 
   /** Drops what the client will never ask about again. */
   void finishBelow(long number) {
     finishedBelow = Math.max(finishedBelow, number);
-    while (!runs.isEmpty() && runs.firstEntry().getValue().highest() < finishedBelow) {
-      heapBytes -= runs.pollFirstEntry().getValue().heapBytes();
+    while (!packs.isEmpty() && packs.firstEntry().getValue().highest() < finishedBelow) {
+      heapBytes -= packs.pollFirstEntry().getValue().heapBytes();
     }
   }
 
-  /** Drops the runs with no stamp above {@code stamp}, and returns their highest, or -1. */
+  /** Drops the packs with no stamp above {@code stamp}, and returns their highest, or -1. */
   long forgetThrough(long stamp) {
     long highestDropped = -1;
-    for (OutcomeRun run : runs.values()) {
-      if (run.highestStamp() <= stamp) {
-        highestDropped = Math.max(highestDropped, run.highestStamp());
-        heapBytes -= run.heapBytes();
+    for (OutcomePack pack : packs.values()) {
+      if (pack.highestStamp() <= stamp) {
+        highestDropped = Math.max(highestDropped, pack.highestStamp());
+        heapBytes -= pack.heapBytes();
       }
     }
-    runs.values().removeIf(run -> run.highestStamp() <= stamp);
+    packs.values().removeIf(pack -> pack.highestStamp() <= stamp);
     return highestDropped;
   }
 
   void writeTo(ByteWriter out) {
     out.writeVarLong(finishedBelow);
     out.writeSigned(highestStamp);
-    out.writeVarLong(runs.size());
-    runs.values().forEach(run -> run.writeTo(out));
+    out.writeVarLong(packs.size());
+    packs.values().forEach(pack -> pack.writeTo(out));
   }
 
   /**
@@ -126,13 +126,13 @@ final class ClientOutcomes {
     finishBelow(in.readVarLong());
     highestStamp = Math.max(highestStamp, in.readSigned());
     for (int left = in.readVarInt(); left > 0; left--) {
-      OutcomeRun.read(in, entry -> add(entry.number(), entry.stamp(), entry.outcome()));
+      OutcomePack.read(in, entry -> add(entry.number(), entry.stamp(), entry.outcome()));
     }
     finishBelow(finishedBelow);
   }
 
-  Collection<OutcomeRun> runs() {
-    return runs.values();
+  Collection<OutcomePack> packs() {
+    return packs.values();
   }
 
   long finishedBelow() {

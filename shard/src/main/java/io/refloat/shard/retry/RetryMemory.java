@@ -119,8 +119,8 @@ public final class RetryMemory {
     NavigableMap<Long, Long> bytesByStamp = new TreeMap<>();
     for (ClientOutcomes client : clients.values()) {
       bytesByStamp.merge(client.highestStamp(), (long) ClientOutcomes.OVERHEAD_BYTES, Long::sum);
-      for (OutcomeRun run : client.runs()) {
-        bytesByStamp.merge(run.highestStamp(), run.heapBytes(), Long::sum);
+      for (OutcomePack pack : client.packs()) {
+        bytesByStamp.merge(pack.highestStamp(), pack.heapBytes(), Long::sum);
       }
     }
     long cutoff = -1;

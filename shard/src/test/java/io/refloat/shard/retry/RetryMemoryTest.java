@@ -34,7 +34,7 @@ class RetryMemoryTest {
     assertThat(memory.heapBytes()).isLessThan(500);
   }
 
-  /** Runs that overlapped would be dropped only all together, and searched all for each change. */
+  /** Packs that overlapped would be dropped only all together, and searched all for each change. */
   @Test
   void aBacklogThatArrivesInAnyOrderIsKeptInOrderOfNumber() {
     var numbers = new ArrayList<>(LongStream.range(0, 20_000).boxed().toList());

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * Some of one client's outcomes, packed in the order in which they came: each is the step from the
  * last number, and its outcome. They are remembered and forgotten together.
  */
-final class OutcomeRun {
-  /** An outcome unpacked. Its stamp is the highest of its run. */
+final class OutcomePack {
+  /** An outcome unpacked. Its stamp is the highest of its pack. */
   record Entry(long number, long stamp, Outcome.Decided outcome) {}
 
   private static final int FULL_BYTES = 512;
   private static final long OVERHEAD_BYTES = 144;
+  private static final int QUICKLY_SEARCHED_BYTES = 32;
+  private static final int FILTER_WORDS = 32;
 
   private final ByteWriter packed = new ByteWriter(16);
   private long last;
@@ -23,13 +25,45 @@ final class OutcomeRun {
   private long highest = -1;
   private long highestStamp = -1;
 
+  /**
+   * A Bloom filter of the numbers, made once they come out of order. From then on a new number
+   * usually lies between the lowest and the highest, and each would cost a search of the whole
+   * pack.
+   */
+  private long @Nullable [] filter;
+
   void add(long number, long stamp, Outcome.Decided outcome) {
     packed.writeSigned(number - last);
     OutcomeFormat.write(packed, outcome);
+    if (filter != null) {
+      filter[word(number)] |= bits(number);
+    } else if (number < highest && packed.size() > QUICKLY_SEARCHED_BYTES) {
+      filter = filterOfAll();
+    }
     last = number;
     lowest = Math.min(lowest, number);
     highest = Math.max(highest, number);
     raiseStamp(stamp);
+  }
+
+  private long[] filterOfAll() {
+    var words = new long[FILTER_WORDS];
+    forEach(entry -> words[word(entry.number())] |= bits(entry.number()));
+    return words;
+  }
+
+  private static int word(long number) {
+    return (int) (hash(number) % FILTER_WORDS);
+  }
+
+  /** Three bits. A shift looks only at the lowest six bits of its distance. */
+  private static long bits(long number) {
+    long hash = hash(number) / FILTER_WORDS;
+    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
+  }
+
+  private static long hash(long number) {
+    return (number * 0x9E3779B97F4A7C15L) >>> 40;
   }
 
   void raiseStamp(long stamp) {
@@ -38,6 +72,9 @@ final class OutcomeRun {
 
   Outcome.@Nullable Decided find(long wanted) {
     if (wanted < lowest || wanted > highest) {
+      return null;
+    }
+    if (filter != null && (bits(wanted) & ~filter[word(wanted)]) != 0) {
       return null;
     }
     ByteReader in = packed.reader();
@@ -61,7 +98,7 @@ final class OutcomeRun {
     out.writeSized(packed.array(), 0, packed.size());
   }
 
-  /** Reads the entries of a run that {@link #writeTo} wrote. */
+  /** Reads the entries of a pack that {@link #writeTo} wrote. */
   static void read(ByteReader in, Consumer<Entry> action) {
     long stamp = in.readVarLong();
     int from = in.skip(in.readVarInt());
@@ -89,6 +126,8 @@ final class OutcomeRun {
   }
 
   long heapBytes() {
-    return OVERHEAD_BYTES + packed.array().length;
+    return OVERHEAD_BYTES
+        + packed.array().length
+        + (filter == null ? 0 : Long.BYTES * FILTER_WORDS);
   }
 }
