@@ -11,10 +11,10 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 final class BlockCodec {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  // Plain Java: no native library to unpack and load in the middle of a recovery.
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.safeInstance().safeDecompressor();
+  // Native where that can be loaded. In plain Java, compressing is half the cost of a merge.
+  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+  private static final LZ4Compressor COMPRESSOR = LZ4.fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR = LZ4.safeDecompressor();
 
   private BlockCodec() {}
 

@@ -9,6 +9,7 @@ import io.refloat.shard.edit.EditScanner;
 import io.refloat.shard.edit.Receipt;
 import io.refloat.shard.model.Epoch;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class LiveTable implements MemoryTable {
   private final int[] path = new int[Nodes.LEVELS];
   private final StoredCell added = new StoredCell();
   private final StoredCell scratch = new StoredCell();
+  private final IntConsumer insertCell = this::insert;
   private long cells;
   private long highestTimestamp;
 
@@ -38,7 +40,7 @@ public final class LiveTable implements MemoryTable {
   public void add(byte[] edit) {
     var scanner = new EditScanner(arena.add(edit));
     scanner.next();
-    scanner.read(this::insert);
+    scanner.read(insertCell);
     lastCounter = scanner.counter();
     heapBytes = arena.heapBytes() + nodes.heapBytes();
   }

@@ -22,7 +22,9 @@ public final class OutcomeFormat {
     switch (outcome) {
       case Outcome.Applied(List<Long> counters) -> {
         out.writeVarLong((long) APPLIED + counters.size());
-        counters.forEach(out::writeSigned);
+        for (int i = 0; i < counters.size(); i++) {
+          out.writeSigned(counters.get(i));
+        }
       }
       case Outcome.ConditionNotMet _ -> out.writeByte(CONDITION_NOT_MET);
       case Outcome.NotACounter _ -> out.writeByte(NOT_A_COUNTER);
