@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
+import io.refloat.server.ahead.AheadPace;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -92,6 +93,26 @@ class UpkeepTest {
 
           bed.await("the log is trimmed", () -> !holdsEntry(bed, server, 1));
           assertThat(server.inspect().getUnflushedBytes()).isZero();
+        });
+  }
+
+  /** The values compress, so they fit in memory only as runs. */
+  @Test
+  void liveTablesAreSealedThoughNothingIsSplitAhead() {
+    Testbed.run(
+        1,
+        bed -> {
+          var flushing = flushingAt(3 << 20, PLENTY, PLENTY, NEVER);
+          TestServer server = bed.server("a", it -> flushing.apply(it).withAhead(AheadPace.OFF));
+          ShardRecord shard = bed.newShardOn(server);
+
+          for (int i = 0; i < 150; i++) {
+            server.put(shard, "r" + i, KILOBYTE.repeat(100));
+            bed.sleep(ofMillis(50));
+          }
+
+          assertThat(server.inspect().getFlushes()).isZero();
+          assertThat(server.valueOf(shard, "r0")).hasSize(100_000);
         });
   }
 

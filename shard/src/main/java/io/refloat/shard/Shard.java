@@ -30,7 +30,7 @@ public final class Shard {
   private final InFlight inFlight = new InFlight();
   private final Contents contents;
   private final WritePath writes;
-  private final Sealer sealer;
+  private final RunMaker runs;
   private final Upkeep upkeep;
 
   private Shard(ShardContext context, Opening opening, ShardHost host, BooleanSupplier cancelled) {
@@ -42,7 +42,7 @@ public final class Shard {
     Sources sources = new Loader(context, opening, history).load(files, cancelled);
     contents = new Contents(context.environment(), sources);
     writes = new WritePath(context.environment(), host, opening, contents, inFlight, history);
-    sealer = new Sealer(context, opening, contents, files);
+    runs = new RunMaker(context, opening, contents, files);
     boolean hasPieces = !opening.pieces().isEmpty() || !opening.inheritances().isEmpty();
     upkeep = new Upkeep(host, contents, writes, files, hasPieces);
   }
@@ -116,7 +116,7 @@ public final class Shard {
   public PendingSeal beginSeal() {
     long through = writes.freeze();
     return () -> {
-      sealer.sealThrough(through, inFlight::isAbandoned);
+      runs.sealThrough(through, inFlight::isAbandoned);
       return upkeep.sealed();
     };
   }
@@ -128,7 +128,7 @@ public final class Shard {
 
   /** Whether {@link #mergeRuns} would do anything. Cheap. */
   public boolean needsMergeOfRuns() {
-    return sealer.needsMerge();
+    return runs.needsMerge();
   }
 
   /**
@@ -137,7 +137,7 @@ public final class Shard {
    * @throws CancellationException if cancelled, or if the shard is abandoned
    */
   public void mergeRuns(BooleanSupplier cancelled) throws InterruptedException {
-    sealer.merge(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
+    runs.merge(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
   }
 
   /**

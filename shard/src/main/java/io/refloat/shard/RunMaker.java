@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A run's checkpoint is what replaying its edits would give, and no more. So it is as small as
  * the run is, however many clients the shard remembers, and is made without the write lock.
  */
-final class Sealer {
+final class RunMaker {
   private final ShardContext context;
   private final RunFormat format;
   private final Tiering tiering;
@@ -27,7 +27,7 @@ final class Sealer {
   private final Lock sealing = new ReentrantLock();
   private final Lock merging = new ReentrantLock();
 
-  Sealer(ShardContext context, Opening opening, Contents contents, FileMaker files) {
+  RunMaker(ShardContext context, Opening opening, Contents contents, FileMaker files) {
     this.context = context;
     this.format = context.runFormat(opening.epoch(), opening.range());
     this.tiering = Tiering.of(opening.epoch());
