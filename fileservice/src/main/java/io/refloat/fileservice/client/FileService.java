@@ -22,12 +22,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A client of the file service. Connecting asks nobody; the first call that needs an answer waits.
  */
 public final class FileService implements SharedStorage {
+  private static final Logger logger = LoggerFactory.getLogger(FileService.class);
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
+  private static final Duration SLOW_FENCE = Duration.ofMillis(30);
 
   private final GrpcNetwork network = new GrpcNetwork();
   private final Set<LogWriter> writers = ConcurrentHashMap.newKeySet();
@@ -155,10 +160,23 @@ public final class FileService implements SharedStorage {
   }
 
   private SegmentChain fenceOnce(StoragePath path) {
+    long start = nodes.environment().nanos();
     var marked = new SegmentChain(path, names.fence(path, nodes.newId().toProto()));
-    if (marked.isFinal()) {
-      return marked;
-    }
+    Duration marking = nodes.environment().since(start);
+    SegmentChain sealed = marked.isFinal() ? marked : sealRest(marked);
+    Duration took = nodes.environment().since(start);
+    logger
+        .atLevel(took.compareTo(SLOW_FENCE) > 0 ? Level.INFO : Level.DEBUG)
+        .log(
+            "Fenced {} in {} ms: {} to mark it, and the rest to seal {} segments",
+            path,
+            took.toMillis(),
+            marking.toMillis(),
+            marked.open().size());
+    return sealed;
+  }
+
+  private SegmentChain sealRest(SegmentChain marked) {
     return sealer
         .seal(marked.ref(), marked.open())
         .filter(SegmentChain::isFinal)

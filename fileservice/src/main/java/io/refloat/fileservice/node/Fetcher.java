@@ -33,8 +33,11 @@ import java.util.function.IntConsumer;
  */
 final class Fetcher {
   private static final int READ_BYTES = 1 << 20;
-  private static final int SYNC_EVERY_BYTES = 8 << 20;
+  private static final int URGENT_SYNC_EVERY_BYTES = 8 << 20;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Repair begins at a third of its rate and saves none up, for it follows on a recovery. */
+  private static final Duration RAMP = Duration.ofSeconds(5);
 
   private final Network network;
   private final CopyStore store;
@@ -49,7 +52,7 @@ final class Fetcher {
     this.network = network;
     this.store = store;
     this.folder = folder;
-    this.repairRate = RateLimiter.create((double) repairBytesPerSecond);
+    this.repairRate = RateLimiter.create((double) repairBytesPerSecond, RAMP);
   }
 
   /** Changes whenever a fetch begins or ends. */
@@ -126,13 +129,14 @@ final class Fetcher {
     try (CopyFile draft = folder.createDraft(segment)) {
       FrameRange have = FrameRange.EMPTY;
       long synced = 0;
+      int syncEvery = request.getUrgent() ? URGENT_SYNC_EVERY_BYTES : READ_BYTES;
       while (have.length() < request.getLength()) {
         Frames frames = readFromAny(sources, segment, have, request.getLength());
         pace.accept((int) frames.range().length());
         draft.write(have.length(), frames);
         have = have.plus(frames.range());
         // One great sync at the end would hold up every log on this disk.
-        if (have.length() - synced >= SYNC_EVERY_BYTES) {
+        if (have.length() - synced >= syncEvery) {
           draft.sync();
           synced = have.length();
         }
