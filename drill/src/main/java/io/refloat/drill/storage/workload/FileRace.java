@@ -15,7 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class FileRace {
   private final Session session;
   private final StoragePath path;
-  private final List<Integer> winners = new CopyOnWriteArrayList<>();
+  private final List<CommittedFile> winners = new CopyOnWriteArrayList<>();
   private volatile boolean someoneLost;
   private volatile boolean someoneUnanswered;
 
@@ -36,7 +36,7 @@ final class FileRace {
     }
     BrokenPromise.unless(winners.size() <= 1, "two writers both committed it");
     if (!winners.isEmpty()) {
-      var file = new CommittedFile(session.patience(), path, winners.getFirst());
+      CommittedFile file = winners.getFirst();
       file.verify(session.anyClient(random), random);
       session.ledger().countAcknowledged();
       session.ledger().keep(file);
@@ -59,8 +59,7 @@ final class FileRace {
       }
       committing = random.nextInt(10) != 0;
       if (committing) {
-        writer.commit();
-        winners.add(author);
+        winners.add(new CommittedFile(session.patience(), path, author, writer.commit()));
       }
     } catch (StorageException e) {
       if (e.reason() == Reason.ALREADY_EXISTS) {

@@ -17,12 +17,20 @@ record WrittenLog(Session session, LogHistory history) implements Stored {
     return history.path();
   }
 
-  /** Fences it, perhaps not for the first time, and reads all of it and then its later part. */
+  /**
+   * Fences it, perhaps not for the first time, and reads all of it, its later part, and a part of a
+   * span.
+   */
   @Override
   public void verify(SharedStorage storage, RandomGenerator random) throws InterruptedException {
     FencedLog fenced = fence(storage);
     readToEnd(storage, fenced.first());
     readToEnd(storage, random.nextLong(fenced.first(), fenced.end() + 1));
+    if (!fenced.spans().isEmpty()) {
+      FencedLog.Span span = fenced.spans().get(random.nextInt(fenced.spans().size()));
+      long from = random.nextLong(span.first(), span.end());
+      read(storage, span.part(from, random.nextLong(from, span.end()) + 1));
+    }
   }
 
   FencedLog fence(SharedStorage storage) throws InterruptedException {
@@ -65,6 +73,17 @@ record WrittenLog(Session session, LogHistory history) implements Stored {
   LogReader.Next peek(SharedStorage storage) {
     try (LogReader reader = storage.readLog(path(), 0)) {
       return reader.next(Duration.ZERO);
+    }
+  }
+
+  private void read(SharedStorage storage, FencedLog.Span span) throws InterruptedException {
+    Patience patience = session.patience();
+    try (LogReader reader = patience.insist(() -> storage.readSpan(path(), span))) {
+      long next = span.first();
+      while (patience.insist(() -> reader.next(WAIT)) instanceof LogReader.Entries entries) {
+        next = verify(entries, next);
+      }
+      BrokenPromise.unless(next == span.end(), "a span up to %d was read to %d", span.end(), next);
     }
   }
 
