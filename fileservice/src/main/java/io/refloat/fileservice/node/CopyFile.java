@@ -83,19 +83,24 @@ final class CopyFile implements AutoCloseable {
     long expected = Frames.ANY_NUMBER;
     ByteBuffer window = ByteBuffer.allocate(SEEK_WINDOW_BYTES).limit(0);
     long windowAt = offset;
-    for (long at = offset; at < end; ) {
+    int size = 0;
+    for (long at = offset; at < end; at += size) {
       if (at + Frames.HEADER_BYTES > windowAt + window.limit()) {
-        fill(window.clear(), at);
+        // After a large frame the next is probably large too, and its payload is not wanted.
+        fill(
+            window
+                .clear()
+                .limit(size > SEEK_WINDOW_BYTES / 8 ? Frames.HEADER_BYTES : SEEK_WINDOW_BYTES),
+            at);
         windowAt = at;
       }
-      int size = Frames.sizeAt(window, (int) (at - windowAt));
+      size = Frames.sizeAt(window, (int) (at - windowAt));
       long number = size == 0 ? -1 : Frames.numberAt(window, (int) (at - windowAt));
       if (number < 0 || number > wanted || (expected != Frames.ANY_NUMBER && number != expected)) {
         break;
       }
       found = at;
       expected = number + 1;
-      at += size;
     }
     return found;
   }
