@@ -18,7 +18,6 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -37,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Sends each request until it is answered or its time is up. It follows each table's map as it
  * changes, and the moment a shard has a new owner sends there what was in flight to the old one.
  *
- * <p>Every event is one {@link #turn}: state changes under the lock, and what must then be sent or
- * completed happens after it is released.
+ * <p>Every event happens in one of its {@link Turns}.
  */
 public final class Router implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(5);
@@ -61,7 +59,7 @@ public final class Router implements AutoCloseable {
   private final Set<Lane> lanesHeldUp = new LinkedHashSet<>();
   private final Queue<Retry> retries =
       new PriorityQueue<>(Comparator.comparing(Retry::dueNanos, (a, b) -> Long.signum(a - b)));
-  private List<Runnable> afterTurn = new ArrayList<>();
+  private final Turns turns = new Turns(this::endTurn);
   private boolean ticking;
   private boolean closed;
 
@@ -86,8 +84,7 @@ public final class Router implements AutoCloseable {
   public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
     List<Request> requests =
         changes.stream().map(each -> new Request(Kind.WRITE, table, each.getRow(), each)).toList();
-    requests.forEach(this::foresee);
-    turn(() -> requests.forEach(this::admit));
+    submit(table, requests);
     return requests.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
   }
 
@@ -102,7 +99,7 @@ public final class Router implements AutoCloseable {
 
   @Override
   public void close() {
-    turn(
+    turns.take(
         () -> {
           closed = true;
           for (Request each = outstanding.oldest(); each != null; each = outstanding.oldest()) {
@@ -112,31 +109,28 @@ public final class Router implements AutoCloseable {
   }
 
   private CompletableFuture<Message> submit(Request request) {
-    foresee(request);
-    turn(() -> admit(request));
+    submit(request.table, List.of(request));
     return request.result;
   }
 
   /** Searching a large map is most of what admitting costs, so it is done before the turn. */
-  private void foresee(Request request) {
-    ShardMap map = maps.get(request.table);
-    request.foreseen = map == null ? null : map.foresee(request.row);
+  private void submit(String table, List<Request> requests) {
+    ShardMap map = maps.get(table);
+    long bytes = 0;
+    for (Request request : requests) {
+      request.foreseen = map == null ? null : map.foresee(request.row);
+      bytes += request.bytes;
+    }
+    turns.takeOrLeave(bytes, () -> requests.forEach(this::admit));
   }
 
-  private void turn(Runnable event) {
-    List<Runnable> effects;
-    synchronized (this) {
-      event.run();
-      lanesWithNews.forEach(this::sendBatches);
-      lanesWithNews.clear();
-      if (!ticking && outstanding.oldest() != null) {
-        ticking = true;
-        environment.after(TICK, () -> turn(this::tick));
-      }
-      effects = afterTurn;
-      afterTurn = new ArrayList<>();
+  private void endTurn() {
+    lanesWithNews.forEach(this::sendBatches);
+    lanesWithNews.clear();
+    if (!ticking && outstanding.oldest() != null) {
+      ticking = true;
+      environment.after(TICK, () -> turns.take(this::tick));
     }
-    effects.forEach(Runnable::run);
   }
 
   private void admit(Request request) {
@@ -198,7 +192,7 @@ public final class Router implements AutoCloseable {
       var batch =
           new Kind.Batch(
               lane.key.server(), outstanding.clientId, outstanding.finishedBelow(), taken);
-      afterTurn.add(() -> send(lane, batch));
+      turns.afterwards(() -> send(lane, batch));
     }
     if (lane.isIdle()) {
       lanes.remove(lane.key, lane);
@@ -212,7 +206,8 @@ public final class Router implements AutoCloseable {
         .kind()
         .send(network, batch)
         .whenComplete(
-            (answers, failure) -> turn(() -> callEnded(lane, batch.attempts(), answers, failure)));
+            (answers, failure) ->
+                turns.take(() -> callEnded(lane, batch.attempts(), answers, failure)));
   }
 
   private void callEnded(
@@ -246,7 +241,7 @@ public final class Router implements AutoCloseable {
     Refusal refusal = answer.refusal();
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
       if (end(request)) {
-        afterTurn.add(() -> request.result.complete(answer.reply()));
+        turns.afterwards(() -> request.result.complete(answer.reply()));
       }
       return;
     }
@@ -321,7 +316,7 @@ public final class Router implements AutoCloseable {
   private void giveUp(Request request, Reason reason, String message) {
     if (end(request)) {
       var failure = new RequestFailure(reason, message, request.mayHaveApplied());
-      afterTurn.add(() -> request.result.completeExceptionally(failure));
+      turns.afterwards(() -> request.result.completeExceptionally(failure));
     }
   }
 
@@ -353,12 +348,12 @@ public final class Router implements AutoCloseable {
   private void follow(ShardMap map) {
     WatchMapRequest request = map.whatIsKnown().setWaitMillis((int) MAP_WAIT.toMillis()).build();
     long askedBelow = outstanding.nextNumber();
-    afterTurn.add(
+    turns.afterwards(
         () ->
             coordinator
                 .call(AdminGrpc.getWatchMapMethod(), request, MAP_TIMEOUT)
                 .whenComplete(
-                    (news, failure) -> turn(() -> heardOf(map, askedBelow, news, failure))));
+                    (news, failure) -> turns.take(() -> heardOf(map, askedBelow, news, failure))));
   }
 
   private void heardOf(
@@ -374,7 +369,7 @@ public final class Router implements AutoCloseable {
     Status status = Status.fromThrowable(Objects.requireNonNull(failure));
     if (status.getCode() != Status.Code.NOT_FOUND
         && status.getCode() != Status.Code.INVALID_ARGUMENT) {
-      environment.after(BACKOFF.after(4), () -> turn(() -> follow(map)));
+      environment.after(BACKOFF.after(4), () -> turns.take(() -> follow(map)));
       return;
     }
     maps.remove(map.table);

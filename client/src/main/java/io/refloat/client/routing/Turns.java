@@ -1,0 +1,83 @@
+package io.refloat.client.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The router's lock. State changes in a turn, one at a time, and what must then be sent or
+ * completed happens after the lock is released.
+ *
+ * <p>New requests do not wait for the lock, but are left for whoever has it. On a busy machine a
+ * thread that has waited must wait again for a core, and all behind it with it; a lock taken for
+ * each request then lets through a few thousand a second, however briefly it is held.
+ */
+final class Turns {
+  /** Beyond this, callers wait for the lock after all. */
+  private static final long MAX_LEFT_BYTES = 16 << 20;
+
+  private final Lock lock = new ReentrantLock();
+  private final Runnable endOfEach;
+  private final Queue<Left> left = new ConcurrentLinkedQueue<>();
+  private final AtomicLong leftBytes = new AtomicLong();
+  private List<Runnable> effects = new ArrayList<>();
+
+  private record Left(Runnable event, long bytes) {}
+
+  Turns(Runnable endOfEach) {
+    this.endOfEach = endOfEach;
+  }
+
+  /** Runs an event on this thread, after all that were left before it. */
+  void take(Runnable event) {
+    lock.lock();
+    runAndUnlock(event);
+    runWhatIsLeft();
+  }
+
+  /** Runs an event that holds so much memory, now or as soon as the present turn is over. */
+  void takeOrLeave(long bytes, Runnable event) {
+    left.add(new Left(event, bytes));
+    if (leftBytes.addAndGet(bytes) > MAX_LEFT_BYTES) {
+      take(() -> {});
+    } else {
+      runWhatIsLeft();
+    }
+  }
+
+  /** Called only in a turn. */
+  void afterwards(Runnable effect) {
+    effects.add(effect);
+  }
+
+  /** Whoever has the lock comes here after releasing it, so nothing is left for long. */
+  private void runWhatIsLeft() {
+    while (!left.isEmpty() && lock.tryLock()) {
+      runAndUnlock(() -> {});
+    }
+  }
+
+  private void runAndUnlock(Runnable event) {
+    List<Runnable> due;
+    long freed = 0;
+    try {
+      for (Left each = left.poll(); each != null; each = left.poll()) {
+        freed += each.bytes();
+        each.event().run();
+      }
+      event.run();
+      endOfEach.run();
+      due = effects;
+      effects = new ArrayList<>();
+    } finally {
+      // Only now, so that the bound on what is left also bounds the length of a turn.
+      leftBytes.addAndGet(-freed);
+      lock.unlock();
+    }
+    due.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,53 @@
+package io.refloat.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TurnsTest {
+  private final Turns turns = new Turns(() -> {});
+  private final List<Integer> ran = new ArrayList<>();
+
+  @Test
+  void anEventDoesNotWaitForATurnThatIsUnderWayAndIsRunWhenThatEnds() throws InterruptedException {
+    var begun = new CompletableFuture<Void>();
+    var mayEnd = new CompletableFuture<Void>();
+    Thread holder =
+        start(
+            () ->
+                turns.take(
+                    () -> {
+                      begun.complete(null);
+                      mayEnd.join();
+                    }));
+    begun.join();
+
+    turns.takeOrLeave(1, () -> ran.add(1));
+    turns.takeOrLeave(1, () -> ran.add(2));
+    assertThat(ran).isEmpty();
+
+    mayEnd.complete(null);
+    holder.join();
+    assertThat(ran).containsExactly(1, 2);
+  }
+
+  @Test
+  void noEventOfManyThreadsIsLostOrRunBesideAnother() throws InterruptedException {
+    Runnable work =
+        () -> IntStream.range(0, 20_000).forEach(i -> turns.takeOrLeave(1 << 20, () -> ran.add(i)));
+
+    for (Thread thread : IntStream.range(0, 8).mapToObj(_ -> start(work)).toList()) {
+      thread.join();
+    }
+
+    assertThat(ran).hasSize(160_000);
+  }
+
+  private static Thread start(Runnable work) {
+    return Thread.ofPlatform().start(work);
+  }
+}
