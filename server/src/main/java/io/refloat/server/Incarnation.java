@@ -65,7 +65,9 @@ final class Incarnation {
         new Upkeep(settings.flush(), settings.retryMemoryBytes(), shards, host, memory, counters);
     rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
     stretches = new StretchCache(process.storage(), settings.splitBytes(), lifetime, counters);
-    var heir = new Heir(number, lifetime, process.network(), stretches, memory, counters);
+    var heir =
+        new Heir(
+            number, lifetime, process.network(), process.storage(), stretches, memory, counters);
     commands = new Commands(shards, host, new Opener(context, memory, heir));
 
     splitter = new LogSplitter(process.storage(), settings.splitBytes(), lifetime, counters);

@@ -39,7 +39,6 @@ final class ScriptedCoordinator {
   final Set<Long> dismissed = new HashSet<>();
   final Map<Long, RecordManifestRequest> manifests = new HashMap<>();
   boolean recordsFiles = true;
-  boolean recordsManifests = true;
   boolean rejectsReports;
   int largestReport;
   int largestReportBytes;
@@ -85,9 +84,6 @@ final class ScriptedCoordinator {
   }
 
   private synchronized RecordManifestReply recordManifest(RecordManifestRequest request) {
-    if (!recordsManifests) {
-      throw Status.UNAVAILABLE.asRuntimeException();
-    }
     manifests.merge(
         request.getIncarnation(),
         request,

@@ -42,7 +42,13 @@ public final class TailPlans {
   /** Adds all that an heir needs in order to find its edits in the log of {@code dead}. */
   void describe(ClusterState state, Incarnation dead, CommandRequest.Builder request) {
     DeadLog log = state.deadLog(dead).orElseThrow();
-    request.addDeadLogs(Wire.deadLog(log, splittersOf(state, log)));
+    var message = Wire.deadLog(log, splittersOf(state, log)).toBuilder();
+    state
+        .manifests()
+        .of(dead)
+        .map(last -> Wire.place(last.place()))
+        .ifPresent(message::setManifest);
+    request.addDeadLogs(message);
   }
 
   private List<Server> splittersOf(ClusterState state, DeadLog log) {

@@ -6,11 +6,13 @@ import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.LogPiece;
+import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Schema;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.SortedFile;
+import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.Open;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.FencedLog.Span;
@@ -55,6 +57,16 @@ public final class Wire {
           .setMaxAgeMicros(family.maxAgeMicros());
     }
     return message.build();
+  }
+
+  public static ManifestPlace place(Manifest.Place place) {
+    return ManifestPlace.newBuilder()
+        .setFile(place.file())
+        .setLocator(place.locator())
+        .setOffset(place.offset())
+        .setBytes(place.bytes())
+        .setTailEntry(place.tailEntry())
+        .build();
   }
 
   public static io.refloat.protocol.control.DeadLog deadLog(DeadLog log, List<Server> splitters) {

@@ -19,6 +19,16 @@ public record DeadLog(Incarnation server, List<Span> tail) {
     return StorageLayout.serverLog(server.value());
   }
 
+  /** Without the entries before {@code entry}, which may lie outside it on either side. */
+  DeadLog from(long entry) {
+    return new DeadLog(
+        server,
+        tail.stream()
+            .filter(span -> span.end() > entry)
+            .map(span -> span.first() < entry ? span.part(entry, span.end()) : span)
+            .toList());
+  }
+
   public long tailBytes() {
     return tail.stream().mapToLong(Span::bytes).sum();
   }

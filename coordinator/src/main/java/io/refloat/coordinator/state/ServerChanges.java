@@ -60,7 +60,9 @@ record ServerChanges(ClusterState state) {
   }
 
   private void bequeath(Recovery recovery, LogBequeathed change) {
-    var log = new DeadLog(change.server(), change.spans());
+    long tailEntry =
+        state.manifests().of(change.server()).map(last -> last.place().tailEntry()).orElse(0L);
+    var log = new DeadLog(change.server(), change.spans()).from(tailEntry);
     List<ShardId> orphans = recovery.orphans();
     long tailBytes = log.tailBytes();
     double allWeights = change.weights().stream().mapToLong(Long::longValue).sum();

@@ -53,14 +53,16 @@ public final class SimulatedRun {
   private final Watchdog watchdog;
 
   /** How much a run did. */
-  public record Tally(long acknowledgedWrites, long faults, long operations) {
-    public static final Tally NOTHING = new Tally(0, 0, 0);
+  public record Tally(
+      long acknowledgedWrites, long faults, long operations, long recoveriesFromRuns) {
+    public static final Tally NOTHING = new Tally(0, 0, 0, 0);
 
     public Tally plus(Tally other) {
       return new Tally(
           acknowledgedWrites + other.acknowledgedWrites,
           faults + other.faults,
-          operations + other.operations);
+          operations + other.operations,
+          recoveriesFromRuns + other.recoveriesFromRuns);
     }
   }
 
@@ -120,7 +122,8 @@ public final class SimulatedRun {
         dropEverythingAndAwaitTheSweep();
       }
       long operations = report.operationsThat(TableCall.Ending.COMPLETED);
-      return new Tally(report.acknowledgedWrites(), faults, operations);
+      return new Tally(
+          report.acknowledgedWrites(), faults, operations, store.wiretap.recoveriesFromRuns());
     }
   }
 

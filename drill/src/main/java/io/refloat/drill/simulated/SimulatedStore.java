@@ -28,13 +28,14 @@ final class SimulatedStore {
   final MemoryStorage storage;
   final List<Member<Coordinator>> coordinators;
   final List<Member<StorageServer>> servers;
-  final Wiretap wiretap = new Wiretap();
+  final Wiretap wiretap;
   private final Knobs knobs;
 
   SimulatedStore(Simulation simulation, Knobs knobs) {
     this.simulation = simulation;
     this.knobs = knobs;
     storage = new MemoryStorage(simulation.node("storage"));
+    wiretap = new Wiretap(storage);
     coordinators = members("coordinator", knobs.coordinators(), this::startCoordinator);
     servers = members("server", knobs.servers(), this::startServer);
     all().forEach(Member::revive);

@@ -2,10 +2,13 @@ package io.refloat.server.inheritance;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.server.ahead.InheritedManifest;
 import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.InheritedRun;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -30,6 +33,7 @@ final class Gathering {
   private final Heir heir;
   private final BooleanSupplier cancelled;
   private final EditSource source;
+  private final Optional<InheritedManifest> manifest;
   private final SortedMap<Long, Long> flushedThrough = new TreeMap<>();
   private final Map<Long, Tail> tails = new HashMap<>();
   private final long allowance;
@@ -46,6 +50,8 @@ final class Gathering {
     this.heir = heir;
     this.cancelled = cancelled;
     source = new EditSource(log, heir);
+    manifest =
+        log.manifest().map(at -> new InheritedManifest(heir.storage(), log.incarnation(), at));
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
     flushedThrough.forEach((epoch, flushed) -> tails.put(epoch, new Tail(epoch, flushed, source)));
@@ -59,6 +65,13 @@ final class Gathering {
     for (int i = 0; i < lanes; i++) {
       heir.lifetime().start("gather-edits", this::fetchUntilNoneIsLeft);
     }
+  }
+
+  /** What was split ahead of the tail. Blocks while the first caller reads the manifest. */
+  List<InheritedRun> runsOf(Bequest bequest) {
+    return manifest
+        .map(it -> it.runsOf(bequest.epoch(), bequest.flushedThrough()))
+        .orElse(List.of());
   }
 
   /** Waits until every stretch has been seen, and throws if one could not be. */

@@ -3,6 +3,7 @@ package io.refloat.server.inheritance;
 import io.refloat.protocol.Network;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
+import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ public record Heir(
     long incarnation,
     Lifetime lifetime,
     Network network,
+    SharedStorage storage,
     StretchCache stretches,
     Memory memory,
     Counters counters) {

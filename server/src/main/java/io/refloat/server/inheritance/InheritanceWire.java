@@ -8,6 +8,7 @@ import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.Stretch;
 import io.refloat.protocol.control.UnflushedEpoch;
+import io.refloat.server.ahead.ManifestPlace;
 import io.refloat.server.inheritance.DeadLog.Splitter;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
@@ -35,7 +36,10 @@ public final class InheritanceWire {
         log.getTailList().stream().map(InheritanceWire::decode).toList(),
         log.getSplittersList().stream()
             .map(it -> new Splitter(it.getIncarnation(), Address.parse(it.getAddress())))
-            .toList());
+            .toList(),
+        log.hasManifest()
+            ? Optional.of(ManifestPlace.decode(log.getManifest()))
+            : Optional.empty());
   }
 
   /** For each epoch, the last counter that is not wanted. */

@@ -3,6 +3,7 @@ package io.refloat.server.inheritance;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.shard.model.Inheritance;
+import io.refloat.shard.model.InheritedRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +30,11 @@ public final class Inheritances {
     long bytes = 0;
     long edits = 0;
     for (Bequest bequest : bequests) {
+      List<InheritedRun> runs = gatheringOf(bequest).runsOf(bequest);
       Tail tail = gatheringOf(bequest).await(bequest.epoch());
       inheritances.add(
           new Inheritance(
-              bequest.epoch(),
-              bequest.range(),
-              bequest.flushedThrough(),
-              List.of(),
-              tail.contents()));
+              bequest.epoch(), bequest.range(), bequest.flushedThrough(), runs, tail.contents()));
       bytes += tail.bytes();
       edits += tail.edits();
     }

@@ -1,0 +1,169 @@
+package io.refloat.server;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.server.Testbed.Gate;
+import io.refloat.server.ahead.AheadPace;
+import io.refloat.server.ahead.InheritedManifest;
+import io.refloat.server.ahead.ManifestPlace;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.InheritedRun;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A server's rounds of splitting ahead, and what its heirs make of them. */
+class SplitAheadTest {
+  private static final AheadPace EAGER = new AheadPace(1, Duration.ofMillis(100));
+  private static final Duration MANY_ROUNDS = Duration.ofSeconds(10);
+
+  @Test
+  void aRoundWritesOnlyTheRunsThatAreNew() {
+    run(
+        (bed, server, quiet) -> {
+          ShardRecord busy = bed.newShardOn(server);
+          server.put(quiet, "row", "1");
+          awaitNoTail(bed, server);
+          InheritedRun first = runsOf(bed, server, quiet).getFirst();
+
+          server.put(busy, "row", "2");
+          awaitNoTail(bed, server);
+
+          assertThat(runsOf(bed, server, quiet).getFirst().path()).isEqualTo(first.path());
+          assertThat(runsOf(bed, server, busy).getFirst().path()).isNotEqualTo(first.path());
+          assertThat(reportOf(bed, server).getEarlierFilesList()).hasSize(1);
+          assertThat(server.inspect().getUnflushedEdits()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void anIdleServerLetsGoOfFlushedRunsAndThenWritesNothing() {
+    run(
+        (bed, server, shard) -> {
+          server.put(shard, "row", "1");
+          awaitNoTail(bed, server);
+
+          server.obey(shard.flush(1));
+          bed.sleep(MANY_ROUNDS.multipliedBy(3));
+
+          assertThat(reportOf(bed, server).getEarlierFilesList()).isEmpty();
+          assertThat(bed.stored(StorageLayout.AHEAD_FILES)).hasSize(2);
+          assertThatThrownBy(() -> manifestOf(bed, server).runsOf(new Epoch(shard.epoch), 0))
+              .hasMessageContaining("is in no file and no run");
+        });
+  }
+
+  @Test
+  void aManifestWaitsUntilTheFlushThatItCountsOnIsRecorded() {
+    run(
+        (bed, server, shard) -> {
+          server.put(shard, "row", "1");
+          awaitNoTail(bed, server);
+          bed.coordinator.recordsFiles = false;
+
+          server.begin(shard.flush(1));
+          bed.await("it is flushed", () -> server.inspect().getFlushes() == 1);
+          server.put(shard, "row", "2");
+          bed.sleep(MANY_ROUNDS);
+
+          assertThat(runsOf(bed, server, shard).getFirst().outline().after()).isZero();
+          assertThat(server.inspect().getUnsplitBytes()).isPositive();
+          bed.coordinator.recordsFiles = true;
+          awaitNoTail(bed, server);
+          assertThat(runsOf(bed, server, shard).getFirst().outline().after()).isOne();
+        });
+  }
+
+  @Test
+  void aShardThatIsDiscardedWithItsFlushUnrecordedHoldsUpNoOther() {
+    run(
+        (bed, server, shard) -> {
+          ShardRecord dropped = bed.newShardOn(server);
+          bed.coordinator.recordsFiles = false;
+          server.put(dropped, "row", "1");
+          server.begin(dropped.flush(1));
+          bed.await("it is flushed", () -> server.inspect().getFlushes() == 1);
+          server.put(shard, "row", "1");
+          bed.sleep(MANY_ROUNDS);
+
+          server.obey(dropped.discard());
+
+          awaitNoTail(bed, server);
+          assertThat(runsOf(bed, server, shard)).hasSize(1);
+        });
+  }
+
+  @Test
+  void writesGoOnWhileARoundHangsOrFailsAndNoManifestNamesWhatItWrote() {
+    run(
+        (bed, server, shard) -> {
+          var commits = new Gate(Call.COMMIT_FILE, StorageLayout.AHEAD_FILES);
+          server.storage().inject(commits);
+          server.put(shard, "a", "1");
+          bed.await("a round hangs", commits::isHolding);
+          server.put(shard, "b", "1");
+          commits.open();
+          awaitNoTail(bed, server);
+          long recorded = reportOf(bed, server).getManifest().getFile();
+
+          server
+              .storage()
+              .inject(Faults.on(Call.COMMIT_FILE, StorageLayout.AHEAD_FILES, new Fate.LoseReply()));
+          server.put(shard, "c", "1");
+          bed.sleep(MANY_ROUNDS);
+          server.storage().inject(Faults.NONE);
+          awaitNoTail(bed, server);
+
+          assertThat(reportOf(bed, server).getEarlierFilesList()).allMatch(it -> it <= recorded);
+          assertThat(runsOf(bed, server, shard).getLast().outline().through()).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void whenItIsOffTheWholeLogIsLeftUnsplit() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(AheadPace.OFF));
+          server.put(bed.newShardOn(server), "row", "1");
+
+          bed.sleep(Duration.ofMinutes(2));
+
+          assertThat(bed.stored(StorageLayout.AHEAD_FILES)).isEmpty();
+          assertThat(server.inspect().getUnsplitBytes())
+              .isEqualTo(server.inspect().getUnflushedBytes());
+        });
+  }
+
+  private static void run(Testbed.ShardScript script) {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(EAGER));
+          script.run(bed, server, bed.newShardOn(server));
+        });
+  }
+
+  private static void awaitNoTail(Testbed bed, TestServer server) throws InterruptedException {
+    bed.await("the log is split", () -> server.inspect().getUnsplitBytes() == 0);
+  }
+
+  private static List<InheritedRun> runsOf(Testbed bed, TestServer server, ShardRecord shard) {
+    return manifestOf(bed, server).runsOf(new Epoch(shard.epoch), shard.flushedThrough);
+  }
+
+  private static InheritedManifest manifestOf(Testbed bed, TestServer server) {
+    ManifestPlace place = ManifestPlace.decode(reportOf(bed, server).getManifest());
+    return new InheritedManifest(bed.storage, server.incarnation(), place);
+  }
+
+  private static RecordManifestRequest reportOf(Testbed bed, TestServer server) {
+    return requireNonNull(bed.coordinator.manifests.get(server.incarnation()));
+  }
+}
