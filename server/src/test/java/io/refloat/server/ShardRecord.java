@@ -2,6 +2,7 @@ package io.refloat.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.Flush;
@@ -21,6 +22,7 @@ final class ShardRecord {
   final KeyRange range;
   final List<SortedFile> files = new ArrayList<>();
   final List<LogPiece> pieces = new ArrayList<>();
+  final List<Bequest> bequests = new ArrayList<>();
   final List<String> abandoned = new ArrayList<>();
   long epoch;
   long owner;
@@ -55,6 +57,7 @@ final class ShardRecord {
       flushedThrough = Math.max(flushedThrough, change.getFlushedThrough());
       if (change.getPiecesFlushed()) {
         pieces.clear();
+        bequests.clear();
       }
     }
     return true;
@@ -68,6 +71,7 @@ final class ShardRecord {
                 .setRange(range)
                 .addAllFiles(files)
                 .addAllPieces(pieces)
+                .addAllBequests(bequests)
                 .setServeAfterMillis((int) serveAfter.toMillis()))
         .build();
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.Bequest;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.LogPiece;
 import io.refloat.protocol.control.SplitLogRequest;
@@ -164,6 +166,34 @@ final class Testbed {
       }
     }
     return orphans;
+  }
+
+  /** Fences an incarnation and gives each of its shards a bequest. Returns what heirs are told. */
+  DeadLog bequeath(long dead, TestServer... splitters) {
+    for (ShardRecord shard : coordinator.shards.values()) {
+      if (shard.owner == dead) {
+        shard.owner = 0;
+        shard.bequests.add(
+            Bequest.newBuilder()
+                .setDeadIncarnation(dead)
+                .setEpoch(shard.epoch)
+                .setFlushedThrough(shard.flushedThrough)
+                .build());
+      }
+    }
+    var log = DeadLog.newBuilder().setIncarnation(dead);
+    for (FencedLog.Span span : fence(dead).spans()) {
+      log.addTailBuilder()
+          .setFirstEntry(span.first())
+          .setEndEntry(span.end())
+          .setBytes(span.bytes());
+    }
+    for (TestServer splitter : splitters) {
+      log.addSplittersBuilder()
+          .setIncarnation(splitter.incarnation())
+          .setAddress(splitter.server().address().toString());
+    }
+    return log.build();
   }
 
   FencedLog fence(long incarnation) {
