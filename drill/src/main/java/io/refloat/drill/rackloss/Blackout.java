@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * What was seen of one loss.
@@ -30,7 +31,28 @@ record Blackout(
     long faultMicros,
     long probedNanos,
     List<Recovery> recoveries,
-    Usage survivorsSpent) {
+    Usage survivorsSpent,
+    List<Work> survivorsWork) {
+
+  /**
+   * One survivor's part in the recovery, from its own counters.
+   *
+   * @param tailsReadMicros when it last had gathered its edits from a dead log, if ever
+   */
+  record Work(long logBytesSplit, long editsReplayed, long tailsReadMicros) {
+    static List<Work> between(List<InspectReply> before, List<InspectReply> after) {
+      return IntStream.range(0, before.size())
+          .mapToObj(i -> between(before.get(i), after.get(i)))
+          .toList();
+    }
+
+    private static Work between(InspectReply before, InspectReply after) {
+      return new Work(
+          after.getLogBytesSplit() - before.getLogBytesSplit(),
+          after.getEditsReplayed() - before.getEditsReplayed(),
+          after.getTailsReadMicros());
+    }
+  }
 
   /**
    * One shard of a lost server.
@@ -61,6 +83,12 @@ record Blackout(
   /** From the fault until the last recovery had reached a point. */
   Duration untilAll(ToLongFunction<Recovery> reachedMicros) {
     return sinceFault(recoveries.stream().mapToLong(reachedMicros).max().orElseThrow());
+  }
+
+  /** From the fault until every edit had been split: into a file, or to its heir. */
+  Duration untilSplit() {
+    long gathered = survivorsWork.stream().mapToLong(Work::tailsReadMicros).max().orElse(0);
+    return untilAll(recovery -> Math.max(recovery.getSplitMicros(), gathered));
   }
 
   /** From detection until the last of the chosen orphans was back, if there is one. */

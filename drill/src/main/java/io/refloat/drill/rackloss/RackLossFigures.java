@@ -54,6 +54,7 @@ public record RackLossFigures(
     double p99BeforeMs,
     double p99AfterMs,
     Phases phases,
+    Survivors survivors,
     HotShards hotShards,
     WaitTimes.Summary firstReads,
     Costs costs,
@@ -75,7 +76,7 @@ public record RackLossFigures(
     static Phases of(Blackout blackout) {
       Duration detected = blackout.untilDetection();
       Duration fenced = blackout.untilAll(Recovery::getFencedMicros);
-      Duration split = blackout.untilAll(Recovery::getSplitMicros);
+      Duration split = blackout.untilSplit();
       Duration opened = blackout.untilAll(Recovery::getOpenedMicros);
       return new Phases(
           seconds(detected),
@@ -83,6 +84,16 @@ public record RackLossFigures(
           seconds(split.minus(fenced)),
           seconds(opened.minus(split)),
           seconds(blackout.window().length().minus(opened)));
+    }
+  }
+
+  /** Each survivor's share of the work, in ascending order. */
+  public record Survivors(List<Long> logBytesSplit, List<Long> editsReplayed) {
+    static Survivors of(Blackout blackout) {
+      List<Blackout.Work> work = blackout.survivorsWork();
+      return new Survivors(
+          work.stream().map(Blackout.Work::logBytesSplit).sorted().toList(),
+          work.stream().map(Blackout.Work::editsReplayed).sorted().toList());
     }
   }
 
@@ -197,6 +208,7 @@ public record RackLossFigures(
         millis(p99Until(blackout.faultNanos(), report)),
         millis(p99Until(seen.returnNanos(), report)),
         Phases.of(blackout),
+        Survivors.of(blackout),
         HotShards.of(seen.backlog().lostShares(), blackout),
         firstReads.summary(),
         Costs.of(seen.backlog().usage(), blackout.survivorsSpent()),

@@ -79,6 +79,7 @@ final class Strike {
     List<Node> counted =
         survivors().stream().filter(it -> !(killsCoordinator() && it.equals(coordinator))).toList();
     run.step("losing " + lost);
+    List<InspectReply> heirsBefore = inspectServers(counted);
     Usage before = Usage.of(stage, counted);
 
     long faultNanos = stage.load().now();
@@ -94,7 +95,18 @@ final class Strike {
     Usage spent = Usage.of(stage, counted).minus(before);
     fault.get();
     return new Blackout(
-        orphans, victims, faultNanos, faultMicros, probedNanos, ended(victims), spent);
+        orphans,
+        victims,
+        faultNanos,
+        faultMicros,
+        probedNanos,
+        ended(victims),
+        spent,
+        Blackout.Work.between(heirsBefore, inspectServers(counted)));
+  }
+
+  private List<InspectReply> inspectServers(List<Node> nodes) {
+    return nodes.stream().filter(node -> node.role() == Role.SERVER).map(stage::inspect).toList();
   }
 
   private boolean killsCoordinator() {
