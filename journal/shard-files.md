@@ -11,7 +11,7 @@ parallel, and one checkpoint. From cold, one column out of a row's million takes
 
 An index is a block of cells like any other, so there is one builder and one search. Row keys are stored whole and
 LZ4 removes their shared prefixes. That makes cached blocks larger than prefix coding would, but a cell can be read
-where it lies. LZ4 runs as plain Java; the native one was not measured.
+where it lies. LZ4 first ran as plain Java; [with the native one a merge takes far less](shard-runs.md).
 
 ## What a compaction may drop
 

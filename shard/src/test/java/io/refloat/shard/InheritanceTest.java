@@ -141,6 +141,22 @@ class InheritanceTest {
   }
 
   @Test
+  void aRunInheritedByOneSideOfAMergeRevivesNothingOnTheOther() throws InterruptedException {
+    shard.write("a", put("f:a", "kept"));
+    shard.write("z", put("f:a", "deleted"));
+    shard.splitAhead();
+    ShardRecord parent = shard.die();
+    HostedShard upper = cluster.open(parent.from(bytes("m")));
+    upper.write("z", delete("f:a"));
+    upper.compact();
+
+    HostedShard merged = cluster.open(parent.below(bytes("m")).mergeWith(upper.close()));
+
+    assertThat(merged.read("a")).containsExactly("f:a=kept");
+    assertThat(merged.read("z")).isEmpty();
+  }
+
+  @Test
   void aSpillCountsNoVersionsPastATombstoneInARun() throws InterruptedException {
     shard.write("r", putAt("g:a", "deleted", 9));
     HostedShard second = cluster.open(shard.die());
