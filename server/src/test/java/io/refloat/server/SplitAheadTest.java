@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.RecordManifestRequest;
+import io.refloat.protocol.control.Stretch;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.ahead.InheritedManifest;
@@ -127,6 +131,32 @@ class SplitAheadTest {
   }
 
   @Test
+  void runsAndTheirRetryMemoryOutliveTwoDeathsWithNoFlush() {
+    run(
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir", settings -> settings.withAhead(EAGER));
+          TestServer last = bed.server("last");
+          Change increment = bed.changes.increment(shard, "n", 1);
+          Outcome outcome = server.write(increment);
+          awaitNoTail(bed, server);
+          server.storage().inject(new Gate(Call.COMMIT_FILE, StorageLayout.AHEAD_FILES));
+          server.put(shard, "tail", "1");
+
+          DeadLog first = lose(bed, server);
+          heir.command(heir.request(bed.assign(shard, heir).open()).addDeadLogs(first));
+          heir.put(shard, "second", "2");
+          awaitNoTail(bed, heir);
+          DeadLog second = lose(bed, heir);
+          last.command(
+              last.request(bed.assign(shard, last).open()).addDeadLogs(first).addDeadLogs(second));
+
+          assertThat(shard.files).isEmpty();
+          assertThat(last.rowsOf(shard)).containsExactly("n", "second", "tail");
+          assertThat(last.write(increment)).isEqualTo(outcome);
+        });
+  }
+
+  @Test
   void whenItIsOffTheWholeLogIsLeftUnsplit() {
     Testbed.run(
         1,
@@ -148,6 +178,21 @@ class SplitAheadTest {
           TestServer server = bed.server("a", settings -> settings.withAhead(EAGER));
           script.run(bed, server, bed.newShardOn(server));
         });
+  }
+
+  /** Kills a server, and leaves out of its log what its manifest covers. */
+  private static DeadLog lose(Testbed bed, TestServer server) {
+    server.node().kill();
+    var manifest = reportOf(bed, server).getManifest();
+    DeadLog whole = bed.bequeath(server.incarnation());
+    DeadLog.Builder log = whole.toBuilder().clearTail().setManifest(manifest);
+    for (Stretch stretch : whole.getTailList()) {
+      if (stretch.getEndEntry() > manifest.getTailEntry()) {
+        long first = Math.max(stretch.getFirstEntry(), manifest.getTailEntry());
+        log.addTail(stretch.toBuilder().setFirstEntry(first));
+      }
+    }
+    return log.build();
   }
 
   private static void awaitNoTail(Testbed bed, TestServer server) throws InterruptedException {

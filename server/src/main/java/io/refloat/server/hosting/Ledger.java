@@ -22,6 +22,7 @@ public final class Ledger {
   private final List<Wait> waits = new ArrayList<>();
   private long pieceBytes;
   private long pieceEdits;
+  private long inheritedRunBytes;
   private Watermark written;
   private Watermark recorded;
 
@@ -84,8 +85,9 @@ public final class Ledger {
     return waits.stream().anyMatch(wait -> !written.covers(wait.goal()));
   }
 
-  /** Counts what its bequests turned out to hold, as so many more pieces. */
-  synchronized void inherited(long bytes, long edits) {
+  /** Counts what its bequests turned out to hold, as so many more pieces, and runs beside them. */
+  synchronized void inherited(long bytes, long edits, long runBytes) {
+    inheritedRunBytes = runBytes;
     pieceBytes += bytes;
     pieceEdits += edits;
   }
@@ -141,7 +143,7 @@ public final class Ledger {
 
   private long bytesAfter(Watermark mark) {
     Backlog.Tail tail = backlog.after(mark.counter());
-    return (tail == null ? 0 : tail.bytes()) + (mark.pieces() ? 0 : pieceBytes);
+    return (tail == null ? 0 : tail.bytes()) + (mark.pieces() ? 0 : pieceBytes + inheritedRunBytes);
   }
 
   private static Watermark watermarkOf(FileChange change) {

@@ -64,7 +64,7 @@ public final class Opener {
       fail(shard, e);
       return;
     }
-    shard.ledger().inherited(share.bytes(), share.edits());
+    shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
     Semaphore turns = shard.ledger().pieceBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
     turns.acquire();
     gathered.letGo(bequests);

@@ -18,7 +18,15 @@ public final class Inheritances {
    * @param bytes of log that it must replay
    * @param edits in those bytes
    */
-  public record Share(List<Inheritance> inheritances, long bytes, long edits) {}
+  public record Share(List<Inheritance> inheritances, long bytes, long edits) {
+    /** The size of the runs, which are read where they lie and not replayed. */
+    public long runBytes() {
+      return inheritances.stream()
+          .flatMap(inheritance -> inheritance.runs().stream())
+          .mapToLong(run -> run.outline().bytes())
+          .sum();
+    }
+  }
 
   Inheritances(Map<Long, Gathering> byDeadServer) {
     this.byDeadServer = byDeadServer;
