@@ -45,6 +45,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Recovery as a whole
 
 - [The baseline](recovery-baseline.md)
+- [Straight to the heirs (design B)](recovery-heirs.md)
 - [Splitting the log ahead of the death (design C)](recovery-splitting-ahead.md)
 - [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
 
