@@ -56,6 +56,7 @@ final class Mischief {
   private final Temptation temptation;
   private int faults;
   private int ambushesLeft;
+  private int recoveryAmbushesLeft;
   private boolean over;
 
   Mischief(SimulatedStore store, Knobs knobs, Temptation temptation) {
@@ -68,6 +69,7 @@ final class Mischief {
     Kind certain = oneOf(List.of(Kind.values()));
     kinds = Stream.of(Kind.values()).filter(it -> it == certain || random.nextBoolean()).toList();
     ambushesLeft = oneOf(List.of(0, 2, 4));
+    recoveryAmbushesLeft = oneOf(List.of(0, 1, 3));
   }
 
   /** Strikes for {@code length}, heals everything, and returns the number of faults. */
@@ -106,6 +108,21 @@ final class Mischief {
     } else {
       driver.after(Duration.ofNanos(random.nextLong(4 * knobs.storageLatency().toNanos())), spring);
     }
+  }
+
+  /** Strikes an heir or a splitter while the edits of a dead log are on their way between them. */
+  void ambushRecovery(List<String> hosts) {
+    if (over || recoveryAmbushesLeft == 0 || random.nextInt(3) > 0) {
+      return;
+    }
+    recoveryAmbushesLeft--;
+    String host = oneOf(hosts);
+    var victims = store.servers.stream().filter(server -> server.host.equals(host)).toList();
+    Kind kind = oneOf(List.of(Kind.KILL, Kind.PAUSE, Kind.LOSE_POWER));
+    Duration lasting = knobs.silenceLimit().plusMillis(random.nextInt(1_500));
+    driver.after(
+        Duration.ofNanos(random.nextLong(4 * knobs.storageLatency().toNanos())),
+        () -> unlessOver(() -> inflict(kind, victims, lasting)));
   }
 
   private void inflict(Kind kind, List<? extends Member<?>> victims, Duration lasting) {

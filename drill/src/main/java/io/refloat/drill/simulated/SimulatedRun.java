@@ -103,6 +103,7 @@ public final class SimulatedRun {
       long from = load.now();
       var mischief = new Mischief(store, knobs, new Temptation(load, driver));
       store.wiretap.onClose(plan.table(), mischief::ambush);
+      store.wiretap.onInheritance(mischief::ambushRecovery);
       int faults = mischief.run(FAULTS_FOR);
       load.excuseOutages(new Window(from, load.now()));
       awaitStatus("every server and shard is back after healing", this::serves);

@@ -15,9 +15,11 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Overhears what coordinators order servers to do, just before it is sent. */
 final class Wiretap {
@@ -26,6 +28,7 @@ final class Wiretap {
   private final Set<Long> recoveredFromRuns = new HashSet<>();
   private String table = "";
   private Consumer<String> listener = _ -> {};
+  private Consumer<List<String>> recoveryListener = _ -> {};
 
   Wiretap(SharedStorage storage) {
     this.storage = storage;
@@ -40,6 +43,11 @@ final class Wiretap {
   void onClose(String table, Consumer<String> listener) {
     this.table = table;
     this.listener = listener;
+  }
+
+  /** Tells {@code listener} the hosts of the heir and the splitters in each order to inherit. */
+  void onInheritance(Consumer<List<String>> listener) {
+    recoveryListener = listener;
   }
 
   Network on(Network network) {
@@ -82,6 +90,13 @@ final class Wiretap {
   }
 
   private void overhear(Address to, CommandRequest order) {
+    if (order.getDeadLogsCount() > 0) {
+      Stream<String> splitters =
+          order.getDeadLogsList().stream()
+              .flatMap(log -> log.getSplittersList().stream())
+              .map(splitter -> Address.parse(splitter.getAddress()).host());
+      recoveryListener.accept(Stream.concat(Stream.of(to.host()), splitters).toList());
+    }
     for (DeadLog log : order.getDeadLogsList()) {
       if (log.hasManifest() && needsRuns(order, log)) {
         recoveredFromRuns.add(log.getIncarnation());
