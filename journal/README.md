@@ -41,6 +41,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Runs: a shard's half of splitting ahead](shard-runs.md)
 - [A shard's write path: nothing visible before it is durable, yet no waiting on a hot row](shard-write-path.md)
 - [The client: whose timeout is the blackout, and how far back a shard remembers](client-retries.md)
+- [Why `twentieth` did not carry its load](client-carrying-the-load.md)
 
 ## Recovery as a whole
 

@@ -17,7 +17,8 @@ millions of refusals a second, aimed at the servers that are trying to replay.
 
 A request that finds fewer than two calls in flight to its server leaves at once, and the others leave together when
 a call returns. A fixed linger would add its length to every lone request. One slow call could hold up the rest, so
-after 10 ms, or with a full batch, more calls may start.
+after 10 ms, or with a full batch, more calls may start. Busy lanes were
+[later paced](client-carrying-the-load.md).
 
 ## How a shard knows what it has forgotten
 

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Carries requests and their replies. Any request may be lost, delayed past its timeout, delivered
- * twice or overtaken, so every handler is idempotent. There are no streams: following a change is a
- * call that the other side holds until it has news.
+ * twice or overtaken, so every handler is idempotent. Callers see no streams: following a change is
+ * a call that the other side holds until it has news.
  */
 public interface Network extends AutoCloseable {
   /**
