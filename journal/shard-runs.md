@@ -55,6 +55,11 @@ seldom. Differing limits keep shards from all merging in one round. We had hoped
 and none of these rules comes near: ten runs and two writes last for 65 seals, and 2 GB is 256. Runs of 16 MB are left
 alone, which bounds a merge but gives a shard with most of a log one more run for every 16 MB or more.
 
+The arithmetic flatters. In one run of `./refloat drill steady` at `2385319`, the disks took 13.3 bytes for each client
+byte, against 4.4 before splitting ahead. We have not traced that. One suspect is left out of the table: `RunKeeper`
+seals a busy shard up to ten times between two rounds, and each of those seals brings the next merge of runs that are
+already written nearer.
+
 ## What each stage costs
 
     ./dev mvn -pl shard -am package -Dtest=RunsBenchmark \

@@ -19,13 +19,11 @@ import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.Mutation;
-import io.refloat.storage.memory.Faults;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -161,17 +159,7 @@ class CompactionTest {
     for (int i = 0; i < 4; i++) {
       flush("r", put("f:" + i, "v"));
     }
-    var firstRead = new AtomicBoolean(true);
-    var resume = new CountDownLatch(1);
-    cluster
-        .storage()
-        .inject(
-            (_, _) -> {
-              if (firstRead.getAndSet(false)) {
-                resume.await();
-              }
-              return Faults.Fate.PROMPT;
-            });
+    CountDownLatch resume = cluster.holdNextCall();
     var read = new Background<>(() -> shard.read("r"));
     read.awaitBlocked();
 

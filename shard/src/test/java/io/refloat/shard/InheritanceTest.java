@@ -23,7 +23,6 @@ import io.refloat.shard.model.Selection;
 import io.refloat.storage.memory.Faults;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -190,17 +189,7 @@ class InheritanceTest {
   @Test
   void runsAreNotReportedFlushedWhileAReadUsesThem() throws Exception {
     HostedShard heir = cluster.open(dieWithRuns());
-    var firstRead = new AtomicBoolean(true);
-    var resume = new CountDownLatch(1);
-    cluster
-        .storage()
-        .inject(
-            (_, _) -> {
-              if (firstRead.getAndSet(false)) {
-                resume.await();
-              }
-              return Faults.Fate.PROMPT;
-            });
+    CountDownLatch resume = cluster.holdNextCall();
     var read = new Background<>(() -> heir.read("row 1"));
     read.awaitBlocked();
 
