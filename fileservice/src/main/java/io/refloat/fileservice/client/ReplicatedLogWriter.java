@@ -41,6 +41,9 @@ final class ReplicatedLogWriter implements LogWriter {
   private static final Duration SILENCE_ALLOWED = Duration.ofSeconds(3);
   private static final Duration TICK = Duration.ofMillis(10);
 
+  /** Followers' news rides on the next batch. Sent alone, it costs about as much as an append. */
+  private static final Duration ANNOUNCE_AFTER = Duration.ofMillis(50);
+
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Names names;
@@ -177,7 +180,7 @@ final class ReplicatedLogWriter implements LogWriter {
       queue.acknowledge(streams.stored().end());
       progressAtNanos = environment.nanos();
     } else if (streams.hasNewsForFollowers()
-        && environment.nanos() - progressAtNanos > TICK.toNanos() / 2) {
+        && environment.nanos() - progressAtNanos > ANNOUNCE_AFTER.toNanos()) {
       streams.announce();
     }
   }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,29 @@ class LogWriterFaultsTest extends FaultScenario {
     service.holders(current(service)).getFirst().disk().hang();
     append(writer, 10, 20);
     assertFencesAt(service.connect(), 20);
+  }
+
+  /** On a busy machine a stutter may outlast the usual allowance, so this can only pass sooner. */
+  @Test
+  void aWriterLeavesACopyThatOnlyStuttersAndLosesNothing() throws Exception {
+    LocalFileService service = start(4, 1);
+    LogWriter writer = service.connect().createLog(PATH);
+    append(writer, 0, 1);
+    Segment first = current(service);
+    LocalNode stuttering = service.holders(first).getFirst();
+    var appended = new AtomicInteger(1);
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              stuttering.disk().hang();
+              CompletableFuture<Long> append = writer.append(entry(appended.getAndIncrement()));
+              Thread.sleep(Haste.LAG_ALLOWED.multipliedBy(3));
+              stuttering.disk().heal();
+              append.join();
+              return !service.lookUp(PATH).getLog().getSegmentsList().contains(first);
+            });
+    assertFencesAt(service.connect(), appended.get());
   }
 
   @Test
