@@ -14,6 +14,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [One format for logs and files, checked by length alone](storage-segment-format.md)
 - [Model checking the fence](storage-spin-models.md)
 - [Leaving a slow copy](storage-leaving-a-slow-copy.md)
+- [What an append and a read cost](storage-costs.md)
+- [Reading and fencing beside a rack that has just gone silent](storage-silent-rack.md)
 - [A catalog member whose disk has gone back in time](catalog-old-disks.md)
 - [How the catalog uses Apache Ratis](catalog-ratis.md)
 - [Repair](catalog-repair.md)

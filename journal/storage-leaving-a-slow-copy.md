@@ -32,7 +32,7 @@ Three first ideas were wrong, and were caught on paper:
 
 We first meant a follower to ask all copies and take the shortest, which needs nothing from the writer. That is wrong
 here: a writer that leaves a segment seals it at what it had *acknowledged*, and may die before it sends the rest again.
-So only the writer's word counts. It rides on the next batch, or is sent alone after about 10 ms. The price: the last
+So only the writer's word counts. It rides on the next batch, or is sent alone after about 50 ms. The price: the last
 few entries of a writer that dies are seen only after the fence.
 
 ## Sealing without a witness
