@@ -9,6 +9,7 @@ import io.refloat.environment.Environment;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
+import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
@@ -111,7 +112,7 @@ class WorkloadTest {
           try {
             return truth.call();
           } catch (StorageException taken) {
-            return true;
+            return Locator.NONE;
           }
         },
         "both committed");
