@@ -39,3 +39,32 @@ Every edit before the tail must be in a listed run or in a *recorded* flush.
   and its files last as long as that server's log.
 
 One quiet shard's run keeps a whole shared file. That is bounded, since a shard that holds on to old log is flushed.
+
+## Checks
+
+The simulation draws the pace by seed, from a round every 30 ms to none, and chaos has a low threshold too.
+`./refloat drill simulation --seed 1 --seeds 20` had no violation, and 60 recoveries that needed runs. Three planted
+bugs (`./dev plant NAME`) were each caught:
+
+| bug | first seed to fail | what showed it |
+|---|---|---|
+| `manifest-before-record` | 25 | not every server and shard came back after healing |
+| `tail-noted-after-seal` | 9 | the same |
+| `manifest-of-the-dead` | 82 | invariant: a manifest kept without its log |
+
+## First figures
+
+`./refloat drill rack-loss --shape small --fault kill --observe 4s --log-mb N`, one run each, with no violation. **The
+machine was busy with other work**, so they cannot be compared with each other or with the targets. Times are in seconds.
+
+| commit, seed | load average | log a server | unflushed, unsplit (MB) | from detection | fence | split | open | client | disk bytes per client byte |
+|---|---|---|---|---|---|---|---|---|---|
+| `3b9ab2f`, 1768078149 | 194 | 256 MB | 823, 3.3 | 2.15 | 0.22 | 0 | 1.27 | 0.66 | 11.6 |
+| `96fb7c4`, 1596536542 | 45 | 32 MB | 109, 2.4 | 0.66 | 0.09 | 0.12 | 0.28 | 0.17 | 7.1 |
+
+The tail is as short as planned, whatever the log. **The budget of 0.35 s is not met**, and no profile has been taken.
+
+**A wrong guess:** we expected each edit to be written about twice more. `drill steady` had 4.4 bytes on disk for each
+client byte before, and 13.3 with splitting ahead. A round writes every merged run again, on three copies, and we
+suspect that most of the cost is there. Not tried yet: keep listing the runs that a merged one replaced, until the
+manifest has too many for the shard.
