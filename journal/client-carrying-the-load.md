@@ -71,4 +71,6 @@ to 62: 459,967 batched rows a second (the target is 650,000) and 16,730 single w
 commit also has other changes to the shard and to storage, and splits ahead, which wrote 13.3 bytes for each of the client's.
 In the busiest server, handling requests was 21% of the samples, the JIT compiler 23%, and making runs and files 13%.
 
-What these changes cost a lone writer has not been measured: our one attempt ran with debug logging on, and says nothing.
+A lone writer seems to have lost nothing. One thread called `Table.write` on a fresh `./refloat cluster up`, in a throwaway loop of
+four rounds of 2,000, at load averages of 25 to 45. In the last round, p50 and p99 were 1.13 and 1.77 ms, then 1.13 and 1.87,
+at `700c479`; and 1.06 and 1.81, then 1.10 and 1.80, at `2385319`. (A first attempt had debug logging on, and was thrown away.)
