@@ -2,11 +2,15 @@ package io.refloat.localcluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The machine that a cluster's nodes share, and each node's part of it. */
 public record Machine(int cores, long memoryMib) {
+  /** Enough that a recovery need not wait for the heap to grow. */
+  private static final long LARGEST_FIRST_HEAP_MIB = 256;
+
   /** This machine, or the container's part of it. */
   public static Machine current() {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -19,18 +23,24 @@ public record Machine(int cores, long memoryMib) {
    */
   List<String> jvmOptions(Role role, ClusterShape shape) {
     int alike = shape.count(role);
-    int processors = Math.min(cores, Math.clamp(2L * cores / alike, 4, 8));
-    return List.of(
-        "-XX:ActiveProcessorCount=" + processors,
-        "-XX:TieredStopAtLevel=" + (isCrowdedBy(shape) ? 1 : 4),
-        "-XX:+UseG1GC",
-        "-XX:MaxGCPauseMillis=50",
-        "-Xmx" + heapMib(role, alike) + "m");
-  }
-
-  /** Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once. */
-  private boolean isCrowdedBy(ClusterShape shape) {
-    return Stream.of(Role.values()).mapToInt(shape::count).sum() > cores;
+    int nodes = Stream.of(Role.values()).mapToInt(shape::count).sum();
+    // Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once.
+    boolean crowded = nodes > cores;
+    int processors = Math.min(cores, crowded ? 2 : Math.clamp(2L * cores / alike, 4, 8));
+    long heapMib = heapMib(role, alike);
+    var options = new ArrayList<String>();
+    options.add("-XX:ActiveProcessorCount=" + processors);
+    options.add("-Dio.netty.eventLoopThreads=" + Math.clamp(cores / nodes, 1, processors));
+    options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
+    options.add("-XX:+UseG1GC");
+    options.add("-XX:MaxGCPauseMillis=50");
+    options.add("-Xms" + Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB) + "m");
+    options.add("-Xmx" + heapMib + "m");
+    // Elsewhere the JVM does not know this option, and would refuse to start.
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
   }
 
   /** Upper limits. In all they come to under two thirds of the memory, where that is enough. */
