@@ -12,7 +12,8 @@ nothing stops it from reading. The design's answer is that a successful append g
   is under way. A timer at half of 200 ms would have each idle server sync three disks ten times a second (reasoned, not
   built). An idle server still appends once a second, so that it and the coordinator learn when it cannot.
 
-200 ms is the default because every recovery waits it out. A new owner loads during that wait, so it is free whenever
+The default was 200 ms, and [is now 50](recovery-around-the-edges.md), because every recovery waits it out.
+A new owner loads during that wait, so it is free whenever
 splitting and replay take longer. The server trusts the monotonic clock to run while it is paused; on a machine where it
 may not (a suspended virtual machine), use `--lease-ms 0`.
 
