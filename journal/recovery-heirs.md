@@ -47,3 +47,13 @@ We expected B to be several times quicker, and it is not. None of this has been 
   knows its share, and that may start flushes of its own shards.
 - The heirs' loads are uneven. The three deaths were declared one by one, so the first log probably took too many heirs.
 - Splitters read 864 MB, so about 5% was read twice.
+
+## At `twentieth`: a miss
+
+`./refloat drill rack-loss --seed 1 --shape twentieth --unsplit`, at `17e380a`, one run, load average 20 to 45: 4.5 GB and
+40 million edits under 100,000 writes a second, with no violation. The blackout was **10.9 s from detection, against a
+target of 5**: fence 0.4, split 5.8, open 1.8, client 2.8. Bystanders' p99 was 4.6 s. A was not run at this commit.
+
+The work was shared as meant. Each of the 28 survivors split 145 to 171 MB and replayed 1.25 to 1.50 million edits, and
+nothing was read twice. But the survivors used 348 CPU-seconds, live load included, which is most of the machine, and
+5.6 GB reached the disks.
