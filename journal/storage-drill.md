@@ -55,3 +55,11 @@ stalled a writer for 116-124 ms ([benchmarks](../docs/benchmarks.md)).
 | `--seed 610983926` again, to see where the time went: it was slow throughout, not stuck | 180 | 0 | 383,599 | 23 | 1,062 ms | 1,503 ms |
 
 That the small shape passed before repair existed shows its limit: with so few bad disks it does not test repair.
+
+## A violation that was the checker's
+
+`WorkloadTest` once reported a deleted log that was listed again. The contract lets a call that failed with `UNAVAILABLE`
+take effect later, and a fence of a free name leaves an empty log; the test's storage lands such calls up to 3 s late. The
+checker allowed for that only where a file had no winner. It now does for every name on which a creation, fence or commit
+went unanswered, and for no other. What is found there just after a deletion must still be new: an empty log, or another
+author's bytes. The store is not misled by such a log: it never uses a name twice, and its sweep removes strays.

@@ -1,8 +1,11 @@
 package io.refloat.drill.storage.workload;
 
+import io.refloat.storage.FileReader;
+import io.refloat.storage.LogReader;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +71,21 @@ record Auditor(Session session) {
                       case CommittedFile file -> storage.openFile(file.path());
                       case WrittenLog log -> log.peek(storage);
                     });
-    BrokenPromise.unless(found.isEmpty(), "it can be opened after it was deleted");
+    BrokenPromise.unless(
+        found.isEmpty()
+            || (session.ledger().isInDoubt(stored.path()) && isNew(found.get(), stored)),
+        "it can be opened after it was deleted");
+  }
+
+  /** Whether it is what a late call would have made: an empty log, or another author's file. */
+  private boolean isNew(Object found, Stored deleted) throws InterruptedException {
+    return switch (deleted) {
+      case WrittenLog _ -> !(found instanceof LogReader.Entries);
+      case CommittedFile file -> {
+        var reader = (FileReader) found;
+        ByteBuffer bytes = session.patience().insist(() -> reader.read(0, (int) reader.length()));
+        yield !bytes.equals(ByteBuffer.wrap(Contents.file(file.path(), file.author())));
+      }
+    };
   }
 }

@@ -35,14 +35,15 @@ final class FileRace {
       writer.join();
     }
     BrokenPromise.unless(winners.size() <= 1, "two writers both committed it");
+    if (someoneUnanswered) {
+      session.ledger().doubt(path);
+    }
     if (!winners.isEmpty()) {
       var file = new CommittedFile(session.patience(), path, winners.getFirst());
       file.verify(session.anyClient(random), random);
       session.ledger().countAcknowledged();
       session.ledger().keep(file);
-    } else if (someoneUnanswered) {
-      session.ledger().doubt(path);
-    } else {
+    } else if (!someoneUnanswered) {
       BrokenPromise.unless(!someoneLost, "its name was said to be taken, but nobody took it");
     }
   }

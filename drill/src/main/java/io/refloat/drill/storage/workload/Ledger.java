@@ -20,9 +20,13 @@ final class Ledger {
     kept.add(stored);
   }
 
-  /** A call that would have made this name had no answer, so it may be there or not. */
+  /** A call that would make this name had no answer. It may take effect even after a deletion. */
   synchronized void doubt(StoragePath path) {
     uncertain.add(path);
+  }
+
+  synchronized boolean isInDoubt(StoragePath path) {
+    return uncertain.contains(path);
   }
 
   /** Takes one out, so that its taker alone may check or delete it. */

@@ -101,7 +101,7 @@ final class LogLife {
     session.ledger().keep(log);
     SharedStorage late = session.anyClient(random);
     Optional<LogWriter> writer =
-        session.patience().insistUnless(Reason.ALREADY_EXISTS, () -> late.createLog(log.path()));
+        session.patience().insistUnless(Reason.ALREADY_EXISTS, () -> log.making(late::createLog));
     writer.ifPresent(LogWriter::close);
     BrokenPromise.unless(writer.isEmpty(), "it was created after it had been fenced");
   }
@@ -109,7 +109,7 @@ final class LogLife {
   /** With no answer the log may exist, with a writer that nobody has. It must be empty then. */
   private Optional<LogWriter> create(SharedStorage storage) throws InterruptedException {
     try {
-      return Optional.of(storage.createLog(log.path()));
+      return Optional.of(log.making(storage::createLog));
     } catch (StorageException e) {
       if (e.reason() != Reason.UNAVAILABLE) {
         throw e;

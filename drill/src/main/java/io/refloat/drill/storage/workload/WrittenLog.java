@@ -3,9 +3,11 @@ package io.refloat.drill.storage.workload;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A log that was created, and may be live, abandoned or fenced. */
@@ -29,12 +31,24 @@ record WrittenLog(Session session, LogHistory history) implements Stored {
     boolean live = !history.isCutOff();
     history.fencing();
     long start = System.nanoTime();
-    FencedLog result = session.patience().insist(() -> storage.fenceLog(path()));
+    FencedLog result = session.patience().insist(() -> making(storage::fenceLog));
     if (live) {
       session.stopwatch().fence(start, System.nanoTime());
     }
     history.fenced(result);
     return result;
+  }
+
+  /** Makes a call that would leave an empty log under this name, were the name free. */
+  <T> T making(Function<StoragePath, T> call) {
+    try {
+      return call.apply(path());
+    } catch (StorageException e) {
+      if (e.reason() == StorageException.Reason.UNAVAILABLE) {
+        session.ledger().doubt(path());
+      }
+      throw e;
+    }
   }
 
   /** Follows the log from entry {@code from} until it is fenced and all read. */

@@ -53,6 +53,30 @@ class WorkloadTest {
   }
 
   @Test
+  void aNameThatAnUnansweredFenceBringsBackIsNoLie() throws InterruptedException {
+    var unanswered = ConcurrentHashMap.<String>newKeySet();
+    Faults firstFenceFails =
+        (call, name) ->
+            call == Faults.Call.FENCE && unanswered.add(name)
+                ? new Faults.Fate.Refuse()
+                : Faults.Fate.PROMPT;
+    Supplier<SharedStorage> clients =
+        () -> {
+          MemoryStorage client = honest.connect(environment);
+          client.inject(firstFenceFails);
+          return client;
+        };
+    try (Workload workload = start(clients)) {
+      await().atMost(LONG).until(() -> workload.acknowledgedWrites() > 3_000);
+      workload.finish();
+      unanswered.forEach(name -> honest.fenceLog(new StoragePath(name)));
+
+      workload.verifyEverything(new SplittableRandom(2));
+      assertThat(violations.list()).isEmpty();
+    }
+  }
+
+  @Test
   void aFenceThatLosesAcknowledgedEntriesIsCaught() {
     expectCaught(
         "fenceLog",
