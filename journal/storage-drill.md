@@ -63,3 +63,5 @@ take effect later, and a fence of a free name leaves an empty log; the test's st
 checker allowed for that only where a file had no winner. It now does for every name on which a creation, fence or commit
 went unanswered, and for no other. What is found there just after a deletion must still be new: an empty log, or another
 author's bytes. The store is not misled by such a log: it never uses a name twice, and its sweep removes strays.
+An independent review found that this excused too much: such a name could come back later with its old contents, which
+the listing used to catch. The final check now looks again at what each of those deleted names holds.

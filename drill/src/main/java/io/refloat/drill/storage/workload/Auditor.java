@@ -1,7 +1,6 @@
 package io.refloat.drill.storage.workload;
 
 import io.refloat.storage.FileReader;
-import io.refloat.storage.LogReader;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
@@ -42,6 +41,7 @@ record Auditor(Session session) {
           stored.verify(session.anyClient(random), random);
           if (session.ledger().size() >= MOST_KEPT || random.nextInt(20) == 0) {
             delete(session, session.anyClient(random), stored.path());
+            session.ledger().deleted(stored);
             verifyGone(session.anyClient(random), stored);
           } else {
             session.ledger().keep(stored);
@@ -58,6 +58,9 @@ record Auditor(Session session) {
       listed.addAll(page);
     } while (!page.isEmpty());
     session.ledger().verifyListing(listed);
+    for (Stored stored : session.ledger().deletedInDoubt()) {
+      verifyGone(storage, stored);
+    }
   }
 
   private void verifyGone(SharedStorage storage, Stored stored) throws InterruptedException {
@@ -72,20 +75,27 @@ record Auditor(Session session) {
                       case WrittenLog log -> log.peek(storage);
                     });
     BrokenPromise.unless(
-        found.isEmpty()
-            || (session.ledger().isInDoubt(stored.path()) && isNew(found.get(), stored)),
+        found.isEmpty() || (session.ledger().isInDoubt(stored.path()) && isNew(storage, stored)),
         "it can be opened after it was deleted");
   }
 
-  /** Whether it is what a late call would have made: an empty log, or another author's file. */
-  private boolean isNew(Object found, Stored deleted) throws InterruptedException {
+  /** Whether it is what a late call would have made: an empty log, or the rival's file. */
+  private boolean isNew(SharedStorage storage, Stored deleted) throws InterruptedException {
+    Patience patience = session.patience();
     return switch (deleted) {
-      case WrittenLog _ -> !(found instanceof LogReader.Entries);
+      case WrittenLog log -> patience.insist(() -> storage.fenceLog(log.path())).end() == 0;
       case CommittedFile file -> {
-        var reader = (FileReader) found;
-        ByteBuffer bytes = session.patience().insist(() -> reader.read(0, (int) reader.length()));
-        yield !bytes.equals(ByteBuffer.wrap(Contents.file(file.path(), file.author())));
+        var rivals = ByteBuffer.wrap(Contents.file(file.path(), FileRace.rivalOf(file.author())));
+        // A late deletion may have removed it again.
+        yield patience
+            .insistUnless(Reason.NOT_FOUND, () -> readAll(storage.openFile(file.path())))
+            .map(rivals::equals)
+            .orElse(true);
       }
     };
+  }
+
+  private static ByteBuffer readAll(FileReader file) {
+    return file.read(0, Math.toIntExact(file.length()));
   }
 }

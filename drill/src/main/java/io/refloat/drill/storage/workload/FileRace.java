@@ -24,6 +24,11 @@ final class FileRace {
     this.path = path;
   }
 
+  /** A race has at most two authors, 0 and 1. */
+  static int rivalOf(int author) {
+    return 1 - author;
+  }
+
   void run(SplittableRandom random) throws InterruptedException {
     var writers = new ArrayList<Thread>();
     for (int authors = random.nextInt(1, 3); writers.size() < authors; ) {

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 final class Ledger {
   private final List<Stored> kept = new ArrayList<>();
   private final Set<StoragePath> uncertain = new HashSet<>();
+  private final List<Stored> deletedInDoubt = new ArrayList<>();
   private final LongAdder acknowledged = new LongAdder();
 
   synchronized void keep(Stored stored) {
@@ -27,6 +28,17 @@ final class Ledger {
 
   synchronized boolean isInDoubt(StoragePath path) {
     return uncertain.contains(path);
+  }
+
+  synchronized void deleted(Stored stored) {
+    if (isInDoubt(stored.path())) {
+      deletedInDoubt.add(stored);
+    }
+  }
+
+  /** Their names may come back, so a listing cannot show whether their contents have too. */
+  synchronized List<Stored> deletedInDoubt() {
+    return List.copyOf(deletedInDoubt);
   }
 
   /** Takes one out, so that its taker alone may check or delete it. */

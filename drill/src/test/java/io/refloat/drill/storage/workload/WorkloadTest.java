@@ -53,13 +53,18 @@ class WorkloadTest {
   }
 
   @Test
-  void aNameThatAnUnansweredFenceBringsBackIsNoLie() throws InterruptedException {
+  void aNameThatAnUnansweredFenceBringsBackIsNoLieUnlessItHasEntries() throws InterruptedException {
     var unanswered = ConcurrentHashMap.<String>newKeySet();
+    var deleted = ConcurrentHashMap.<StoragePath>newKeySet();
     Faults firstFenceFails =
-        (call, name) ->
-            call == Faults.Call.FENCE && unanswered.add(name)
-                ? new Faults.Fate.Refuse()
-                : Faults.Fate.PROMPT;
+        (call, name) -> {
+          if (call == Faults.Call.DELETE && unanswered.contains(name)) {
+            deleted.add(new StoragePath(name));
+          }
+          return call == Faults.Call.FENCE && unanswered.add(name)
+              ? new Faults.Fate.Refuse()
+              : Faults.Fate.PROMPT;
+        };
     Supplier<SharedStorage> clients =
         () -> {
           MemoryStorage client = honest.connect(environment);
@@ -68,11 +73,20 @@ class WorkloadTest {
         };
     try (Workload workload = start(clients)) {
       await().atMost(LONG).until(() -> workload.acknowledgedWrites() > 3_000);
+      await().atMost(LONG).until(() -> !deleted.isEmpty());
       workload.finish();
       unanswered.forEach(name -> honest.fenceLog(new StoragePath(name)));
 
       workload.verifyEverything(new SplittableRandom(2));
       assertThat(violations.list()).isEmpty();
+
+      StoragePath revived = deleted.iterator().next();
+      honest.delete(revived);
+      try (LogWriter writer = honest.createLog(revived)) {
+        writer.append(Contents.entry(revived, 0)).join();
+      }
+      workload.verifyEverything(new SplittableRandom(2));
+      assertThat(violations.list()).singleElement().asString().contains("after it was deleted");
     }
   }
 
