@@ -50,3 +50,8 @@ Each rate is tried once, so a hiccup lowers the result: look at `steps`.
 Live traffic gives one shard about eight requests a second at `small`, too few to see 100 ms. So a write and a read on
 each half are kept always under way, and the pause is the longest gap between two answers. That overstates it by an
 ordinary request, which `idle` shows.
+
+## Lengths that changed
+
+`rack-loss` now warms up for 4 s at `tiny` (it was 3), and watches the aftermath for 4 s there (3) and 15 s otherwise (10).
+Its limit of 60 s is unchanged. `steady` warms up twice as long as before, which may flatter it beside older figures.

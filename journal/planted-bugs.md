@@ -97,3 +97,9 @@ So use few, long processes. By extrapolation, this takes 16 cores about 7 minute
 
     seq 0 625 9999 | REFLOAT_JAVA_OPTS='-XX:+UseSerialGC -Xms512m -Xmx1g' \
       xargs -P 16 -I{} ./refloat drill simulation --seed {} --seeds 625
+
+## Checks that were changed
+
+`9abcc8e` raised nineteen patches' checks from 20 seeds to 300, stopping at the first failure; six of those bugs first fail
+at seed 20 or later. It also moved the check of `ack-before-sync` from `drill storage` to `drill chaos`. We have no record
+of whether the storage drill catches that bug. An independent review found that no bug was removed or made cruder.
