@@ -1,8 +1,10 @@
 package io.refloat.drill.storage.workload;
 
+import io.refloat.storage.FileReader;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +41,7 @@ record Auditor(Session session) {
           stored.verify(session.anyClient(random), random);
           if (session.ledger().size() >= MOST_KEPT || random.nextInt(20) == 0) {
             delete(session, session.anyClient(random), stored.path());
+            session.ledger().deleted(stored);
             verifyGone(session.anyClient(random), stored);
           } else {
             session.ledger().keep(stored);
@@ -55,6 +58,9 @@ record Auditor(Session session) {
       listed.addAll(page);
     } while (!page.isEmpty());
     session.ledger().verifyListing(listed);
+    for (Stored stored : session.ledger().deletedInDoubt()) {
+      verifyGone(storage, stored);
+    }
   }
 
   private void verifyGone(SharedStorage storage, Stored stored) throws InterruptedException {
@@ -68,6 +74,28 @@ record Auditor(Session session) {
                       case CommittedFile file -> storage.openFile(file.path());
                       case WrittenLog log -> log.peek(storage);
                     });
-    BrokenPromise.unless(found.isEmpty(), "it can be opened after it was deleted");
+    BrokenPromise.unless(
+        found.isEmpty() || (session.ledger().isInDoubt(stored.path()) && isNew(storage, stored)),
+        "it can be opened after it was deleted");
+  }
+
+  /** Whether it is what a late call would have made: an empty log, or the rival's file. */
+  private boolean isNew(SharedStorage storage, Stored deleted) throws InterruptedException {
+    Patience patience = session.patience();
+    return switch (deleted) {
+      case WrittenLog log -> patience.insist(() -> storage.fenceLog(log.path())).end() == 0;
+      case CommittedFile file -> {
+        var rivals = ByteBuffer.wrap(Contents.file(file.path(), FileRace.rivalOf(file.author())));
+        // A late deletion may have removed it again.
+        yield patience
+            .insistUnless(Reason.NOT_FOUND, () -> readAll(storage.openFile(file.path())))
+            .map(rivals::equals)
+            .orElse(true);
+      }
+    };
+  }
+
+  private static ByteBuffer readAll(FileReader file) {
+    return file.read(0, Math.toIntExact(file.length()));
   }
 }

@@ -24,6 +24,11 @@ final class FileRace {
     this.path = path;
   }
 
+  /** A race has at most two authors, 0 and 1. */
+  static int rivalOf(int author) {
+    return 1 - author;
+  }
+
   void run(SplittableRandom random) throws InterruptedException {
     var writers = new ArrayList<Thread>();
     for (int authors = random.nextInt(1, 3); writers.size() < authors; ) {
@@ -35,14 +40,15 @@ final class FileRace {
       writer.join();
     }
     BrokenPromise.unless(winners.size() <= 1, "two writers both committed it");
+    if (someoneUnanswered) {
+      session.ledger().doubt(path);
+    }
     if (!winners.isEmpty()) {
       CommittedFile file = winners.getFirst();
       file.verify(session.anyClient(random), random);
       session.ledger().countAcknowledged();
       session.ledger().keep(file);
-    } else if (someoneUnanswered) {
-      session.ledger().doubt(path);
-    } else {
+    } else if (!someoneUnanswered) {
       BrokenPromise.unless(!someoneLost, "its name was said to be taken, but nobody took it");
     }
   }

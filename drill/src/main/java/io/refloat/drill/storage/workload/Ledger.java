@@ -14,15 +14,31 @@ import java.util.random.RandomGenerator;
 final class Ledger {
   private final List<Stored> kept = new ArrayList<>();
   private final Set<StoragePath> uncertain = new HashSet<>();
+  private final List<Stored> deletedInDoubt = new ArrayList<>();
   private final LongAdder acknowledged = new LongAdder();
 
   synchronized void keep(Stored stored) {
     kept.add(stored);
   }
 
-  /** A call that would have made this name had no answer, so it may be there or not. */
+  /** A call that would make this name had no answer. It may take effect even after a deletion. */
   synchronized void doubt(StoragePath path) {
     uncertain.add(path);
+  }
+
+  synchronized boolean isInDoubt(StoragePath path) {
+    return uncertain.contains(path);
+  }
+
+  synchronized void deleted(Stored stored) {
+    if (isInDoubt(stored.path())) {
+      deletedInDoubt.add(stored);
+    }
+  }
+
+  /** Their names may come back, so a listing cannot show whether their contents have too. */
+  synchronized List<Stored> deletedInDoubt() {
+    return List.copyOf(deletedInDoubt);
   }
 
   /** Takes one out, so that its taker alone may check or delete it. */
