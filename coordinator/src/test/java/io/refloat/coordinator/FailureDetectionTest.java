@@ -1,5 +1,7 @@
 package io.refloat.coordinator;
 
+import java.util.LongSummaryStatistics;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
@@ -30,6 +32,46 @@ class FailureDetectionTest {
         cluster -> {
           cluster.silence(cluster.servers.get(0).node);
           assertThat(untilFound(cluster, 1)).isLessThan(Duration.ofMillis(2_200));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theServersOfASilentRackAreFoundTogether(long seed) {
+    SimulatedCluster.run(
+        seed,
+        1,
+        12,
+        cluster -> {
+          for (SimulatedServer server : rackOf(cluster, "r1")) {
+            cluster.silence(server.node);
+            cluster.sleep(Duration.ofMillis(60));
+          }
+          untilFound(cluster, 3);
+          LongSummaryStatistics found =
+              cluster.recoveries().stream()
+                  .mapToLong(Recovery::getDetectedMicros)
+                  .summaryStatistics();
+          assertThat(found.getMax() - found.getMin()).isLessThan(1_000);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 800, 900, 1_000, 1_100})
+  void aPauseOfOneSecondIsForgivenBesideADeadServer(int pausedAfterMillis) {
+    SimulatedCluster.run(
+        1,
+        1,
+        12,
+        cluster -> {
+          List<SimulatedServer> rack = rackOf(cluster, "r1");
+          cluster.silence(rack.get(0).node);
+          cluster.sleep(Duration.ofMillis(pausedAfterMillis));
+          rack.get(1).node.pause();
+          cluster.sleep(Duration.ofSeconds(1));
+          rack.get(1).node.resume();
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).hasSize(1);
         });
   }
 
@@ -306,6 +348,10 @@ class FailureDetectionTest {
           cluster.sleep(A_WHILE);
           assertThat(cluster.recoveries()).isEmpty();
         });
+  }
+
+  private static List<SimulatedServer> rackOf(SimulatedCluster cluster, String rack) {
+    return cluster.servers.stream().filter(server -> server.rack.equals(rack)).toList();
   }
 
   private static Duration untilFound(SimulatedCluster cluster, int dead)

@@ -1,5 +1,7 @@
 package io.refloat.coordinator.detection;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.Set;
 import io.refloat.coordinator.state.Incarnation;
 import java.time.Duration;
 import java.util.Map;
@@ -59,6 +61,7 @@ public final class FailureDetector {
   public record Verdict(Map<Incarnation, String> dead, boolean cutOff) {}
 
   private static final class Watch {
+    final String rack;
     long lastHeard;
     boolean everHeard;
     boolean stalled;
@@ -66,6 +69,10 @@ public final class FailureDetector {
     long lastHeartbeat;
     long muteFor;
     final CatalogReach catalog = new CatalogReach();
+
+    Watch(String rack) {
+      this.rack = rack;
+    }
   }
 
   public FailureDetector(Duration silenceLimit, long nowNanos) {
@@ -79,9 +86,9 @@ public final class FailureDetector {
   }
 
   /** Begins to watch a live server, and says whether it is new here. */
-  public boolean watch(Incarnation server) {
+  public boolean watch(Incarnation server, String rack) {
     joiningSince.remove(server);
-    var watch = new Watch();
+    var watch = new Watch(rack);
     watch.lastHeard = clock;
     watch.lastHeartbeat = clock;
     return live.putIfAbsent(server, watch) == null;
@@ -156,6 +163,7 @@ public final class FailureDetector {
     lastTickNanos = nowNanos;
     clock += passed;
     takeStock(ownLogStalled);
+    Set<String> silentRacks = racksWithASilentServer();
     var dead = new TreeMap<Incarnation, String>();
     live.forEach(
         (server, watch) -> {
@@ -163,7 +171,7 @@ public final class FailureDetector {
           watch.stalledFor = toBlame && watch.stalled ? watch.stalledFor + passed : 0;
           watch.muteFor = toBlame && mostHeartbeat && isMute(watch) ? watch.muteFor + passed : 0;
           watch.catalog.pass(passed, clock < catalogSeenUntil, toBlame && mostReachCatalog);
-          if (isSilent(watch)) {
+          if (isSilent(watch) || (silentRacks.contains(watch.rack) && isNearlySilent(watch))) {
             dead.put(server, "silent for " + (clock - watch.lastHeard) / 1_000_000 + " ms");
           } else if (watch.stalledFor > STALL_LIMIT) {
             dead.put(server, "cannot write its log");
@@ -207,6 +215,18 @@ public final class FailureDetector {
     inDoubt = !heardMost;
     lastHeardNobody = heard == 0 && inDoubt ? clock : lastHeardNobody;
     lastHeardAnybody = heard > 0 || (!inDoubt && !hasLostAny) ? clock : lastHeardAnybody;
+  }
+
+  private Set<String> racksWithASilentServer() {
+    return live.values().stream().filter(this::isSilent).map(watch -> watch.rack).collect(toSet());
+  }
+
+  /**
+   * Servers that are lost in the same instant were last heard up to a heartbeat apart. One that has
+   * been missing for nearly as long as a dead neighbour goes with it, and its shards do not wait.
+   */
+  private boolean isNearlySilent(Watch watch) {
+    return !inDoubt && clock - watch.lastHeard > silenceLimit - silenceLimit / 5;
   }
 
   /** If a few can be heard all along while most stay silent, then in the end most are dead. */

@@ -37,7 +37,7 @@ public final class Vigil {
     Server server = state.servers().get(incarnation);
     if (server.stage() == Server.Stage.JOINING) {
       detector.expect(incarnation);
-    } else if (detector.watch(incarnation)) {
+    } else if (detector.watch(incarnation, server.rack())) {
       new Attendance(term, detector, server).attend();
     }
   }

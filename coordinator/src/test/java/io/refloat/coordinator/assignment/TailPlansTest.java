@@ -36,7 +36,7 @@ class TailPlansTest {
       apply(new Change.ServerJoined("s" + i, "r", new Address("s" + i, 1), i, Duration.ZERO));
       apply(new Change.ServerReady(server));
       apply(new Change.ShardsAssigned(server, List.of(new ShardId(i))));
-      detector.watch(server);
+      detector.watch(server, "r");
       detector.heard(server);
     }
   }
