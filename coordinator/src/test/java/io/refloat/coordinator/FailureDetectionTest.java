@@ -1,7 +1,5 @@
 package io.refloat.coordinator;
 
-import java.util.LongSummaryStatistics;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
@@ -14,6 +12,8 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

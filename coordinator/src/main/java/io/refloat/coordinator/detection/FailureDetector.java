@@ -1,10 +1,11 @@
 package io.refloat.coordinator.detection;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.Set;
+
 import io.refloat.coordinator.state.Incarnation;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**

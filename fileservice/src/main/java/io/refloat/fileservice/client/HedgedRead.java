@@ -28,8 +28,6 @@ import java.util.concurrent.CompletableFuture;
 final class HedgedRead {
   static final int MAX_BYTES = 2 << 20;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-
   private final NodeDirectory nodes;
   private final SegmentId segment;
   private final Part part;
@@ -61,7 +59,8 @@ final class HedgedRead {
   Found await() {
     Duration hedge = nodes.readPace().hedgeAfter(Math.min(part.limit - part.offset, MAX_BYTES));
     while (!answers.isExhausted()) {
-      Optional<Answer<Node, ReadReply>> answer = answers.next(unasked.isEmpty() ? TIMEOUT : hedge);
+      Optional<Answer<Node, ReadReply>> answer =
+          answers.next(unasked.isEmpty() ? ReadQueue.TIMEOUT : hedge);
       Optional<Found> found = answer.flatMap(this::verify);
       if (found.isPresent()) {
         calls.forEach(call -> call.cancel(false));
@@ -114,7 +113,7 @@ final class HedgedRead {
             .setSkipBelow(part.from > part.firstNumber ? part.from : 0)
             .setStopAt(part.end);
     long start = nodes.environment().nanos();
-    CompletableFuture<ReadReply> call = nodes.call(node, WireBytes.READ, request.build(), TIMEOUT);
+    CompletableFuture<ReadReply> call = nodes.read(node, request.build());
     call.thenRun(() -> nodes.readPace().record(nodes.environment().since(start)));
     calls.add(call);
     answers.expect(node, call);

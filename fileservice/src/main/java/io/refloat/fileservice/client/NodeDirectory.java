@@ -5,6 +5,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
@@ -13,6 +14,8 @@ import io.refloat.protocol.files.FollowReply;
 import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
 import io.refloat.storage.StorageException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,7 @@ final class NodeDirectory implements AutoCloseable {
   private final Suspects slowWriters;
   private final Suspects slowReaders;
   private final ReadPace readPace = new ReadPace();
+  private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
   private final Signal outdated;
   private final Thread refresher;
   private volatile @Nullable View view;
@@ -122,6 +127,10 @@ final class NodeDirectory implements AutoCloseable {
   <Q, R> CompletableFuture<R> call(
       Node node, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     return network.call(node.address(), method, request, timeout);
+  }
+
+  CompletableFuture<ReadReply> read(Node node, ReadRequest request) {
+    return reads.computeIfAbsent(node.address(), at -> new ReadQueue(network, at)).read(request);
   }
 
   /** A call has failed, perhaps because a node has moved. Never blocks. */

@@ -99,7 +99,8 @@ final class CopiesService implements AutoCloseable {
   ServerServiceDefinition bulkCalls() {
     return ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
         .addMethod(WireBytes.APPEND, (call, headers) -> append(call))
-        .addMethod(CopiesGrpc.getReadMethod(), ServerCalls.asyncUnaryCall(reads))
+        .addMethod(CopiesGrpc.getReadMethod(), ServerCalls.asyncUnaryCall(reads::readOne))
+        .addMethod(CopiesGrpc.getReadManyMethod(), ServerCalls.asyncUnaryCall(reads::readMany))
         .build();
   }
 

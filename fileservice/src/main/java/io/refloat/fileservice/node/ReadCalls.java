@@ -1,15 +1,19 @@
 package io.refloat.fileservice.node;
 
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.ReadManyReply;
+import io.refloat.protocol.files.ReadManyRequest;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -17,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Serves reads. The disk is often quicker than the network, so the replies that have yet to leave
  * are counted, and past a bound readers are sent to another copy.
  */
-final class ReadCalls implements ServerCalls.UnaryMethod<ReadRequest, ReadReply>, AutoCloseable {
+final class ReadCalls implements AutoCloseable {
   private static final int MAX_REPLY_BYTES = 4 << 20;
 
   /** They wait in native memory, which the JVM limits to the size of the heap. */
@@ -35,14 +39,27 @@ final class ReadCalls implements ServerCalls.UnaryMethod<ReadRequest, ReadReply>
     this.scrubber = scrubber;
   }
 
+  void readOne(ReadRequest request, StreamObserver<ReadReply> observer) {
+    answer(observer, () -> read(request));
+  }
+
+  void readMany(ReadManyRequest request, StreamObserver<ReadManyReply> observer) {
+    answer(observer, () -> readEach(request));
+  }
+
   @Override
-  public void invoke(ReadRequest request, StreamObserver<ReadReply> observer) {
-    var caller = (ServerCallStreamObserver<ReadReply>) observer;
+  public void close() {
+    threads.close();
+  }
+
+  private <R extends MessageLite> void answer(
+      StreamObserver<R> observer, DiskThreads.Work<R> work) {
+    var caller = (ServerCallStreamObserver<R>) observer;
     var over = new CompletableFuture<Boolean>();
     caller.setOnCloseHandler(() -> over.complete(true));
     caller.setOnCancelHandler(() -> over.complete(false));
     threads
-        .answer(() -> serve(request, over))
+        .answer(() -> serve(work, over))
         .whenComplete(
             (reply, failure) -> {
               if (failure != null) {
@@ -54,26 +71,57 @@ final class ReadCalls implements ServerCalls.UnaryMethod<ReadRequest, ReadReply>
             });
   }
 
-  @Override
-  public void close() {
-    threads.close();
+  private <R extends MessageLite> R serve(DiskThreads.Work<R> work, CompletableFuture<Boolean> over)
+      throws IOException {
+    if (over.isDone() || unsentBytes.get() > MAX_UNSENT_BYTES) {
+      throw Refusals.unavailable("too many replies are waiting to be sent");
+    }
+    R reply = work.run();
+    long size = reply.getSerializedSize();
+    unsentBytes.addAndGet(size);
+    over.thenRun(() -> unsentBytes.addAndGet(-size));
+    return reply;
   }
 
-  private ReadReply serve(ReadRequest request, CompletableFuture<Boolean> over) throws IOException {
+  private ReadManyReply readEach(ReadManyRequest request) {
+    var reply = ReadManyReply.newBuilder();
+    long room = MAX_REPLY_BYTES;
+    for (ReadRequest read : request.getReadsList()) {
+      room -= Math.clamp(read.getLimit() - read.getOffset(), 0, MAX_REPLY_BYTES + 1);
+      if (room < 0) {
+        throw Status.INVALID_ARGUMENT
+            .withDescription("the reads of one call may take at most 4 MiB")
+            .asRuntimeException();
+      }
+      reply.addResults(resultOf(read));
+    }
+    return reply.build();
+  }
+
+  private ReadManyReply.Result.Builder resultOf(ReadRequest request) {
+    try {
+      return ReadManyReply.Result.newBuilder().setReply(read(request));
+    } catch (IOException e) {
+      return failed(Refusals.diskFailed(e).getStatus());
+    } catch (StatusRuntimeException e) {
+      return failed(e.getStatus());
+    }
+  }
+
+  private static ReadManyReply.Result.Builder failed(Status status) {
+    return ReadManyReply.Result.newBuilder()
+        .setCode(status.getCode().value())
+        .setDescription(Objects.requireNonNullElse(status.getDescription(), ""));
+  }
+
+  private ReadReply read(ReadRequest request) throws IOException {
     Refusals.checkAddressee(name, request.getNode());
     if (request.getOffset() < 0 || request.getLimit() <= request.getOffset()) {
       throw Status.INVALID_ARGUMENT
           .withDescription("a read needs an offset below its limit")
           .asRuntimeException();
     }
-    if (over.isDone() || unsentBytes.get() > MAX_UNSENT_BYTES) {
-      throw Refusals.unavailable("too many replies are waiting to be sent");
-    }
-    ReadReply reply = read(SegmentId.of(request.getSegment()), request);
-    long size = reply.getFrames().size();
-    unsentBytes.addAndGet(size);
-    over.thenRun(() -> unsentBytes.addAndGet(-size));
-    return reply;
+    return read(SegmentId.of(request.getSegment()), request);
   }
 
   private ReadReply read(SegmentId segment, ReadRequest request) throws IOException {

@@ -12,6 +12,8 @@ import io.grpc.Status;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
 import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.ReadManyReply;
+import io.refloat.protocol.files.ReadManyRequest;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import java.io.IOException;
@@ -31,6 +33,13 @@ public final class WireBytes {
           .setResponseMarshaller(
               new Aliasing<>(
                   CopiesGrpc.getReadMethod().getResponseMarshaller(), ReadReply.parser()))
+          .build();
+
+  public static final MethodDescriptor<ReadManyRequest, ReadManyReply> READ_MANY =
+      CopiesGrpc.getReadManyMethod().toBuilder()
+          .setResponseMarshaller(
+              new Aliasing<>(
+                  CopiesGrpc.getReadManyMethod().getResponseMarshaller(), ReadManyReply.parser()))
           .build();
 
   public static final MethodDescriptor<AppendRequest, AppendReply> APPEND =

@@ -1,0 +1,120 @@
+package io.refloat.fileservice.client;
+
+import io.grpc.Status;
+import io.refloat.fileservice.segment.WireBytes;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.ReadManyReply;
+import io.refloat.protocol.files.ReadManyRequest;
+import io.refloat.protocol.files.ReadReply;
+import io.refloat.protocol.files.ReadRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads from one file node. A small read costs far less than the call that carries it, and
+ * shards that have just been opened make thousands at once. So those that come while the node is
+ * busy with earlier ones go together in the next call; a lone read waits for nothing. Thread-safe.
+ */
+final class ReadQueue {
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int CALLS_AT_ONCE = 2;
+  private static final int READS_PER_CALL = 32;
+  private static final int SMALL_BYTES = 128 << 10;
+
+  private final Network network;
+  private final Address node;
+
+  // Guarded by this.
+  private final Queue<Read> waiting = new ArrayDeque<>();
+  private int calls;
+
+  private record Read(ReadRequest request, CompletableFuture<ReadReply> reply) {}
+
+  ReadQueue(Network network, Address node) {
+    this.network = network;
+    this.node = node;
+  }
+
+  /** Ends as a call of {@code Read} would. A read that is cancelled while it waits is not sent. */
+  CompletableFuture<ReadReply> read(ReadRequest request) {
+    if (request.getLimit() - request.getOffset() > SMALL_BYTES) {
+      return network.call(node, WireBytes.READ, request, TIMEOUT);
+    }
+    var read = new Read(request, new CompletableFuture<>());
+    synchronized (this) {
+      waiting.add(read);
+    }
+    sendIfThereIsRoom();
+    return read.reply();
+  }
+
+  private void sendIfThereIsRoom() {
+    List<Read> reads = beginCall();
+    if (reads.isEmpty()) {
+      return;
+    }
+    var request = ReadManyRequest.newBuilder();
+    reads.forEach(read -> request.addReads(read.request()));
+    network
+        .call(node, WireBytes.READ_MANY, request.build(), TIMEOUT)
+        .whenComplete((reply, failure) -> ended(reads, reply, failure));
+  }
+
+  private synchronized List<Read> beginCall() {
+    var reads = new ArrayList<Read>();
+    while (!waiting.isEmpty() && reads.size() < READS_PER_CALL) {
+      if (waiting.element().reply().isDone()) {
+        waiting.remove();
+      } else if (calls < CALLS_AT_ONCE) {
+        reads.add(waiting.remove());
+      } else {
+        break;
+      }
+    }
+    calls += reads.isEmpty() ? 0 : 1;
+    return reads;
+  }
+
+  private void ended(List<Read> reads, @Nullable ReadManyReply reply, @Nullable Throwable failure) {
+    if (reply == null || reply.getResultsCount() != reads.size()) {
+      fail(reads, failure != null ? failure : Status.INTERNAL.asRuntimeException());
+      return;
+    }
+    synchronized (this) {
+      calls--;
+    }
+    sendIfThereIsRoom();
+    for (int i = 0; i < reads.size(); i++) {
+      answer(reads.get(i), reply.getResults(i));
+    }
+  }
+
+  /** Those that wait would fare no better, and have other copies to turn to. */
+  private void fail(List<Read> sent, Throwable failure) {
+    var reads = new ArrayList<>(sent);
+    synchronized (this) {
+      calls--;
+      reads.addAll(waiting);
+      waiting.clear();
+    }
+    reads.forEach(read -> read.reply().completeExceptionally(failure));
+  }
+
+  private static void answer(Read read, ReadManyReply.Result result) {
+    if (result.hasReply()) {
+      read.reply().complete(result.getReply());
+    } else {
+      Status status = Status.fromCodeValue(result.getCode());
+      read.reply()
+          .completeExceptionally(
+              status.withDescription(result.getDescription()).asRuntimeException());
+    }
+  }
+}
