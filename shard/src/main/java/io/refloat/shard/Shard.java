@@ -21,9 +21,6 @@ import java.util.function.BooleanSupplier;
  * CorruptDataException}, change nothing when they do, and may be called again.
  */
 public final class Shard {
-  /** A larger skip list misses the processor's caches at most steps, and wastes more heap. */
-  private static final long LIVE_TABLE_BYTES = 512 << 10;
-
   private final ShardContext context;
   private final ShardHost host;
   private final KeyRange range;
@@ -121,9 +118,9 @@ public final class Shard {
     };
   }
 
-  /** Whether the live table has grown large enough to be sealed for its own sake. Cheap. */
-  public boolean needsSeal() {
-    return contents.current().live().heapBytes() >= LIVE_TABLE_BYTES;
+  /** The heap that the edits since the last seal take. Cheap. */
+  public long liveTableBytes() {
+    return contents.current().live().heapBytes();
   }
 
   /** Whether {@link #mergeRuns} would do anything. Cheap. */

@@ -81,7 +81,8 @@ final class ServerCommand extends NodeCommand {
       paramLabel = "N",
       description =
           "Split the log ahead of a death when it has grown this much in one interval, half this"
-              + " much in two, and so on. 0 leaves it all for the recovery. Default: 8192.")
+              + " much in two, and so on. A flood of writes may leave eight times this unsplit."
+              + " 0 leaves it all for the recovery. Default: 8192.")
   private int splitAheadKib = (int) (AheadPace.DEFAULT.bytes() >> 10);
 
   @Option(

@@ -8,6 +8,10 @@ import java.time.Duration;
  * size times its age reaches {@code bytes} times {@code interval}: a server with a quarter of the
  * writes has half as many rounds, and half the tail.
  *
+ * <p>Under a flood of writes the disks are what is scarce, and each round brings nearer a merge of
+ * runs that are then written again. So while the log grows fast, rounds are farther apart in
+ * proportion, until the tail is eight times {@code bytes}. One follows as soon as the flood ends.
+ *
  * @param bytes of log that are worth a round after one interval; 0 for no splitting ahead
  * @param interval the least time between two rounds
  */
@@ -17,6 +21,11 @@ public record AheadPace(long bytes, Duration interval) {
 
   /** Even an idle server looks this often, so that it lets go of runs that it has flushed. */
   private static final int MOST_INTERVALS = 60;
+
+  /** A log that grows by {@code bytes} in each interval has a round after this many. */
+  private static final int INTERVALS_IN_A_FLOOD = 4;
+
+  private static final int LONGEST_TAIL_IN_ROUNDS = 8;
 
   public AheadPace {
     if (bytes < 0) {
@@ -32,7 +41,12 @@ public record AheadPace(long bytes, Duration interval) {
     return bytes == 0;
   }
 
-  boolean isDue(long tailBytes, long intervalsWaited) {
-    return intervalsWaited >= MOST_INTERVALS || tailBytes * intervalsWaited >= bytes;
+  /** {@code growth} is what the last interval has added to the tail. */
+  boolean isDue(long tailBytes, long growth, long intervalsWaited) {
+    if (intervalsWaited >= MOST_INTERVALS || tailBytes / LONGEST_TAIL_IN_ROUNDS >= bytes) {
+      return true;
+    }
+    boolean flooded = growth * INTERVALS_IN_A_FLOOD / intervalsWaited > bytes;
+    return !flooded && tailBytes * intervalsWaited >= bytes;
   }
 }

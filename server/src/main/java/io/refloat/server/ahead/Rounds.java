@@ -55,8 +55,10 @@ public final class Rounds {
 
   private void splitUntilOver(AheadPace pace) throws InterruptedException {
     for (long waited = 1; !host.lifetime().isOver(); waited++) {
+      long before = host.log().end().offset();
       environment.sleep(pace.interval());
-      if (pace.isDue(host.log().end().offset() - tailOffset, waited) && tryRound()) {
+      long end = host.log().end().offset();
+      if (pace.isDue(end - tailOffset, end - before, waited) && tryRound()) {
         waited = 0;
       }
     }

@@ -14,10 +14,18 @@ import java.util.concurrent.CancellationException;
 final class RunKeeper {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
+  /**
+   * A run takes less heap than a live table. But every seal brings a merge nearer, and what is
+   * merged is split ahead again, so few shards should reach this between two rounds.
+   */
+  private static final long LARGEST_LIVE_TABLE_BYTES = 8 << 20;
+
+  private final long liveTableBytes;
   private final HostedShards shards;
   private final Environment environment;
 
-  RunKeeper(HostedShards shards, Environment environment) {
+  RunKeeper(FlushThresholds thresholds, HostedShards shards, Environment environment) {
+    this.liveTableBytes = Math.min(LARGEST_LIVE_TABLE_BYTES, thresholds.memoryBytes() / 8 + 1);
     this.shards = shards;
     this.environment = environment;
   }
@@ -34,9 +42,9 @@ final class RunKeeper {
     }
   }
 
-  private static void keep(HostedShard hosted, Shard shard) throws InterruptedException {
+  private void keep(HostedShard hosted, Shard shard) throws InterruptedException {
     try {
-      if (shard.needsSeal()) {
+      if (shard.liveTableBytes() >= liveTableBytes) {
         shard.beginSeal().finish();
       }
       while (shard.needsMergeOfRuns()) {
