@@ -108,6 +108,8 @@ final class HostingService {
             .setCompactions(counters.compactions().sum())
             .setLogBytesSplit(counters.logBytesSplit().sum())
             .setEditsReplayed(counters.editsReplayed().sum())
+            .setRunsInherited(counters.runsInherited().sum())
+            .setStretchesFetched(counters.stretchesFetched().sum())
             .setTailsReadMicros(counters.tailsReadMicros().get())
             .setChangesApplied(counters.changesApplied().sum())
             .setRequestsRefused(counters.requestsRefused().sum());

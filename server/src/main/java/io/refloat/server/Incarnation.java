@@ -127,10 +127,12 @@ final class Incarnation {
 
   void describe(InspectReply.Builder reply) {
     int open = 0;
+    int inheriting = 0;
     long unflushedBytes = 0;
     long unflushedEdits = 0;
     for (HostedShard shard : shards.all()) {
       open += shard.serving() == null ? 0 : 1;
+      inheriting += shard.isInheriting() ? 1 : 0;
       unflushedBytes += shard.ledger().unrecordedBytes();
       unflushedEdits += shard.ledger().unrecordedEdits();
     }
@@ -140,6 +142,8 @@ final class Incarnation {
         .setUnflushedBytes(unflushedBytes)
         .setUnflushedEdits(unflushedEdits)
         .setUnsplitBytes(rounds.unsplitBytes())
+        .setSplittingAhead(rounds.isUnderWay())
+        .setShardsInheriting(inheriting)
         .setMemoryTableBytes(memory.measure())
         .setFlushesRunning(upkeep.flushesRunning());
   }

@@ -34,6 +34,7 @@ public final class Rounds {
   private long lastFile;
   private boolean failing;
   private volatile long tailOffset;
+  private volatile boolean underWay;
 
   public Rounds(
       long incarnation, AheadPace pace, HostedShards shards, Host host, SharedStorage storage) {
@@ -53,6 +54,10 @@ public final class Rounds {
     return host.log().end().offset() - from;
   }
 
+  public boolean isUnderWay() {
+    return underWay;
+  }
+
   private void splitUntilOver(AheadPace pace) throws InterruptedException {
     for (long waited = 1; !host.lifetime().isOver(); waited++) {
       long before = host.log().end().offset();
@@ -65,6 +70,7 @@ public final class Rounds {
   }
 
   private boolean tryRound() throws InterruptedException {
+    underWay = true;
     try {
       Unreported round = write();
       if (round != null) {
@@ -80,6 +86,8 @@ public final class Rounds {
       }
       failing = true;
       return false;
+    } finally {
+      underWay = false;
     }
   }
 

@@ -85,6 +85,11 @@ public final class HostedShard {
   }
 
   /** Whether work on this shard that nobody waits for has become pointless. */
+  /** Whether it is being loaded from what a dead server left. */
+  public boolean isInheriting() {
+    return isOpening() && loaded == null && !assignment.bequests().isEmpty();
+  }
+
   public boolean isLeaving() {
     Phase now = phase;
     return now == Phase.CLOSING || now == Phase.GONE;

@@ -122,6 +122,7 @@ public final class Opener {
       return;
     }
     counters.editsReplayed().add(shard.ledger().pieceEdits());
+    inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));
     long wait = given.serveFromNanos() - environment.nanos();
     if (wait > 0) {
       environment.after(Duration.ofNanos(wait), shard::serve);

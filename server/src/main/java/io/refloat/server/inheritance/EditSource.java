@@ -77,6 +77,7 @@ final class EditSource {
                 .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, TIMEOUT)
                 .get();
         if (!reply.getWorking()) {
+          heir.counters().stretchesFetched().increment();
           return Optional.of(InheritanceWire.decode(reply));
         }
         if (environment.since(start).compareTo(PATIENCE) > 0) {

@@ -13,11 +13,15 @@ public record Counters(
     LongAdder compactions,
     LongAdder logBytesSplit,
     LongAdder editsReplayed,
+    LongAdder runsInherited,
+    LongAdder stretchesFetched,
     LongAdder changesApplied,
     LongAdder requestsRefused,
     AtomicLong tailsReadMicros) {
   public Counters() {
     this(
+        new LongAdder(),
+        new LongAdder(),
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),
