@@ -84,12 +84,12 @@ public final class HostedShard {
     return phase == Phase.OPENING;
   }
 
-  /** Whether work on this shard that nobody waits for has become pointless. */
   /** Whether it is being loaded from what a dead server left. */
   public boolean isInheriting() {
     return isOpening() && loaded == null && !assignment.bequests().isEmpty();
   }
 
+  /** Whether work on this shard that nobody waits for has become pointless. */
   public boolean isLeaving() {
     Phase now = phase;
     return now == Phase.CLOSING || now == Phase.GONE;

@@ -20,12 +20,15 @@ final class RunKeeper {
    */
   private static final long LARGEST_LIVE_TABLE_BYTES = 8 << 20;
 
+  private static final long SMALLEST_SEAL_BYTES = 512 << 10;
+
   private final long liveTableBytes;
   private final HostedShards shards;
   private final Environment environment;
 
   RunKeeper(FlushThresholds thresholds, HostedShards shards, Environment environment) {
-    this.liveTableBytes = Math.min(LARGEST_LIVE_TABLE_BYTES, thresholds.memoryBytes() / 8 + 1);
+    this.liveTableBytes =
+        Math.clamp(thresholds.memoryBytes() / 8, SMALLEST_SEAL_BYTES, LARGEST_LIVE_TABLE_BYTES);
     this.shards = shards;
     this.environment = environment;
   }

@@ -75,7 +75,8 @@ public final class Upkeep {
     lifetime.startDedicated("upkeep", this::lookUntilOver);
     lifetime.start("log-trimmer", new LogTrimmer(shards, host)::trimUntilOver);
     lifetime.startDedicated(
-        "run-keeper", new RunKeeper(thresholds, shards, lifetime.environment())::keepUntilInterrupted);
+        "run-keeper",
+        new RunKeeper(thresholds, shards, lifetime.environment())::keepUntilInterrupted);
   }
 
   /** Why {@code shard} must take no writes for now, or null if it may. Takes no lock. */
