@@ -62,8 +62,12 @@ final class Fetches<T, R> {
   /** The next result, or what its call threw. The wait is as bounded as storage's own. */
   R next() {
     beginMore();
+    return resultOf(underWay.remove());
+  }
+
+  static <R> R resultOf(CompletableFuture<R> call) {
     try {
-      return underWay.remove().join();
+      return call.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -54,6 +54,22 @@ final class History {
     pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
   }
 
+  /**
+   * Like adding each, but far quicker: nearly every outcome is one that a later receipt of its
+   * client says will never be asked about.
+   */
+  void addAll(List<Receipt> receipts) {
+    List<Receipt> unfinished = new ArrayList<>();
+    for (int i = receipts.size() - 1; i >= 0; i--) {
+      Receipt receipt = receipts.get(i);
+      pickedTimestamp = Math.max(pickedTimestamp, receipt.pickedTimestamp());
+      if (!retries.noteIfFinished(receipt.id())) {
+        unfinished.add(receipt);
+      }
+    }
+    unfinished.reversed().forEach(this::add);
+  }
+
   /** As {@link RetryMemory#recall}. */
   @Nullable Outcome recall(ChangeId id) {
     return retries.recall(id);

@@ -51,8 +51,9 @@ final class Loader {
       history.absorb(run.checkpoint());
       runs.add(run.file());
     }
+    var spills = new Spills(context.environment(), files, cancelled);
     var replay =
-        new Replay(history, files, List.copyOf(runs), opening.replayMemoryBytes(), cancelled);
+        new Replay(history, spills, List.copyOf(runs), opening.replayMemoryBytes(), cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     var pieces = new PieceReader(context, opening, replay, filed);

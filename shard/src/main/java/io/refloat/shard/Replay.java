@@ -1,10 +1,9 @@
 package io.refloat.shard;
 
 import io.refloat.shard.cells.ByteReader;
-import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.edit.EditScanner;
-import io.refloat.shard.file.Checkpoint;
+import io.refloat.shard.edit.Receipt;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.memory.MemoryTable;
 import io.refloat.shard.memory.ReplayedTable;
@@ -20,31 +19,38 @@ import java.util.function.BooleanSupplier;
  * history, and indexed where it lies. Edits must come in order of epoch.
  */
 final class Replay {
-  /** A spilled file is only ever reported beside a flushed one, which has the checkpoint. */
-  private static final Checkpoint NO_CHECKPOINT = new History(0).checkpoint(Sequence.FIRST);
+  /** A replay that must spill cuts its memory into this many tables, to write them side by side. */
+  private static final int TABLES_IN_MEMORY = 4;
+
+  /** Each table is one more for every read to look in. */
+  private static final long SMALLEST_TABLE_BYTES = 16 << 20;
+
+  private static final int RECEIPTS_AT_ONCE = 1 << 14;
 
   private final History history;
-  private final FileMaker files;
+  private final Spills spills;
   private final List<SortedFile> runs;
   private final long memoryBytes;
+  private final long tableBytes;
   private final BooleanSupplier cancelled;
 
-  private final List<MemoryTable> tables = new ArrayList<>();
-  private final List<SortedFile> spilled = new ArrayList<>();
+  private final List<Receipt> receipts = new ArrayList<>();
+  private final List<ReplayedTable.Builder> filled = new ArrayList<>();
   private ReplayedTable.Builder building = new ReplayedTable.Builder();
   private boolean sawEdit;
 
   /** {@code runs} hold the inherited edits that need no replay. */
   Replay(
       History history,
-      FileMaker files,
+      Spills spills,
       List<SortedFile> runs,
       long memoryBytes,
       BooleanSupplier cancelled) {
     this.history = history;
-    this.files = files;
+    this.spills = spills;
     this.runs = runs;
     this.memoryBytes = memoryBytes;
+    this.tableBytes = Math.max(memoryBytes / TABLES_IN_MEMORY, SMALLEST_TABLE_BYTES);
     this.cancelled = cancelled;
   }
 
@@ -69,7 +75,7 @@ final class Replay {
 
   void take(Strand strand, EditScanner edit) {
     if (strand.admit(edit)) {
-      history.add(building.add(edit));
+      receipts.add(building.add(edit));
     }
     sawEdit = true;
   }
@@ -77,35 +83,43 @@ final class Replay {
   /** Spills if memory is short, and throws if the opening has been cancelled. */
   void endBuffer() {
     FileMaker.check(cancelled);
-    long bytes = building.heapBytes() + tables.stream().mapToLong(MemoryTable::heapBytes).sum();
-    if (bytes > memoryBytes) {
-      finishTable();
-      spill();
-    } else if (building.isFull()) {
-      finishTable();
+    if (receipts.size() >= RECEIPTS_AT_ONCE) {
+      noteReceipts();
     }
+    long bytes =
+        building.heapBytes() + filled.stream().mapToLong(ReplayedTable.Builder::heapBytes).sum();
+    if (bytes > memoryBytes || building.heapBytes() > tableBytes || building.isFull()) {
+      finishTable();
+      if (bytes > memoryBytes || spills.haveBegun()) {
+        spill();
+      }
+    }
+    spills.awaitHolding(memoryBytes - building.heapBytes());
+  }
+
+  private void noteReceipts() {
+    history.addAll(receipts);
+    receipts.clear();
   }
 
   private void spill() {
-    if (!tables.isEmpty()) {
-      // The runs of one epoch lie between its replayed edits and those of the epoch before.
-      Reach reach = runs.isEmpty() ? Reach.UNBROKEN : Reach.SCATTERED;
-      var cursors = tables.stream().map(table -> table.cursor(Long.MAX_VALUE)).toList();
-      spilled.add(files.write(cursors, reach, NO_CHECKPOINT, cancelled));
-      tables.clear();
-    }
+    // The runs of one epoch lie between its replayed edits and those of the epoch before.
+    Reach reach = runs.isEmpty() ? Reach.UNBROKEN : Reach.SCATTERED;
+    filled.forEach(table -> spills.begin(table, reach));
+    filled.clear();
   }
 
   private void finishTable() {
     if (!building.isEmpty()) {
-      tables.add(building.build());
+      filled.add(building);
     }
     building = new ReplayedTable.Builder();
   }
 
   Inherited finish() {
+    noteReceipts();
     finishTable();
-    boolean isEmpty = runs.isEmpty() && !sawEdit;
-    return new Inherited(runs, List.copyOf(tables), List.copyOf(spilled), isEmpty);
+    List<MemoryTable> tables = filled.stream().<MemoryTable>map(it -> it.build()).toList();
+    return new Inherited(runs, tables, spills.finish(), runs.isEmpty() && !sawEdit);
   }
 }

@@ -3,9 +3,11 @@ package io.refloat.shard;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.compaction.Reach;
+import io.refloat.shard.edit.Receipt;
 import io.refloat.shard.run.Run;
 import io.refloat.shard.run.RunFormat;
 import io.refloat.shard.run.Tiering;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -54,7 +56,9 @@ final class RunMaker {
       throws InterruptedException {
     InFlight.awaitDurable(frozen.lastEdit());
     History history = context.newHistory();
-    frozen.table().forEachReceipt(history::add);
+    List<Receipt> receipts = new ArrayList<>();
+    frozen.table().forEachReceipt(receipts::add);
+    history.addAll(receipts);
     List<CellCursor> cursors = List.of(frozen.table().cursor(Long.MAX_VALUE));
     Run run = make(frozen.after(), frozen.through(), 1, cursors, history, cancelled);
     contents.replace(sources -> sources.withUnflushed(all -> all.withSealed(frozen, run)));

@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.edit.EditScanner;
 import io.refloat.shard.model.CorruptDataException;
@@ -11,6 +12,8 @@ final class Strand {
   private final Epoch epoch;
   private final KeyRange range;
   private final long covered;
+  private final long startHead;
+  private final long endHead;
   private long counter;
 
   /** The edits up to {@code covered} are in files or runs. */
@@ -19,6 +22,8 @@ final class Strand {
     this.range = range;
     this.covered = covered;
     this.counter = covered;
+    startHead = ByteReader.head(range.start(), 0, range.start().length);
+    endHead = range.end().length == 0 ? -1 : ByteReader.head(range.end(), 0, range.end().length);
   }
 
   /**
@@ -44,6 +49,9 @@ final class Strand {
       throw new CorruptDataException("edit " + edit.counter() + " follows edit " + counter);
     }
     counter++;
-    return edit.isIn(range);
+    long head = edit.rowHead();
+    boolean plainlyInside =
+        Long.compareUnsigned(head, startHead) > 0 && Long.compareUnsigned(head, endHead) < 0;
+    return plainlyInside || edit.isIn(range);
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import static io.refloat.shard.fixture.Words.bytes;
+import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -87,6 +88,24 @@ class ReplayTest {
     HostedShard next = cluster.open(closed);
     for (int i = 0; i < 1000; i++) {
       assertThat(next.read("row " + i)).containsExactly("f:a=value " + i);
+    }
+  }
+
+  @Test
+  void aLogThatIsSpilledSideBySideKeepsTheLatestOfEachRow() throws InterruptedException {
+    String padding = "x".repeat(50_000);
+    for (int i = 0; i < 2000; i++) {
+      shard.write("row " + i % 700, i % 3 == 0 ? delete("g:a") : put("g:a", i + padding));
+    }
+
+    HostedShard heir = cluster.open(shard.crash(), 40 << 20);
+
+    assertThat(heir.shard().usage().memoryTableBytes()).isLessThanOrEqualTo(40 << 20);
+    assertThat(heir.shard().usage().files()).isGreaterThan(2);
+    heir.compact();
+    for (int i = 1300; i < 2000; i++) {
+      assertThat(heir.read("row " + i % 700))
+          .isEqualTo(i % 3 == 0 ? List.of() : List.of("g:a=" + i + padding));
     }
   }
 

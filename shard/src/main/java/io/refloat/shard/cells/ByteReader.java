@@ -110,6 +110,18 @@ public final class ByteReader {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
+  /** The first eight of {@code bytes[from, to)}, padded with zeros. */
+  public static long head(byte[] bytes, int from, int to) {
+    if (from + Long.BYTES <= to) {
+      return (long) LONGS.get(bytes, from);
+    }
+    long word = 0;
+    for (int i = from; i < from + Long.BYTES; i++) {
+      word = (word << Byte.SIZE) | (i < to ? bytes[i] & 0xff : 0);
+    }
+    return word;
+  }
+
   /** The CRC32C of {@code bytes[from, to)}. */
   public static int checksum(byte[] bytes, int from, int to) {
     var crc = new CRC32C();

@@ -161,15 +161,7 @@ public final class StoredCell implements Comparable<StoredCell> {
    * Eight bytes of the row from {@code depth} on, padded with zeros: they sort as rows do, or tie.
    */
   public long rowBytesFrom(int depth) {
-    int from = rowFrom + depth;
-    if (from + Long.BYTES <= rowTo) {
-      return (long) ByteReader.LONGS.get(bytes, from);
-    }
-    long word = 0;
-    for (int i = from; i < from + Long.BYTES; i++) {
-      word = (word << Byte.SIZE) | (i < rowTo ? bytes[i] & 0xff : 0);
-    }
-    return word;
+    return ByteReader.head(bytes, rowFrom + depth, rowTo);
   }
 
   public byte[] copyRow() {

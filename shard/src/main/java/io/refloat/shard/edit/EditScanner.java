@@ -79,6 +79,11 @@ public final class EditScanner {
     return edits.position() - start;
   }
 
+  /** The first eight bytes of the row. Unsigned, they sort as rows do, or tie. */
+  public long rowHead() {
+    return ByteReader.head(array(), rowFrom, rowTo);
+  }
+
   public boolean isIn(KeyRange range) {
     return range.contains(array(), rowFrom, rowTo);
   }

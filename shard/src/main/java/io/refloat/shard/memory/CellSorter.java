@@ -5,14 +5,11 @@ import java.util.Arrays;
 
 /**
  * Sorts the addresses of cells while touching the cells as little as it can, since every touch is a
- * cache miss. It packs the first five bytes in which the rows differ, and a cell's place, into one
- * long, and sorts those as primitives. Ties are sorted again the same way, and the cells of one row
- * by plain comparison. {@code ShardBenchmark} measures it.
+ * cache miss. It sorts by eight bytes of each row, as numbers. Ties are sorted again by the first
+ * eight in which they differ, and the cells of one row by plain comparison. {@code ShardBenchmark}
+ * measures it.
  */
 final class CellSorter {
-  private static final int DIGIT_BYTES = 5;
-  private static final int PLACE_BITS = Long.SIZE - DIGIT_BYTES * Byte.SIZE;
-  private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
   private static final int FEW = 4;
 
   private record Decoded(StoredCell cell, long address) {}
@@ -20,30 +17,36 @@ final class CellSorter {
   private final Chunks chunks;
   private final long[] addresses;
   private final long[] keys;
+  private final RadixSort byKey;
   private final StoredCell first = new StoredCell();
   private final StoredCell other = new StoredCell();
 
-  private CellSorter(Chunks chunks, long[] addresses) {
+  private CellSorter(Chunks chunks, long[] addresses, long[] keys) {
     this.chunks = chunks;
     this.addresses = addresses;
-    this.keys = new long[addresses.length];
+    this.keys = keys;
+    this.byKey = new RadixSort(keys, addresses);
   }
 
-  static void sort(Chunks chunks, long[] addresses) {
-    if (addresses.length > PLACE_MASK) {
-      throw new IllegalArgumentException("too many cells for one sort: " + addresses.length);
-    }
-    new CellSorter(chunks, addresses).sort(0, addresses.length);
+  /** {@code rowHeads} has the first eight bytes of each cell's row, and is overwritten. */
+  static void sort(Chunks chunks, long[] addresses, long[] rowHeads) {
+    var sorter = new CellSorter(chunks, addresses, rowHeads);
+    sorter.byKey.sort(0, addresses.length);
+    sorter.sortTies(0, addresses.length);
   }
 
   private void sort(int from, int to) {
-    if (to - from <= FEW || !sortByDigit(from, to)) {
+    if (to - from > FEW && sortByDigit(from, to)) {
+      sortTies(from, to);
+    } else {
       sortByComparison(from, to);
-      return;
     }
+  }
+
+  private void sortTies(int from, int to) {
     int tieFrom = from;
     for (int i = from + 1; i <= to; i++) {
-      if (i == to || !sameDigit(tieFrom, i)) {
+      if (i == to || keys[i] != keys[tieFrom]) {
         if (i - tieFrom > 1) {
           sort(tieFrom, i);
         }
@@ -57,18 +60,10 @@ final class CellSorter {
     int depth = sharedPrefix(from, to);
     for (int i = from; i < to; i++) {
       chunks.readRow(addresses[i], other);
-      // The sign bit is flipped because the sort is of signed numbers.
-      keys[i] = ((other.rowBytesFrom(depth) & ~PLACE_MASK) | (i - from)) ^ Long.MIN_VALUE;
+      keys[i] = other.rowBytesFrom(depth);
     }
-    Arrays.sort(keys, from, to);
-    if (sameDigit(from, to - 1)) {
-      return false;
-    }
-    long[] unsorted = Arrays.copyOfRange(addresses, from, to);
-    for (int i = from; i < to; i++) {
-      addresses[i] = unsorted[(int) (keys[i] & PLACE_MASK)];
-    }
-    return true;
+    byKey.sort(from, to);
+    return keys[from] != keys[to - 1];
   }
 
   private int sharedPrefix(int from, int to) {
@@ -87,10 +82,6 @@ final class CellSorter {
       shared = differ < 0 ? shared : differ;
     }
     return shared;
-  }
-
-  private boolean sameDigit(int a, int b) {
-    return (keys[a] ^ keys[b]) >>> PLACE_BITS == 0;
   }
 
   // Ties are still in the order of the log, which for a hot cell or a time series is nearly sorted

@@ -26,7 +26,7 @@ public final class ReplayedTable implements MemoryTable {
     addresses = Arrays.copyOf(builder.addresses, builder.cells);
     newest = builder.newest;
     heapBytes = builder.heapBytes();
-    CellSorter.sort(chunks, addresses);
+    CellSorter.sort(chunks, addresses, builder.rowHeads);
   }
 
   @Override
@@ -41,12 +41,14 @@ public final class ReplayedTable implements MemoryTable {
 
   /** Collects edits in any order. It keeps each one's whole array. */
   public static final class Builder {
-    /** Bounds what a sort needs for scratch, and keeps well within what it can number. */
+    /** Bounds what a sort needs for scratch. */
     private static final int FULL_CELLS = 1 << 20;
 
     private final List<byte[]> chunks = new ArrayList<>();
     private final IntConsumer addCell = this::addCell;
     private long[] addresses = new long[64];
+    private long[] rowHeads = new long[64];
+    private long rowHead;
     private int cells;
     private long chunkBytes;
     private Sequence newest = Sequence.FIRST;
@@ -59,13 +61,16 @@ public final class ReplayedTable implements MemoryTable {
         chunkBytes += edit.array().length;
       }
       newest = newest.max(new Sequence(edit.epoch(), edit.counter()));
+      rowHead = edit.rowHead();
       return edit.read(addCell);
     }
 
     private void addCell(int position) {
       if (cells == addresses.length) {
         addresses = Arrays.copyOf(addresses, 2 * cells);
+        rowHeads = Arrays.copyOf(rowHeads, 2 * cells);
       }
+      rowHeads[cells] = rowHead;
       addresses[cells++] = Chunks.address(chunks.size() - 1, position);
     }
 
@@ -82,6 +87,7 @@ public final class ReplayedTable implements MemoryTable {
       return chunkBytes + (long) Long.BYTES * cells;
     }
 
+    /** Only once. */
     public ReplayedTable build() {
       return new ReplayedTable(this);
     }

@@ -35,7 +35,7 @@ final class ClientOutcomes {
 
   /** An outcome that is known already is kept once, with the higher of its stamps. */
   void add(long number, long stamp, Outcome.Decided outcome) {
-    highestStamp = Math.max(highestStamp, stamp);
+    noteStamp(stamp);
     Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
     if (holder != null && holder.getValue().find(number) != null) {
       holder.getValue().raiseStamp(stamp);
@@ -45,6 +45,10 @@ final class ClientOutcomes {
     heapBytes -= pack.heapBytes();
     pack.add(number, stamp, outcome);
     heapBytes += pack.heapBytes();
+  }
+
+  void noteStamp(long stamp) {
+    highestStamp = Math.max(highestStamp, stamp);
   }
 
   private OutcomePack packWithRoomFor(long number) {

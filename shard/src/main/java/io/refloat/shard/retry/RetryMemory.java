@@ -57,6 +57,20 @@ public final class RetryMemory {
     keepWithinCapacity();
   }
 
+  /**
+   * Takes in how far the change's client had come, and says whether it is known to have finished
+   * with this change. If so, there is no need to {@link #remember} it.
+   */
+  public boolean noteIfFinished(ChangeId id) {
+    ClientOutcomes client = client(id.client());
+    if (id.finishedBelow() > client.finishedBelow()) {
+      finishBelow(client, id.finishedBelow());
+    }
+    client.noteStamp(id.stamp());
+    keepWithinCapacity();
+    return id.number() < client.finishedBelow();
+  }
+
   /** Forgets old outcomes. Both our clock and the stamps must say so, since either may be wrong. */
   public void forgetOld(long nowMillis) {
     long newest = clients.values().stream().mapToLong(ClientOutcomes::highestStamp).max().orElse(0);
