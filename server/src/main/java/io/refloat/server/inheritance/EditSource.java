@@ -1,15 +1,21 @@
 package io.refloat.server.inheritance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.environment.Environment;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.server.inheritance.DeadLog.Splitter;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
@@ -64,6 +70,24 @@ final class EditSource {
       groups = heir.stretches().take(wanted, PATIENCE);
     }
     return groups.get();
+  }
+
+  /** Begins to fetch one epoch's edits in a stretch that has some, however many they are. */
+  CompletableFuture<ByteBuffer> fetchWhole(int index, long epoch, long flushedThrough) {
+    var content = new CompletableFuture<ByteBuffer>();
+    var only = new TreeMap<>(Map.of(epoch, flushedThrough));
+    heir.lifetime()
+        .start(
+            "fetch-edits",
+            () -> {
+              try {
+                content.complete(
+                    requireNonNull(fetch(index, only, Long.MAX_VALUE).getFirst().content()));
+              } catch (RuntimeException e) {
+                content.completeExceptionally(e);
+              }
+            });
+    return content;
   }
 
   private Optional<List<EditGroup>> ask(Splitter splitter, Wanted wanted)

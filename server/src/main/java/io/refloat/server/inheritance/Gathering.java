@@ -29,6 +29,9 @@ final class Gathering {
   /** So that a splitter reads one stretch while it hands out another. */
   private static final int AT_ONCE_PER_SPLITTER = 2;
 
+  /** A replay's reading ahead is not counted, so it may take only this part of the allowance. */
+  private static final int READ_AHEAD_SHARES = 6;
+
   private final DeadLog log;
   private final Heir heir;
   private final BooleanSupplier cancelled;
@@ -54,9 +57,11 @@ final class Gathering {
         log.manifest().map(at -> new InheritedManifest(heir.storage(), log.incarnation(), at));
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
-    flushedThrough.forEach((epoch, flushed) -> tails.put(epoch, new Tail(epoch, flushed, source)));
     // Twice, since the sizes of stretches are only estimates.
     allowance = heir.memory().hold(2 * log.tailBytes());
+    flushedThrough.forEach(
+        (epoch, flushed) ->
+            tails.put(epoch, new Tail(epoch, flushed, source, allowance / READ_AHEAD_SHARES)));
     int useful = Math.max(AT_ONCE_PER_SPLITTER * log.splitters().size(), LEAST_AT_ONCE);
     lanes = Math.clamp(log.tail().size(), 1, useful);
   }
