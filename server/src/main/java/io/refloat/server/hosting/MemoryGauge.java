@@ -40,11 +40,14 @@ public final class MemoryGauge implements Heir.Memory {
     return bytes;
   }
 
-  /** An estimate, which takes no lock. */
-  public long bytes() {
+  /** An estimate of the memory tables alone, which takes no lock. */
+  public long tableBytes() {
     Measurement measured = last;
-    long logged = log.end().offset() - measured.logOffset();
-    return measured.bytes() + logged * HEAP_PER_LOG_BYTE + promised.get() + held.get();
+    return measured.bytes() + (log.end().offset() - measured.logOffset()) * HEAP_PER_LOG_BYTE;
+  }
+
+  private long bytes() {
+    return tableBytes() + promised.get() + held.get();
   }
 
   public boolean isFull() {

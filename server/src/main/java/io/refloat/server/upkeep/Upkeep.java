@@ -129,9 +129,12 @@ public final class Upkeep {
         .forEach(sight -> flush(sight, FLUSHES_WITH_AWAITED));
   }
 
-  /** Frees the most memory with the fewest files. */
+  /**
+   * Frees the most memory with the fewest files. What a recovery has set aside does not count: it
+   * is mostly given back unused, and flushing would take processors from that very recovery.
+   */
   private void flushLargest(List<Sight> sights) {
-    long excess = memory.bytes() - thresholds.memoryBytes();
+    long excess = memory.tableBytes() - thresholds.memoryBytes();
     if (excess <= 0) {
       return;
     }
