@@ -37,6 +37,9 @@ public record CoordinatorSettings(
     if (silenceLimit.compareTo(LEAST_SILENCE_LIMIT) < 0) {
       throw new IllegalArgumentException("the silence limit must be at least 1000 ms");
     }
+    if (shortTailBytes < 0) {
+      throw new IllegalArgumentException("the size of a short tail cannot be negative");
+    }
   }
 
   /** The shipped settings. */

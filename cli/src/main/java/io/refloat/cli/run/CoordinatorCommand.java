@@ -46,6 +46,14 @@ final class CoordinatorCommand extends NodeCommand {
           "Split a dead server's log straight to the 'heirs' (the default), or into files on 'storage' first.")
   private RecoveryDesign recovery = RecoveryDesign.HEIRS;
 
+  @Option(
+      names = "--short-tail-kb",
+      paramLabel = "N",
+      description =
+          "Each heir reads this much of a dead server's log itself. Other survivors split a longer"
+              + " one for it (${DEFAULT-VALUE}).")
+  private int shortTailKib = (int) (CoordinatorSettings.USUAL_SHORT_TAIL_BYTES >> 10);
+
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
     var settings =
@@ -53,6 +61,7 @@ final class CoordinatorCommand extends NodeCommand {
             .withAdvertised(advertised())
             .withSilenceLimit(Duration.ofMillis(silenceMillis))
             .withRecovery(recovery)
+            .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     SharedStorage storage = process.own(FileService.connect(catalog.members));
     Coordinator coordinator =
