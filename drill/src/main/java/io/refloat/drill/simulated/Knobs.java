@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated;
 
 import io.refloat.coordinator.recovery.RecoveryDesign;
+import io.refloat.server.ServerSettings;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import java.time.Duration;
@@ -27,13 +28,15 @@ record Knobs(
     RecoveryDesign recovery,
     long shortTailBytes) {
 
+  private static final int SHIPPED_LEASE_MILLIS = (int) ServerSettings.DEFAULT_LEASE.toMillis();
+
   static Knobs draw(RandomGenerator random) {
     return new Knobs(
         random.nextInt(2, 7),
         random.nextInt(1, 4),
         oneOf(random, 1, 4, 12),
         oneOf(random, 40, 100, 250),
-        Duration.ofMillis(oneOf(random, 0, 200, 200, 3_000)),
+        Duration.ofMillis(oneOf(random, 0, SHIPPED_LEASE_MILLIS, 200, 200, 3_000)),
         Duration.ofSeconds(oneOf(random, 1, 2)),
         new FlushThresholds(
             oneOf(random, 256, 16_384) << 10,

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A server or coordinator through all its restarts, with its own way to shared storage. */
@@ -45,6 +46,9 @@ final class Member<T> {
   boolean catalogCut;
 
   @Nullable Trap trap;
+
+  /** Is shown its calls to storage, each with the name, and says whether it has struck at one. */
+  BiPredicate<Faults.Call, String> tripwire = (_, _) -> false;
 
   /** Goes off at the next call to storage of one kind, just before or just after its effect. */
   record Trap(Faults.Call call, boolean afterEffect, Runnable fault) {}
@@ -113,13 +117,19 @@ final class Member<T> {
       caller.sleep(STALL_POLL);
     }
     Trap armed = trap;
-    if (armed == null || armed.call() != call) {
-      return Faults.random(caller, latency, storageFailures).fateOf(call, name);
+    if (armed != null && armed.call() == call) {
+      trap = null;
+      armed.fault().run();
+      return struck(armed.afterEffect());
     }
-    // The fault takes hold when this thread next waits, which the fate makes it do.
-    trap = null;
-    armed.fault().run();
-    return armed.afterEffect()
+    return tripwire.test(call, name)
+        ? struck(simulation.random().nextBoolean())
+        : Faults.random(caller, latency, storageFailures).fateOf(call, name);
+  }
+
+  /** A fault takes hold when the calling thread next waits, which this fate makes it do. */
+  private static Faults.Fate struck(boolean afterEffect) {
+    return afterEffect
         ? new Faults.Fate.Succeed(Duration.ZERO, AN_INSTANT)
         : new Faults.Fate.Succeed(AN_INSTANT, Duration.ZERO);
   }

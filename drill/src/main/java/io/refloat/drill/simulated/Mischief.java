@@ -22,6 +22,7 @@ final class Mischief {
 
   private static final List<Kind> AMBUSHES =
       List.of(Kind.KILL, Kind.PAUSE_BEFORE_AN_APPEND_IS_ANSWERED, Kind.MAROON);
+  private static final List<Kind> LOSSES = List.of(Kind.KILL, Kind.PAUSE, Kind.LOSE_POWER);
 
   /** These leave a server that may be replaced without knowing it, within the reach of clients. */
   private static final Set<Kind> MAKE_ZOMBIES =
@@ -98,10 +99,8 @@ final class Mischief {
     ambushesLeft--;
     Kind kind = oneOf(AMBUSHES);
     List<? extends Member<?>> victims =
-        random.nextInt(3) == 0
-            ? store.active()
-            : store.servers.stream().filter(server -> server.host.equals(owner)).toList();
-    Duration lasting = knobs.silenceLimit().plusMillis(random.nextInt(1_500));
+        random.nextInt(3) == 0 ? store.active() : List.of(store.server(owner));
+    Duration lasting = longEnoughToBeReplaced();
     Runnable spring = () -> unlessOver(() -> inflict(kind, victims, lasting));
     if (random.nextBoolean()) {
       spring.run();
@@ -116,13 +115,27 @@ final class Mischief {
       return;
     }
     recoveryAmbushesLeft--;
-    String host = oneOf(hosts);
-    var victims = store.servers.stream().filter(server -> server.host.equals(host)).toList();
-    Kind kind = oneOf(List.of(Kind.KILL, Kind.PAUSE, Kind.LOSE_POWER));
-    Duration lasting = knobs.silenceLimit().plusMillis(random.nextInt(1_500));
+    var victims = List.of(store.server(oneOf(hosts)));
+    Kind kind = oneOf(LOSSES);
+    Duration lasting = longEnoughToBeReplaced();
     driver.after(
         Duration.ofNanos(random.nextLong(4 * knobs.storageLatency().toNanos())),
         () -> unlessOver(() -> inflict(kind, victims, lasting)));
+  }
+
+  /** Strikes a server this instant. Returns whether it is dead, rather than paused. */
+  boolean fell(Member<?> server) {
+    Kind kind = oneOf(LOSSES);
+    inflict(kind, List.of(server), longEnoughToBeReplaced());
+    return kind != Kind.PAUSE;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  private Duration longEnoughToBeReplaced() {
+    return knobs.silenceLimit().plusMillis(random.nextInt(1_500));
   }
 
   private void inflict(Kind kind, List<? extends Member<?>> victims, Duration lasting) {

@@ -53,16 +53,15 @@ public final class SimulatedRun {
   private final Watchdog watchdog;
 
   /** How much a run did. */
-  public record Tally(
-      long acknowledgedWrites, long faults, long operations, long recoveriesFromRuns) {
-    public static final Tally NOTHING = new Tally(0, 0, 0, 0);
+  public record Tally(long acknowledgedWrites, long faults, long operations, Reached reached) {
+    public static final Tally NOTHING = new Tally(0, 0, 0, Reached.NOTHING);
 
     public Tally plus(Tally other) {
       return new Tally(
           acknowledgedWrites + other.acknowledgedWrites,
           faults + other.faults,
           operations + other.operations,
-          recoveriesFromRuns + other.recoveriesFromRuns);
+          reached.plus(other.reached));
     }
   }
 
@@ -104,6 +103,7 @@ public final class SimulatedRun {
       var mischief = new Mischief(store, knobs, new Temptation(load, driver));
       store.wiretap.onClose(plan.table(), mischief::ambush);
       store.wiretap.onInheritance(mischief::ambushRecovery);
+      var stalker = new Stalker(store, mischief);
       int faults = mischief.run(FAULTS_FOR);
       load.excuseOutages(new Window(from, load.now()));
       awaitStatus("every server and shard is back after healing", this::serves);
@@ -123,8 +123,7 @@ public final class SimulatedRun {
         dropEverythingAndAwaitTheSweep();
       }
       long operations = report.operationsThat(TableCall.Ending.COMPLETED);
-      return new Tally(
-          report.acknowledgedWrites(), faults, operations, store.wiretap.recoveriesFromRuns());
+      return new Tally(report.acknowledgedWrites(), faults, operations, stalker.reached());
     }
   }
 

@@ -35,7 +35,7 @@ final class SimulatedStore {
     this.simulation = simulation;
     this.knobs = knobs;
     storage = new MemoryStorage(simulation.node("storage"));
-    wiretap = new Wiretap(storage);
+    wiretap = new Wiretap(storage, simulation.driver());
     coordinators = members("coordinator", knobs.coordinators(), this::startCoordinator);
     servers = members("server", knobs.servers(), this::startServer);
     all().forEach(Member::revive);
@@ -43,6 +43,10 @@ final class SimulatedStore {
 
   List<Member<?>> all() {
     return Stream.<Member<?>>concat(coordinators.stream(), servers.stream()).toList();
+  }
+
+  Member<StorageServer> server(String host) {
+    return servers.stream().filter(server -> server.host.equals(host)).findAny().orElseThrow();
   }
 
   /** The member and those that share its rack. */
@@ -80,8 +84,7 @@ final class SimulatedStore {
             .withRecovery(knobs.recovery())
             .withShortTailBytes(knobs.shortTailBytes())
             .withSnapshotEvery(knobs.snapshotEvery());
-    Coordinator coordinator =
-        Coordinator.start(settings, node, wiretap.on(node.network()), storage);
+    Coordinator coordinator = Coordinator.start(settings, node, wiretap.on(node), storage);
     // Nothing in the fault model may make one stop and wait for a human.
     node.start("watch for a stop", () -> coordinator.stopped().join());
     return coordinator;
@@ -95,7 +98,7 @@ final class SimulatedStore {
             .withFlush(knobs.flush())
             .withAhead(knobs.ahead())
             .withLease(knobs.lease());
-    return StorageServer.start(settings, node, node.network(), storage);
+    return StorageServer.start(settings, node, wiretap.on(node), storage);
   }
 
   private List<Address> addresses() {

@@ -10,11 +10,9 @@ public record SimulationDrill(int seeds, int enoughFailures) implements Drill {
    * What the seeds did between them.
    *
    * @param operations the splits, merges, moves, alters, creates and drops that completed
-   * @param recoveriesFromRuns the dead servers whose shards needed runs that were split ahead
    * @param digest of every switch between threads: the same seeds give the same digest
    */
-  public record Figures(
-      int seeds, long faults, long operations, long recoveriesFromRuns, String digest) {}
+  public record Figures(int seeds, long faults, long operations, Reached reached, String digest) {}
 
   @Override
   public Findings run(DrillRun run) {
@@ -35,10 +33,6 @@ public record SimulationDrill(int seeds, int enoughFailures) implements Drill {
     return new Findings(
         total.acknowledgedWrites(),
         new Figures(
-            done,
-            total.faults(),
-            total.operations(),
-            total.recoveriesFromRuns(),
-            Long.toHexString(digest)));
+            done, total.faults(), total.operations(), total.reached(), Long.toHexString(digest)));
   }
 }

@@ -1,42 +1,69 @@
 package io.refloat.drill.simulated;
 
 import io.grpc.MethodDescriptor;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.DeadLog;
+import io.refloat.protocol.control.FetchEditsReply;
+import io.refloat.protocol.control.FetchEditsRequest;
+import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.server.ahead.InheritedManifest;
 import io.refloat.server.ahead.ManifestPlace;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
+import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Overhears what coordinators order servers to do, just before it is sent. */
+/** Overhears what coordinators order servers to do, and what servers ask of others. */
 final class Wiretap {
   private final Set<Long> epochsClosed = new HashSet<>();
   private final SharedStorage storage;
+  private final Environment clock;
   private final Set<Long> recoveredFromRuns = new HashSet<>();
+  private final Set<Long> recoveredUnsplit = new HashSet<>();
+  private final Set<Long> recoveredThroughSplitters = new HashSet<>();
+  private final Map<String, Order> lastOrderToInherit = new HashMap<>();
   private String table = "";
   private Consumer<String> listener = _ -> {};
   private Consumer<List<String>> recoveryListener = _ -> {};
+  private Consumer<String> manifestListener = _ -> {};
 
-  Wiretap(SharedStorage storage) {
+  private record Order(CompletableFuture<?> reply, long dueNanos) {}
+
+  Wiretap(SharedStorage storage, Environment clock) {
     this.storage = storage;
+    this.clock = clock;
   }
 
-  /** How many dead servers have had a shard opened from runs that they had split ahead. */
-  int recoveriesFromRuns() {
-    return recoveredFromRuns.size();
+  Reached recoveries() {
+    return new Reached(
+        recoveredFromRuns.size(), recoveredUnsplit.size(), recoveredThroughSplitters.size(), 0, 0);
+  }
+
+  /** Whether the server has yet to answer an order to open shards that have bequests. */
+  boolean isInheriting(String host) {
+    Order order = lastOrderToInherit.get(host);
+    // The answer to a coordinator that has died never comes.
+    return order != null && !order.reply().isDone() && clock.nanos() - order.dueNanos() < 0;
+  }
+
+  /** Tells {@code listener} the host of each server whose report of a manifest has just left. */
+  void onManifest(Consumer<String> listener) {
+    manifestListener = listener;
   }
 
   /** Tells {@code listener} the host of each first order to close a shard of {@code table}. */
@@ -50,7 +77,8 @@ final class Wiretap {
     recoveryListener = listener;
   }
 
-  Network on(Network network) {
+  Network on(SimulatedNode node) {
+    Network network = node.network();
     return new Network() {
       @Override
       public <Q, R> CompletableFuture<R> call(
@@ -58,7 +86,9 @@ final class Wiretap {
         if (request instanceof CommandRequest order) {
           overhear(to, order);
         }
-        return network.call(to, method, request, timeout);
+        CompletableFuture<R> reply = network.call(to, method, request, timeout);
+        noteSent(node.host(), to, request, reply);
+        return reply;
       }
 
       @Override
@@ -71,6 +101,24 @@ final class Wiretap {
         network.close();
       }
     };
+  }
+
+  private void noteSent(String from, Address to, Object request, CompletableFuture<?> reply) {
+    switch (request) {
+      case CommandRequest order when order.getDeadLogsCount() > 0 -> {
+        long dueNanos = clock.nanos() + Duration.ofMillis(order.getWaitMillis()).toNanos();
+        lastOrderToInherit.put(to.host(), new Order(reply, dueNanos));
+      }
+      case FetchEditsRequest fetch -> reply.thenAccept(answer -> noteFetched(fetch, answer));
+      case RecordManifestRequest _ -> manifestListener.accept(from);
+      default -> {}
+    }
+  }
+
+  private void noteFetched(FetchEditsRequest fetch, Object answer) {
+    if (answer instanceof FetchEditsReply edits && edits.getGroupsCount() > 0) {
+      recoveredThroughSplitters.add(fetch.getDeadIncarnation());
+    }
   }
 
   private boolean needsRuns(CommandRequest order, DeadLog log) {
@@ -100,6 +148,9 @@ final class Wiretap {
     for (DeadLog log : order.getDeadLogsList()) {
       if (log.hasManifest() && needsRuns(order, log)) {
         recoveredFromRuns.add(log.getIncarnation());
+      }
+      if (!log.hasManifest() && log.getTailList().stream().anyMatch(it -> it.getBytes() > 0)) {
+        recoveredUnsplit.add(log.getIncarnation());
       }
     }
     if (order.getSchemasList().stream().anyMatch(schema -> schema.getName().equals(table))) {

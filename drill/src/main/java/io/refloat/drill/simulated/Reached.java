@@ -1,0 +1,29 @@
+package io.refloat.drill.simulated;
+
+/**
+ * How often the ways of recovering were taken, and how often a server died in the middle of one. A
+ * clean run says nothing about a way that it never took. A recovery may count under two heads.
+ *
+ * @param recoveriesFromRuns the dead servers whose shards needed runs that were split ahead
+ * @param recoveriesUnsplit those that left their heirs edits, and had split nothing ahead
+ * @param recoveriesThroughSplitters those of whose edits an heir got some from another survivor
+ * @param deathsInRounds as the file of a round was being committed, or its manifest reported
+ * @param deathsInLoads as an heir was reading a dead server's log or runs, to open its shards
+ */
+public record Reached(
+    long recoveriesFromRuns,
+    long recoveriesUnsplit,
+    long recoveriesThroughSplitters,
+    long deathsInRounds,
+    long deathsInLoads) {
+  static final Reached NOTHING = new Reached(0, 0, 0, 0, 0);
+
+  Reached plus(Reached other) {
+    return new Reached(
+        recoveriesFromRuns + other.recoveriesFromRuns,
+        recoveriesUnsplit + other.recoveriesUnsplit,
+        recoveriesThroughSplitters + other.recoveriesThroughSplitters,
+        deathsInRounds + other.deathsInRounds,
+        deathsInLoads + other.deathsInLoads);
+  }
+}
