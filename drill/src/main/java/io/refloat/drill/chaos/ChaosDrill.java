@@ -28,7 +28,8 @@ public record ChaosDrill(Duration length) implements Drill {
 
   /**
    * Small JVMs that start quickly, so that several drills can share a machine, and limits so low
-   * that flushes, compactions, snapshots and trimming happen all the time.
+   * that flushes, compactions, snapshots and trimming happen all the time, and that many a dead log
+   * is long enough for splitters.
    */
   private static final Tuning TUNING =
       Tuning.DEFAULTS
@@ -38,10 +39,15 @@ public record ChaosDrill(Duration length) implements Drill {
               node -> node.role() == Role.SERVER,
               "--flush-shard-mb=1",
               "--flush-log-mb=8",
-              "--flush-age-s=4",
+              "--flush-age-s=4")
+          .withArguments(
+              node -> node.role() == Role.SERVER && splitsAhead(node.name()),
               "--split-ahead-kb=16",
               "--split-ahead-interval-ms=250")
-          .withArguments(node -> node.role() == Role.COORDINATOR, "--snapshot-every=300")
+          .withArguments(
+              node -> node.role() == Role.SERVER && !splitsAhead(node.name()), "--split-ahead-kb=0")
+          .withArguments(
+              node -> node.role() == Role.COORDINATOR, "--snapshot-every=300", "--short-tail-kb=16")
           .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
 
   public ChaosDrill {
@@ -71,6 +77,11 @@ public record ChaosDrill(Duration length) implements Drill {
         var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {
       return new Season(run, stage, hardware, lookout, catalog).last(length);
     }
+  }
+
+  /** One server never does, so that its deaths leave wholly unsplit logs. */
+  static boolean splitsAhead(String server) {
+    return !server.equals("server-1");
   }
 
   /**

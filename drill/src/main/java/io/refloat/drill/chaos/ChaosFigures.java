@@ -20,8 +20,28 @@ record ChaosFigures(
     long operationsRolledBack,
     Map<String, Integer> faultsByKind,
     Map<String, Integer> faultsDuring,
+    Reached reached,
     List<String> notInjected,
     double excusedS,
     double longestWaitS,
     long unsyncedWritesLost,
-    int disksRefused) {}
+    int disksRefused) {
+  /**
+   * How often the ways of recovering were taken, at the least, and how often a server died in the
+   * middle of one. A clean run says nothing about a way that it never took.
+   *
+   * @param recoveries of servers that had shards
+   * @param recoveriesUnsplit those with a log to split, of a server that splits nothing ahead
+   * @param runsInherited that heirs opened where a dead server had written them
+   * @param stretchesFetched of dead logs, that an heir got from another survivor
+   * @param deathsInRounds of a server that had just said that it was splitting ahead
+   * @param deathsInLoads of an heir that had just said that it was opening orphans
+   */
+  record Reached(
+      long recoveries,
+      long recoveriesUnsplit,
+      long runsInherited,
+      long stretchesFetched,
+      int deathsInRounds,
+      int deathsInLoads) {}
+}

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 final class Dice {
   private static final Duration SHORTEST_FAULT = Duration.ofMillis(300);
   private static final Duration LONGEST_FAULT = Duration.ofSeconds(25);
+  private static final Duration UNTIL_REPLACED = Duration.ofSeconds(3);
   private static final Duration SLIGHTEST_DELAY = Duration.ofMillis(5);
   private static final Duration SLIGHTEST_JUMP = Duration.ofSeconds(1);
   private static final Duration GREATEST_JUMP = Duration.ofDays(400);
@@ -61,6 +62,13 @@ final class Dice {
   Fault briefDeathOfAServer() {
     List<Node> victim = victims(Target.SERVER, List.of());
     return new Fault(Harm.KILL, victim, SHORTEST_FAULT, List.of(), Duration.ZERO);
+  }
+
+  /** A brief death, or one time in three a pause from which it wakes to find itself replaced. */
+  Fault lossOf(Node server) {
+    return oneIn(3)
+        ? new Fault(Harm.PAUSE, List.of(server), UNTIL_REPLACED, List.of(), Duration.ZERO)
+        : new Fault(Harm.KILL, List.of(server), SHORTEST_FAULT, List.of(), Duration.ZERO);
   }
 
   /** Each order of magnitude is as likely as another. */

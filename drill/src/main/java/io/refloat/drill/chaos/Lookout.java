@@ -8,6 +8,7 @@ import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetStatusRequest;
+import io.refloat.protocol.admin.Recovery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,11 +22,14 @@ final class Lookout implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMillis(500);
   private static final Duration AT_COORDINATORS_EVERY = Duration.ofMillis(20);
   private static final Duration AT_CATALOG_EVERY = Duration.ofMillis(500);
+  private static final Duration AT_SERVERS_EVERY = Duration.ofMillis(250);
 
   private final Layout layout;
   private final GrpcNetwork network = new GrpcNetwork();
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Node, ClusterStatus> statuses = new ConcurrentHashMap<>();
+  private final ServerWatch servers;
+  private final Map<Long, Recovery> finished = new ConcurrentHashMap<>();
   private volatile Optional<CatalogView> catalog = Optional.empty();
 
   /** What a fault may wait for before it strikes. */
@@ -38,6 +42,8 @@ final class Lookout implements AutoCloseable {
 
   Lookout(Layout layout) {
     this.layout = layout;
+    servers = new ServerWatch(layout.withRole(Role.SERVER), network);
+    repeat(AT_SERVERS_EVERY, servers::readCounters);
     for (Node coordinator : layout.withRole(Role.COORDINATOR)) {
       repeat(AT_COORDINATORS_EVERY, () -> ask(coordinator));
     }
@@ -55,6 +61,15 @@ final class Lookout implements AutoCloseable {
       case OPERATION -> status.filter(it -> it.getRunningOperations() > 0).isPresent();
       case TAKEOVER -> status.isEmpty();
     };
+  }
+
+  ServerWatch servers() {
+    return servers;
+  }
+
+  /** Every recovery that it has seen come to its end. */
+  List<Recovery> recoveries() {
+    return List.copyOf(finished.values());
   }
 
   Optional<Node> activeCoordinator() {
@@ -79,10 +94,16 @@ final class Lookout implements AutoCloseable {
 
   private void ask(Node coordinator) {
     var request = GetStatusRequest.getDefaultInstance();
-    network
-        .call(coordinator.address(), AdminGrpc.getGetStatusMethod(), request, TIMEOUT)
-        .handle((status, _) -> statuses.compute(coordinator, (_, _) -> status))
-        .join();
+    ClusterStatus answer =
+        network
+            .call(coordinator.address(), AdminGrpc.getGetStatusMethod(), request, TIMEOUT)
+            .handle((status, _) -> statuses.compute(coordinator, (_, _) -> status))
+            .join();
+    if (answer != null) {
+      answer.getRecoveriesList().stream()
+          .filter(recovery -> recovery.getOpenedMicros() != 0)
+          .forEach(recovery -> finished.put(recovery.getIncarnation(), recovery));
+    }
   }
 
   private void repeat(Duration every, Runnable look) {

@@ -4,6 +4,7 @@ import static io.refloat.drill.stage.Units.seconds;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.chaos.ServerWatch.Work;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadReport;
@@ -12,6 +13,7 @@ import io.refloat.drill.storage.CatalogWatch;
 import io.refloat.drill.storage.CorruptDisks;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
+import io.refloat.protocol.admin.Recovery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,6 +128,21 @@ final class Season {
     corrupt.bringUp();
   }
 
+  private ChaosFigures.Reached reached() {
+    Lookout lookout = parts.lookout();
+    List<Recovery> recoveries =
+        lookout.recoveries().stream().filter(it -> it.getShards() > 0).toList();
+    return new ChaosFigures.Reached(
+        recoveries.size(),
+        recoveries.stream()
+            .filter(it -> it.getLogBytes() > 0 && !ChaosDrill.splitsAhead(it.getServer()))
+            .count(),
+        lookout.servers().runsInherited(),
+        lookout.servers().stretchesFetched(),
+        tally.deathsAt(Work.ROUND),
+        tally.deathsAt(Work.LOAD));
+  }
+
   private ChaosFigures figures(LoadReport report) {
     List<String> notInjected =
         Stream.of(Harm.values())
@@ -137,6 +154,7 @@ final class Season {
         report.operationsThat(TableCall.Ending.ROLLED_BACK),
         tally.byKind(),
         tally.byMoment(),
+        reached(),
         notInjected,
         seconds(tally.totalExcused()),
         seconds(tally.longestWait()),

@@ -2,6 +2,7 @@ package io.refloat.drill.chaos;
 
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.Lookout.Moment;
+import io.refloat.drill.chaos.ServerWatch.Work;
 import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Canaries;
@@ -10,6 +11,7 @@ import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -23,6 +25,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Storm {
   private static final int MOST_AT_ONCE = 4;
+  private static final int FAULTS_PER_STALK = 3;
   private static final Duration TICK = Duration.ofMillis(10);
   private static final Duration SHORTEST_GAP = Duration.ofMillis(200);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(6);
@@ -63,6 +66,9 @@ final class Storm {
     while (load.now() < end && run.violations().isEmpty()) {
       pass(parts.dice().between(SHORTEST_GAP, LONGEST_GAP), () -> false);
       pass(length, () -> parts.troubles().inForce().size() < MOST_AT_ONCE);
+      if (parts.dice().oneIn(FAULTS_PER_STALK)) {
+        stalk(parts.dice().anyOf(List.of(Work.values())));
+      }
       lieInWait();
       strike(parts.dice().fault(weakDisks));
     }
@@ -86,6 +92,21 @@ final class Storm {
       strike(parts.dice().briefDeathOfAServer());
     }
     pass(LONGEST_AMBUSH, () -> parts.lookout().sees(moment));
+  }
+
+  /** Strikes a server as soon as it says that it is at this work, on top of the faults drawn. */
+  private void stalk(Work work) throws IOException, InterruptedException {
+    if (work == Work.LOAD) {
+      strike(parts.dice().briefDeathOfAServer());
+    }
+    var found = new ArrayList<Node>();
+    pass(LONGEST_AMBUSH, () -> parts.lookout().servers().findAt(work).map(found::add).isPresent());
+    for (Node server : found) {
+      Fault loss = parts.dice().lossOf(server);
+      strike(loss);
+      note(server + " was in a " + work);
+      parts.tally().struckAt(work, loss.harm());
+    }
   }
 
   private void strike(Fault fault) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package io.refloat.drill.chaos;
 
 import io.refloat.drill.chaos.Lookout.Moment;
+import io.refloat.drill.chaos.ServerWatch.Work;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 final class Tally {
   private final Map<Harm, Integer> byHarm = new EnumMap<>(Harm.class);
   private final Map<String, Integer> byMoment = new LinkedHashMap<>();
+  private final Map<Work, Integer> deaths = new EnumMap<>(Work.class);
   private Duration excused = Duration.ZERO;
   private Duration longestWait = Duration.ZERO;
 
@@ -23,6 +25,14 @@ final class Tally {
         Stream.of(Moment.values()).filter(it -> it != Moment.ANY && lookout.sees(it)).toList();
     during.forEach(it -> byMoment.merge(it.name().toLowerCase(Locale.ROOT), 1, Integer::sum));
     return during;
+  }
+
+  void struckAt(Work work, Harm harm) {
+    deaths.merge(work, harm.kills() ? 1 : 0, Integer::sum);
+  }
+
+  int deathsAt(Work work) {
+    return deaths.getOrDefault(work, 0);
   }
 
   void excused(Duration time) {
