@@ -29,6 +29,12 @@ in five wait up to 2 s for a recovery, an operation or a takeover; `faults_durin
 alone put only 1 fault of 55 into a recovery in one run, so now a server is killed to bring one about. The seed
 fixes the draws, but not the timing, so a failure is studied from its logs: `drill.log` has every fault with its time.
 
+Splitting ahead and loading take some milliseconds. So before one fault in three the drill also asks every server what
+it is doing, again and again for up to 2 s, and kills or pauses the first that says so. One server of the four never splits
+ahead, and a tail over 16 KB goes through splitters. `reached` counts all this, since a clean run says nothing about a path that it never took.
+Before these changes chaos could reach no splitter, its logs being far under 16 MB. The signal follows the server's answer by a
+moment, in which the work may have ended; in the simulation the fault falls on the very call.
+
 Within a storm only one file node and its rack's catalog member may lose synced bytes. Between storms the cluster must
 become whole and repair its copies by itself. That is the fault model's "one bad disk between repairs".
 
