@@ -6,6 +6,7 @@ import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.WatchMapReply;
@@ -19,7 +20,7 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -54,9 +55,8 @@ public final class Router implements AutoCloseable {
 
   private final Outstanding outstanding;
   private final Map<String, ShardMap> maps = new ConcurrentHashMap<>();
-  private final Map<Lane.Key, Lane> lanes = new HashMap<>();
-  private final Set<Lane> lanesWithNews = new LinkedHashSet<>();
-  private final Set<Lane> lanesHeldUp = new LinkedHashSet<>();
+  private final Map<Address, Link> links = new LinkedHashMap<>();
+  private final Set<Link> linksWithNews = new LinkedHashSet<>();
   private final Queue<Retry> retries =
       new PriorityQueue<>(Comparator.comparing(Retry::dueNanos, (a, b) -> Long.signum(a - b)));
   private final Turns turns = new Turns(this::endTurn);
@@ -125,8 +125,8 @@ public final class Router implements AutoCloseable {
   }
 
   private void endTurn() {
-    lanesWithNews.forEach(this::sendBatches);
-    lanesWithNews.clear();
+    linksWithNews.forEach(this::sendBatches);
+    linksWithNews.clear();
     if (!ticking && outstanding.oldest() != null) {
       ticking = true;
       environment.after(TICK, () -> turns.take(this::tick));
@@ -176,48 +176,39 @@ public final class Router implements AutoCloseable {
       return;
     }
     request.attempt = new Attempt(request, route.shardId);
-    var key = new Lane.Key(route.server, request.kind, route.isCold(environment.nanos()));
-    Lane lane = lanes.computeIfAbsent(key, Lane::new);
-    lane.add(request.attempt);
-    lanesWithNews.add(lane);
+    Link link = links.computeIfAbsent(route.server, Link::new);
+    link.add(request.attempt, route.isCold(environment.nanos()));
+    linksWithNews.add(link);
   }
 
-  private void sendBatches(Lane lane) {
-    long now = environment.nanos();
-    var pace = new Pace(outstanding.count());
-    for (var taken = lane.takeBatch(now, pace);
-        !taken.isEmpty();
-        taken = lane.takeBatch(now, pace)) {
+  private void sendBatches(Link link) {
+    for (Link.Call call : link.takeCalls(environment.nanos(), new Pace(outstanding.count()))) {
+      List<Attempt> taken = call.attempts();
       taken.forEach(attempt -> attempt.request.inDoubt++);
       var batch =
-          new Kind.Batch(
-              lane.key.server(), outstanding.clientId, outstanding.finishedBelow(), taken);
-      turns.afterwards(() -> send(lane, batch));
+          new Kind.Batch(link.server, outstanding.clientId, outstanding.finishedBelow(), taken);
+      turns.afterwards(() -> send(link, call, batch));
     }
-    if (lane.isIdle()) {
-      lanes.remove(lane.key, lane);
-    } else if (!lane.isEmpty()) {
-      lanesHeldUp.add(lane);
+    if (link.isIdle()) {
+      links.remove(link.server);
     }
   }
 
-  private void send(Lane lane, Kind.Batch batch) {
-    lane.key
-        .kind()
+  private void send(Link link, Link.Call call, Kind.Batch batch) {
+    call.lane()
+        .kind
         .send(network, batch)
         .whenComplete(
-            (answers, failure) ->
-                turns.take(() -> callEnded(lane, batch.attempts(), answers, failure)));
+            (answers, failure) -> turns.take(() -> callEnded(link, call, answers, failure)));
   }
 
   private void callEnded(
-      Lane lane,
-      List<Attempt> attempts,
-      @Nullable List<Kind.Answer> answers,
-      @Nullable Throwable failure) {
-    lane.callEnded(
-        attempts, answers != null && answers.stream().anyMatch(it -> it.refusal().getNotReached()));
-    lanesWithNews.add(lane);
+      Link link, Link.Call call, @Nullable List<Kind.Answer> answers, @Nullable Throwable failure) {
+    List<Attempt> attempts = call.attempts();
+    boolean behind =
+        answers != null && answers.stream().anyMatch(it -> it.refusal().getNotReached());
+    call.lane().callEnded(attempts, behind);
+    linksWithNews.add(link);
     if (answers != null && answers.size() == attempts.size()) {
       for (int i = 0; i < attempts.size(); i++) {
         answered(attempts.get(i), answers.get(i));
@@ -227,7 +218,7 @@ public final class Router implements AutoCloseable {
     boolean neverSent = failure != null && Network.neverSent(failure);
     Status.Code code =
         failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
-    String trouble = "the call to " + lane.key.server() + " ended with " + code;
+    String trouble = "the call to " + link.server + " ended with " + code;
     for (Attempt attempt : attempts) {
       attempt.request.inDoubt -= neverSent ? 1 : 0;
       if (attempt.counts()) {
@@ -309,8 +300,7 @@ public final class Router implements AutoCloseable {
         route(request);
       }
     }
-    lanesWithNews.addAll(lanesHeldUp);
-    lanesHeldUp.clear();
+    linksWithNews.addAll(links.values());
   }
 
   private void giveUp(Request request, Reason reason, String message) {

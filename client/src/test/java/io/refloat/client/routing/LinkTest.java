@@ -1,0 +1,96 @@
+package io.refloat.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.data.Get;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LinkTest {
+  private static final Pace UNHURRIED = new Pace(0);
+  private static final Pace CROWDED = new Pace(100_000);
+  private static final long MILLISECOND = 1_000_000;
+
+  private final Link link = new Link(new Address("server", 1));
+
+  @Test
+  void aRequestThatIsTriedAgainLeavesAheadOfThoseThatCameAfterIt() {
+    LongStream.range(100, 1_000).forEach(number -> add(Kind.GET, number, 0));
+    add(Kind.GET, 7, 0);
+
+    assertThat(link.takeCalls(0, UNHURRIED).get(0).attempts())
+        .extracting(it -> it.request.number)
+        .startsWith(7L, 100L, 101L);
+  }
+
+  @Test
+  void fewerCallsGoToAServerThatIsBehind() {
+    LongStream.range(0, 1_000).forEach(number -> add(Kind.SCAN, number, 0));
+
+    List<Link.Call> first = link.takeCalls(0, UNHURRIED);
+    first.forEach(call -> call.lane().callEnded(call.attempts(), true));
+
+    assertThat(first).hasSize(64);
+    assertThat(link.takeCalls(0, UNHURRIED)).hasSize(2);
+  }
+
+  @Test
+  void whatComesDuringACallLeavesTogetherWhateverItsKindOnceThePaceAllows() {
+    add(Kind.WRITE, 1, 0);
+    List<Link.Call> first = link.takeCalls(0, CROWDED);
+    add(Kind.WRITE, 2, MILLISECOND);
+    first.forEach(LinkTest::end);
+    add(Kind.GET, 3, 2 * MILLISECOND);
+    add(Kind.SCAN, 4, 3 * MILLISECOND);
+    add(Kind.WRITE, 5, 4 * MILLISECOND);
+
+    assertThat(first).hasSize(1);
+    assertThat(link.takeCalls(19 * MILLISECOND, CROWDED)).isEmpty();
+    assertThat(link.takeCalls(20 * MILLISECOND, CROWDED))
+        .extracting(call -> call.attempts().size())
+        .containsExactly(2, 1, 1);
+  }
+
+  @Test
+  void aRequestThatHasWaitedForItsShardDoesNotWaitForThePaceToo() {
+    add(Kind.WRITE, 2, 0);
+    link.takeCalls(0, CROWDED);
+    add(Kind.GET, 1, -1_000 * MILLISECOND);
+
+    assertThat(link.takeCalls(MILLISECOND, CROWDED)).hasSize(1);
+  }
+
+  @Test
+  void aLinkIsIdleOnlyWhenNothingIsQueuedOrInFlight() {
+    add(Kind.GET, 1, 0);
+    assertThat(link.isIdle()).isFalse();
+    List<Link.Call> calls = link.takeCalls(0, CROWDED);
+    assertThat(link.isIdle()).isFalse();
+    calls.forEach(LinkTest::end);
+    assertThat(link.isIdle()).isTrue();
+  }
+
+  @Test
+  void aLargeBatchDoesNotWaitForThePace() {
+    add(Kind.GET, 0, 0);
+    link.takeCalls(0, CROWDED);
+    LongStream.rangeClosed(1, 200).forEach(number -> add(Kind.GET, number, 0));
+
+    assertThat(link.takeCalls(0, CROWDED).get(0).attempts()).hasSize(200);
+  }
+
+  private static void end(Link.Call call) {
+    call.lane().callEnded(call.attempts(), false);
+  }
+
+  private void add(Kind kind, long number, long admittedNanos) {
+    var request = new Request(kind, "table", ByteString.EMPTY, Get.getDefaultInstance());
+    request.number = number;
+    request.admittedNanos = admittedNanos;
+    request.attempt = new Attempt(request, 1);
+    link.add(request.attempt, false);
+  }
+}
