@@ -9,6 +9,7 @@ import io.refloat.shard.run.RunFormat;
 import io.refloat.shard.run.Tiering;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,9 @@ final class RunMaker {
   private final FileMaker files;
   private final Lock sealing = new ReentrantLock();
   private final Lock merging = new ReentrantLock();
+
+  /** Only a new run can make a merge due, and {@link #needsMerge} is asked far more often. */
+  private final AtomicBoolean hasNewRuns = new AtomicBoolean();
 
   RunMaker(ShardContext context, Opening opening, Contents contents, FileMaker files) {
     this.context = context;
@@ -62,10 +66,16 @@ final class RunMaker {
     List<CellCursor> cursors = List.of(frozen.table().cursor(Long.MAX_VALUE));
     Run run = make(frozen.after(), frozen.through(), 1, cursors, history, cancelled);
     contents.replace(sources -> sources.withUnflushed(all -> all.withSealed(frozen, run)));
+    hasNewRuns.set(true);
   }
 
   boolean needsMerge() {
-    return plan(contents.current().unflushed().untakenRuns()) != null;
+    if (!hasNewRuns.getAndSet(false)
+        || plan(contents.current().unflushed().untakenRuns()) == null) {
+      return false;
+    }
+    hasNewRuns.set(true);
+    return true;
   }
 
   void merge(BooleanSupplier cancelled) throws InterruptedException {

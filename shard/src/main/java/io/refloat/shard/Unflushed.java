@@ -16,12 +16,17 @@ import java.util.stream.Stream;
  *
  * @param takenThrough a flush has begun that ends at this counter. No run may reach across it, or
  *     an heir could not tell which of the run's edits are in that flush's file
+ * @param heapBytes kept, since a server asks each of its shards many times a second
  */
-record Unflushed(List<Run> runs, List<Frozen> frozen, long takenThrough) {
+record Unflushed(List<Run> runs, List<Frozen> frozen, long takenThrough, long heapBytes) {
   static final Unflushed NONE = new Unflushed(List.of(), List.of(), 0);
 
   /** A table that takes no more edits, though its last may still be in flight. */
   record Frozen(LiveTable table, long after, long through, CompletableFuture<Outcome> lastEdit) {}
+
+  private Unflushed(List<Run> runs, List<Frozen> frozen, long takenThrough) {
+    this(runs, frozen, takenThrough, heapBytesOf(runs, frozen));
+  }
 
   Unflushed withFrozen(Frozen table) {
     return new Unflushed(runs, Sources.plus(frozen, List.of(table)), takenThrough);
@@ -71,7 +76,7 @@ record Unflushed(List<Run> runs, List<Frozen> frozen, long takenThrough) {
         .toList();
   }
 
-  long heapBytes() {
+  private static long heapBytesOf(List<Run> runs, List<Frozen> frozen) {
     long bytes = 0;
     for (Run run : runs) {
       bytes += run.heapBytes();
