@@ -32,8 +32,11 @@ public final class Upkeep {
   /** The clients' backlog comes first: a dead log is as durable as a file. */
   private static final Duration BEQUESTS_WAIT = Duration.ofSeconds(5);
 
-  private static final double BEQUEST_BYTES_PER_SECOND = 8 << 20;
-  private static final Duration LEAST_BETWEEN_BEQUESTS = Duration.ofMillis(50);
+  private static final double BEQUEST_BYTES_PER_SECOND = 2 << 20;
+
+  /** However small, a file costs the catalog a commit, and every survivor is an heir at once. */
+  private static final Duration LEAST_BETWEEN_BEQUESTS = Duration.ofSeconds(1);
+
   private static final Backoff AFTER_FAILED_FLUSH =
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
   private static final Backoff AFTER_FAILED_COMPACTION =
