@@ -85,9 +85,12 @@ public final class MemoryGauge implements Heir.Memory {
     held.addAndGet(-bytes);
   }
 
-  /** The replay is over, and what it kept is now in a loaded shard. */
-  void settle(long promise) {
-    measure();
+  /**
+   * The replay is over, and what it kept is now in a loaded shard. If a measurement has seen that
+   * already, it counts twice until the next.
+   */
+  synchronized void settle(long promise, long keptBytes) {
+    last = new Measurement(last.bytes() + keptBytes, last.logOffset());
     promised.addAndGet(-promise);
   }
 

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class Opener {
   private static final Logger log = LoggerFactory.getLogger(Opener.class);
 
+  /** About a millisecond's work, which is not worth a thread. */
+  private static final long BRIEF_REPLAY_BYTES = 128 << 10;
+
   private static final long LONG_REPLAY_BYTES = 16 << 20;
   private static final Duration LOOK_FOR_MEMORY_EVERY = Duration.ofMillis(20);
 
@@ -68,15 +71,19 @@ public final class Opener {
     Semaphore turns = shard.ledger().pieceBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
     turns.acquire();
     gathered.letGo(bequests);
-    lifetime.startDedicated(
-        "open-shard",
+    Lifetime.Work load =
         () -> {
           try {
             loadWhenThereIsRoom(shard, share.inheritances());
           } finally {
             turns.release();
           }
-        });
+        };
+    if (shard.ledger().pieceBytes() > BRIEF_REPLAY_BYTES) {
+      lifetime.startDedicated("open-shard", load);
+    } else {
+      load.run();
+    }
   }
 
   private void loadWhenThereIsRoom(HostedShard shard, List<Inheritance> inheritances)
@@ -90,7 +97,8 @@ public final class Opener {
       long promise = memory.promiseForReplay(pieceBytes);
       if (promise > 0) {
         load(shard, inheritances, promise);
-        memory.settle(promise);
+        Shard loaded = shard.loaded();
+ memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
         return;
       }
       environment.sleep(LOOK_FOR_MEMORY_EVERY);
