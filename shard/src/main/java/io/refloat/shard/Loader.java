@@ -18,12 +18,6 @@ import java.util.function.BooleanSupplier;
 
 /** Gathers a shard's past: opens its files and inherited runs, and replays what is in neither. */
 final class Loader {
-  private record WantedRun(RunFormat format, InheritedRun run) {
-    SortedFile.Opened open() {
-      return format.open(run);
-    }
-  }
-
   private final ShardContext context;
   private final Opening opening;
   private final History history;
@@ -41,19 +35,12 @@ final class Loader {
 
   /** Fills the history, and returns the shard's sources. */
   Sources load(FileMaker files, BooleanSupplier cancelled) {
-    var runFetches = Fetches.of(context.environment(), wantedRuns(), WantedRun::open);
     List<SortedFile> recorded =
         Fetches.of(context.environment(), opening.files(), this::open).all();
     history.restore(recorded);
-    List<SortedFile> runs = new ArrayList<>();
-    while (runFetches.hasNext()) {
-      SortedFile.Opened run = runFetches.next();
-      history.absorb(run.checkpoint());
-      runs.add(run.file());
-    }
+    List<SortedFile> runs = openRuns();
     var spills = new Spills(context.environment(), files, cancelled);
-    var replay =
-        new Replay(history, spills, List.copyOf(runs), opening.replayMemoryBytes(), cancelled);
+    var replay = new Replay(history, spills, runs, opening.replayMemoryBytes(), cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     var pieces = new PieceReader(context, opening, replay, filed);
@@ -70,13 +57,17 @@ final class Loader {
     return SortedFile.open(context.storage(), context.cache(), ref);
   }
 
-  private List<WantedRun> wantedRuns() {
-    List<WantedRun> wanted = new ArrayList<>();
+  private List<SortedFile> openRuns() {
+    List<SortedFile> runs = new ArrayList<>();
     for (Inheritance inheritance : inheritances) {
       RunFormat format = context.runFormat(inheritance.epoch(), rangeOf(inheritance));
-      unflushedRuns(inheritance).forEach(run -> wanted.add(new WantedRun(format, run)));
+      for (InheritedRun run : unflushedRuns(inheritance)) {
+        SortedFile.Opened opened = format.open(run);
+        history.absorb(opened.checkpoint());
+        runs.add(opened.file());
+      }
     }
-    return wanted;
+    return List.copyOf(runs);
   }
 
   /** The list of runs may be older than the last flush, which then ended where one of them does. */

@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /** Reads ranges of an immutable file. Safe to share between threads; holds nothing to release. */
 public interface FileReader {
@@ -15,4 +16,12 @@ public interface FileReader {
    * belongs to the caller. A range outside the file is an {@link IndexOutOfBoundsException}.
    */
   ByteBuffer read(long offset, int length);
+
+  /**
+   * A {@link #read} in two halves, so that one thread can have many under way. This half waits for
+   * no data. The result is asked once at most, by any thread, and then blocks or throws as a read.
+   */
+  default Supplier<ByteBuffer> beginRead(long offset, int length) {
+    return () -> read(offset, length);
+  }
 }

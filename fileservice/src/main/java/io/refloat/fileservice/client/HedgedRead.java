@@ -29,6 +29,7 @@ final class HedgedRead {
   static final int MAX_BYTES = 2 << 20;
 
   private final NodeDirectory nodes;
+  private final Segment source;
   private final SegmentId segment;
   private final Part part;
   private final Deque<Node> unasked;
@@ -36,6 +37,7 @@ final class HedgedRead {
   private final List<CompletableFuture<ReadReply>> calls = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private int copiesNotKnownBad;
+  private long lastAskedNanos;
 
   /**
    * Frames between {@code offset}, where the one numbered {@code firstNumber} begins, and {@code
@@ -48,6 +50,7 @@ final class HedgedRead {
 
   HedgedRead(NodeDirectory nodes, Segment segment, Part part) {
     this.nodes = nodes;
+    this.source = segment;
     this.segment = SegmentId.of(segment.getId());
     this.part = part;
     this.unasked = likeliestFirst(nodes.holding(segment.getCopiesList()));
@@ -55,12 +58,20 @@ final class HedgedRead {
     askNext();
   }
 
+  /** The copies that it asks. */
+  Segment segment() {
+    return source;
+  }
+
   /** Fails with {@code CORRUPT} only if every copy is missing or damaged. */
   Found await() {
     Duration hedge = nodes.readPace().hedgeAfter(Math.min(part.limit - part.offset, MAX_BYTES));
     while (!answers.isExhausted()) {
       Optional<Answer<Node, ReadReply>> answer =
-          answers.next(unasked.isEmpty() ? ReadQueue.TIMEOUT : hedge);
+          answers.next(
+              unasked.isEmpty()
+                  ? ReadQueue.TIMEOUT
+                  : hedge.minus(nodes.environment().since(lastAskedNanos)));
       Optional<Found> found = answer.flatMap(this::verify);
       if (found.isPresent()) {
         calls.forEach(call -> call.cancel(false));
@@ -113,6 +124,7 @@ final class HedgedRead {
             .setSkipBelow(part.from > part.firstNumber ? part.from : 0)
             .setStopAt(part.end);
     long start = nodes.environment().nanos();
+    lastAskedNanos = start;
     CompletableFuture<ReadReply> call = nodes.read(node, request.build());
     call.thenRun(() -> nodes.readPace().record(nodes.environment().since(start)));
     calls.add(call);

@@ -19,10 +19,10 @@ import io.refloat.protocol.files.ReadRequest;
 import io.refloat.storage.StorageException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -98,13 +98,23 @@ final class NodeDirectory implements AutoCloseable {
 
   /** The nodes that hold {@code copies}. */
   List<Node> holding(List<Copy> copies) {
-    if (!copies.stream().map(Copy::getNode).allMatch(view().byName::containsKey)) {
-      refresh();
+    List<Node> holders = known(copies);
+    if (holders.size() == copies.size()) {
+      return holders;
     }
-    return copies.stream()
-        .map(copy -> view().byName.get(copy.getNode()))
-        .filter(Objects::nonNull)
-        .toList();
+    refresh();
+    return known(copies);
+  }
+
+  private List<Node> known(List<Copy> copies) {
+    var nodes = new ArrayList<Node>(copies.size());
+    for (Copy copy : copies) {
+      Node node = view().byName.get(copy.getNode());
+      if (node != null) {
+        nodes.add(node);
+      }
+    }
+    return nodes;
   }
 
   /** Whether, as far as the catalog knows, the same process still runs and has room. */

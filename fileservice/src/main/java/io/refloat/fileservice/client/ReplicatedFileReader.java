@@ -11,6 +11,8 @@ import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of a file. It goes back to the catalog only when the copies that it knows fail. */
 final class ReplicatedFileReader implements FileReader {
@@ -45,25 +47,61 @@ final class ReplicatedFileReader implements FileReader {
 
   @Override
   public ByteBuffer read(long offset, int count) {
-    Objects.checkFromIndexSize(offset, count, length);
-    var result = ByteBuffer.allocate(count);
-    long endBlock = Math.ceilDiv(offset + count, BLOCK_BYTES);
-    long limit = Math.min(endBlock * FRAME_BYTES, file.getSealed().getLength());
-    while (result.hasRemaining()) {
-      long block = (offset + result.position()) / BLOCK_BYTES;
-      var part = new HedgedRead.Part(block * FRAME_BYTES, limit, block, block, endBlock);
-      for (ByteBuffer payload : retries.call(() -> read(part)).payloads()) {
-        int skip = (int) ((offset + result.position()) % BLOCK_BYTES);
-        result.put(payload.slice(skip, Math.min(payload.remaining() - skip, result.remaining())));
-      }
-    }
-    return result.flip();
+    return beginRead(offset, count).get();
   }
 
-  private Frames read(HedgedRead.Part part) {
-    Segment known = file;
+  @Override
+  public Supplier<ByteBuffer> beginRead(long offset, int count) {
+    Objects.checkFromIndexSize(offset, count, length);
+    return count == 0 ? () -> ByteBuffer.allocate(0) : new RangeRead(offset, count);
+  }
+
+  /** One range, a reply at a time. The first is asked for at once. */
+  private final class RangeRead implements Supplier<ByteBuffer> {
+    private final long end;
+    private long position;
+    private @Nullable HedgedRead underWay;
+
+    RangeRead(long offset, int count) {
+      position = offset;
+      end = offset + count;
+      underWay = askForTheRest();
+    }
+
+    @Override
+    public ByteBuffer get() {
+      var result = ByteBuffer.allocate((int) (end - position));
+      while (result.hasRemaining()) {
+        for (ByteBuffer payload : retries.call(this::nextFrames).payloads()) {
+          int skip = (int) (position % BLOCK_BYTES);
+          int wanted = Math.min(payload.remaining() - skip, result.remaining());
+          result.put(payload.slice(skip, wanted));
+          position += wanted;
+        }
+      }
+      return result.flip();
+    }
+
+    private Frames nextFrames() {
+      HedgedRead read = underWay != null ? underWay : askForTheRest();
+      underWay = null;
+      return await(read);
+    }
+
+    private HedgedRead askForTheRest() {
+      Segment known = file;
+      long block = position / BLOCK_BYTES;
+      long endBlock = Math.ceilDiv(end, BLOCK_BYTES);
+      long limit = Math.min(endBlock * FRAME_BYTES, known.getSealed().getLength());
+      var part = new HedgedRead.Part(block * FRAME_BYTES, limit, block, block, endBlock);
+      return new HedgedRead(nodes, known, part);
+    }
+  }
+
+  private Frames await(HedgedRead read) {
+    Segment known = read.segment();
     try {
-      return new HedgedRead(nodes, known, part).await().frames();
+      return read.await().frames();
     } catch (StorageException e) {
       Segment now = names.file(path);
       if (!now.getId().equals(known.getId())) {

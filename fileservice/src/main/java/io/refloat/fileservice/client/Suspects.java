@@ -36,12 +36,13 @@ final class Suspects {
 
   /** Nodes fail by the rack, so a suspect casts doubt on its neighbours. */
   long countInRack(String rack) {
-    return byNode.isEmpty()
-        ? 0
-        : byNode.entrySet().stream()
-            .filter(entry -> entry.getValue().rack.equals(rack))
-            .filter(entry -> !forgetIfOld(entry.getKey(), entry.getValue()))
-            .count();
+    long count = 0;
+    for (Map.Entry<String, Suspicion> entry : byNode.entrySet()) {
+      if (entry.getValue().rack.equals(rack) && !forgetIfOld(entry.getKey(), entry.getValue())) {
+        count++;
+      }
+    }
+    return count;
   }
 
   boolean anyInRackSince(String rack, long nanos) {

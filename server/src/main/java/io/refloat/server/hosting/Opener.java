@@ -98,7 +98,7 @@ public final class Opener {
       if (promise > 0) {
         load(shard, inheritances, promise);
         Shard loaded = shard.loaded();
- memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
+        memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
         return;
       }
       environment.sleep(LOOK_FOR_MEMORY_EVERY);

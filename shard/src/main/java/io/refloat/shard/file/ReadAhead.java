@@ -11,11 +11,18 @@ final class ReadAhead {
   private static final int LARGEST_READ = (1 << 20) - 64;
 
   private final FileBytes file;
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private ByteBuffer buffer;
   private long start;
 
   ReadAhead(FileBytes file) {
+    this(file, 0, ByteBuffer.allocate(0));
+  }
+
+  /** With the bytes from {@code start} on already read. */
+  ReadAhead(FileBytes file, long start, ByteBuffer buffer) {
     this.file = file;
+    this.start = start;
+    this.buffer = buffer;
   }
 
   ByteReader read(Extent extent) {

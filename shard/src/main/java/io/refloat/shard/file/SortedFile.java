@@ -64,14 +64,14 @@ public final class SortedFile {
   }
 
   /**
-   * Makes one read, of what {@link SortedFileWriter#tailBytes} measured, and keeps the indexes and
-   * the filter in there. In a file of one section, a get then reads only its block of cells.
+   * Reads nothing but {@code end}, which {@link SortedFileWriter#tailBytes} measured, and keeps the
+   * indexes and the filter in there. In a file of one section, a get then reads only its block of
+   * cells.
    */
   public static Opened openHoldingTail(
-      FileBytes reader, BlockCache cache, FileRef ref, int tailBytes) {
-    long tailStart = ref.bytes() - tailBytes;
-    var tail = new ReadAhead(reader);
-    tail.read(new Extent(tailStart, tailBytes));
+      FileBytes reader, BlockCache cache, FileRef ref, ByteBuffer end) {
+    long tailStart = ref.bytes() - end.remaining();
+    var tail = new ReadAhead(reader, tailStart, end);
     Footer footer = Footer.decode(tail.read(new Extent(ref.bytes() - Footer.BYTES, Footer.BYTES)));
     var file = new SortedFile(ref, reader, cache, footer);
     file.hold(footer.topIndex(), tail);

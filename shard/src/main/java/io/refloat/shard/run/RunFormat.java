@@ -13,6 +13,7 @@ import io.refloat.shard.model.InheritedRun;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.RunOutline;
 import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /** Makes and opens the runs of one epoch, as far as they lie in a range. */
@@ -24,15 +25,16 @@ public record RunFormat(BlockCache cache, int blockBytes, Epoch epoch, KeyRange 
     cells.accept(writer);
     long length = writer.finish(checkpoint);
     var outline = new RunOutline(after, checkpoint.asOf().counter(), length, writer.tailBytes());
-    return new Run(outline, depth, bytes, open(outline, bytes).file());
+    ByteBuffer tail = bytes.read(length - outline.tailBytes(), outline.tailBytes());
+    return new Run(outline, depth, bytes, open(outline, bytes, tail).file());
   }
 
-  /** Takes one read. */
+  /** Waits for the read of its tail, and makes no other. */
   public SortedFile.Opened open(InheritedRun run) {
     RunOutline outline = run.outline();
     try {
-      SortedFile.Opened opened =
-          open(outline, new FileBytes.Slice(run.file(), run.offset(), outline.bytes()));
+      var bytes = new FileBytes.Slice(run.file(), run.offset(), outline.bytes());
+      SortedFile.Opened opened = open(outline, bytes, run.tail().get());
       Sequence asOf = opened.checkpoint().asOf();
       if (!asOf.equals(new Sequence(epoch.value(), outline.through()))) {
         throw new CorruptDataException("it is another, which ends at " + asOf);
@@ -44,10 +46,10 @@ public record RunFormat(BlockCache cache, int blockBytes, Epoch epoch, KeyRange 
   }
 
   /** A run has the same bytes wherever it lies, so the cache knows it by its edits. */
-  private SortedFile.Opened open(RunOutline outline, FileBytes bytes) {
+  private SortedFile.Opened open(RunOutline outline, FileBytes bytes, ByteBuffer tail) {
     var name =
         new StoragePath("run/" + epoch.value() + "/" + outline.after() + "-" + outline.through());
     var ref = new FileRef(name, outline.bytes(), range);
-    return SortedFile.openHoldingTail(bytes, cache, ref, outline.tailBytes());
+    return SortedFile.openHoldingTail(bytes, cache, ref, tail);
   }
 }
