@@ -96,27 +96,47 @@ class CatalogGroupTest {
     }
   }
 
-  /** On a full disk that happens only by a race, so the death is reported as the JVM would. */
   @Test
   void aLeaderRejoinsWhenAThreadOfRatisDiesOfItsClosedLog() {
     try (var catalog = LocalCatalog.started(root, 1)) {
       catalog.create("before");
-      String prefix = "_" + catalog.leader().port() + "@";
-      Thread committer =
-          Thread.getAllStackTraces().keySet().stream()
-              .filter(it -> it.getName().contains(prefix))
-              .filter(it -> it.getName().endsWith("LeaderStateImpl"))
-              .findAny()
-              .orElseThrow();
+      failLogOf(catalog.leader());
 
-      committer
-          .getUncaughtExceptionHandler()
-          .uncaughtException(committer, new IllegalStateException("the log is closed"));
-
-      await().atMost(PATIENCE).until(() -> !committer.isAlive());
       catalog.create("after");
       assertThat(catalog.names()).containsExactly("after", "before");
     }
+  }
+
+  /** Its process has not restarted, so it can tell that its disk has forgotten nothing. */
+  @Test
+  void aMemberWhoseDiskWasFullStillCountsWhileAnotherIsCutOff() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address leader = catalog.leader();
+      catalog.cables().isolate(catalog.membersOtherThan(leader).getFirst());
+      catalog.create("before");
+
+      failLogOf(catalog.leader());
+
+      catalog.create("after");
+      assertThat(catalog.names()).containsExactly("after", "before");
+    }
+  }
+
+  /** On a full disk this happens only by a race, so the death is reported as the JVM would. */
+  private static void failLogOf(Address leader) {
+    String prefix = "_" + leader.port() + "@";
+    Thread committer =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(it -> it.getName().contains(prefix))
+            .filter(it -> it.getName().endsWith("LeaderStateImpl"))
+            .findAny()
+            .orElseThrow();
+
+    committer
+        .getUncaughtExceptionHandler()
+        .uncaughtException(committer, new IllegalStateException("the log is closed"));
+
+    await().atMost(PATIENCE).until(() -> !committer.isAlive());
   }
 
   /** As on a full disk: links that lead nowhere stand where its next file of log will be. */
