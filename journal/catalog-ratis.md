@@ -93,4 +93,10 @@ member then rejoins as after any failure: with backoff, and through the [check f
 With that, 115 full disks (108 of them a leader's) ended no process, though the thread died 43 times. The script was a
 throwaway; `CatalogGroupTest` checks the rejoining.
 
+That check was too much to ask. It needs three of the other four members, so with two cut off, a disk that had been full for
+8 s left three sound members without a leader for over 70 s; chaos found it at `661d174`. But a process that has not restarted
+knows what it has promised (`Promised`): its term, and how far its log was synced. If too few answer and the disk still has
+all that, the member writes its term again and starts. The census still comes first, since only that replaces files that
+look sound and yet make Ratis fail.
+
 An `Error` still ends the process. The chaos drill used to excuse an exit after a full disk, and now reports it.

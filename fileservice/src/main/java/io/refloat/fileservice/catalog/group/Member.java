@@ -219,7 +219,9 @@ public final class Member implements AutoCloseable {
   }
 
   private Replica startRatis() throws IOException {
-    rosterOnDisk = disk.standing().roster();
+    Standing vouchedFor = disk.standing();
+    rosterOnDisk = vouchedFor.roster();
+    rejoin.remember(new Promised(vouchedFor.term(), vouchedFor.last()));
     var machine = new CatalogMachine(disk, snapshotEvery, environment, news::raise);
     handover.lock();
     try {
@@ -258,10 +260,14 @@ public final class Member implements AutoCloseable {
 
   private void stopRatis() throws IOException {
     handover.lock();
-    try (Replica _ = replica) {
+    Replica stopped = replica;
+    try (stopped) {
       rosterOnDisk = roster();
       replica = null;
     } finally {
+      if (stopped != null) {
+        rejoin.remember(stopped.promised());
+      }
       if (!closed) {
         disk.inspect();
       }

@@ -15,12 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a disk fit for Raft, which assumes that a member never forgets a vote or an entry. No
- * member can tell an old disk from its own, so this comes before every start of Ratis.
+ * Makes a disk fit for Raft, which assumes that a member never forgets a vote or an entry. No new
+ * process can tell an old disk from its own, so this comes before every start of Ratis.
  */
 final class Rejoin {
   private static final Logger log = LoggerFactory.getLogger(Rejoin.class);
@@ -37,10 +38,17 @@ final class Rejoin {
 
   private boolean lastCopyFailed;
 
+  /** Null until this process has run Ratis. */
+  private @Nullable Promised promised;
+
   Rejoin(MemberDisk disk, Peers peers, BooleanSupplier cancelled) {
     this.disk = disk;
     this.peers = peers;
     this.cancelled = cancelled;
+  }
+
+  void remember(Promised latest) {
+    promised = latest;
   }
 
   /** One attempt. Its failure says what the member is waiting for. */
@@ -56,7 +64,17 @@ final class Rejoin {
       newTerm = census.highestTerm() + TERM_MARGIN;
       census = takeCensus(newTerm);
     }
-    requireEnough(census);
+    Standing own = disk.standing();
+    if (census.verdict() == Verdict.TOO_FEW_ANSWERS && promised != null && promised.isKeptBy(own)) {
+      disk.raiseTerm(promised.term());
+    } else {
+      requireEnough(census);
+      catchUpWith(census);
+    }
+    newTerm = 0;
+  }
+
+  private void catchUpWith(Census census) throws IOException {
     Standing own = disk.standing();
     if (own.last().isBehind(census.furthest())) {
       copyFromAny(sourcesBestFirst(census), census.furthest(), census.highestTerm());
@@ -66,7 +84,6 @@ final class Rejoin {
       RaftFolder empty = disk.newDraft();
       disk.adopt(empty, empty.recover(false), census.highestTerm());
     }
-    newTerm = 0;
   }
 
   /** Replaces our files by those of the first source whose log reaches {@code needed}. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -43,6 +44,9 @@ final class Replica implements AutoCloseable {
   private final RaftServer.Division division;
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
 
+  /** Of the latest entry that it has vouched for. Ratis cannot be asked once its log has failed. */
+  private final AtomicLong syncedTerm;
+
   /**
    * Ratis checks a leader's term and appends its entries in two steps. Taking turns keeps a vote
    * from coming between them, where it would be cast on a log that is about to grow.
@@ -58,6 +62,7 @@ final class Replica implements AutoCloseable {
     this.folder = disk.folder();
     this.logNames = new LogNames(folder);
     this.machine = machine;
+    this.syncedTerm = new AtomicLong(disk.standing().last().term());
     this.server =
         RaftServer.newBuilder()
             .setServerId(RaftNames.idOf(peers.self()))
@@ -124,7 +129,17 @@ final class Replica implements AutoCloseable {
   @Nullable Leadership leadership() {
     long term = term();
     var leadership = new Leadership(division, term, machine.state(), peers);
-    return leadership.holds() ? leadership : null;
+    if (!leadership.holds()) {
+      return null;
+    }
+    syncedTerm.accumulateAndGet(term, Math::max);
+    return leadership;
+  }
+
+  /** For a replica that has been closed. */
+  Promised promised() {
+    return new Promised(
+        term(), new Position(syncedTerm.get(), division.getRaftLog().getFlushIndex()));
   }
 
   RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
@@ -183,7 +198,9 @@ final class Replica implements AutoCloseable {
       if (division.getRaftLog().getFlushIndex() < index) {
         throw new IOException("entries that were accepted are not on disk");
       }
-      logNames.syncThrough(last().term());
+      long term = last().term();
+      logNames.syncThrough(term);
+      syncedTerm.accumulateAndGet(term, Math::max);
     } catch (IOException e) {
       failure.set(e);
     }
