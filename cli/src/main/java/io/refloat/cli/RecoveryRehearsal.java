@@ -1,5 +1,6 @@
 package io.refloat.cli;
 
+import io.refloat.server.ahead.AheadPace;
 import static io.refloat.client.OperationRequest.createTable;
 import static io.refloat.client.OperationRequest.evenHexSplits;
 import static io.refloat.client.OperationRequest.mergeShards;
@@ -45,12 +46,15 @@ final class RecoveryRehearsal {
   private static final ByteString COUNTER = ByteString.copyFromUtf8("count");
   private static final ByteString VALUE = ByteString.copyFrom(new byte[400]);
 
+  /** So that it leaves runs as well as a tail, however quickly its log is written. */
+  private static final AheadPace OFTEN = new AheadPace(256 << 10, Duration.ofMillis(50));
+
   private RecoveryRehearsal() {}
 
   /** Adds a server to a running cluster, and loses it. */
   static void play(Layout layout) throws InterruptedException {
     var identity = new Identity(DOOMED, DOOMED, new Address("127.0.0.1", 0));
-    var settings = ServerSettings.of(identity, layout.coordinators());
+    var settings = ServerSettings.of(identity, layout.coordinators()).withAhead(OFTEN);
     try (var network = new GrpcNetwork();
         var storage = FileService.connect(layout.catalog());
         var client = RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT)) {
