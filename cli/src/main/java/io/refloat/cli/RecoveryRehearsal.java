@@ -1,6 +1,5 @@
 package io.refloat.cli;
 
-import io.refloat.server.ahead.AheadPace;
 import static io.refloat.client.OperationRequest.createTable;
 import static io.refloat.client.OperationRequest.evenHexSplits;
 import static io.refloat.client.OperationRequest.mergeShards;
@@ -23,6 +22,7 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.server.Identity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
+import io.refloat.server.ahead.AheadPace;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;

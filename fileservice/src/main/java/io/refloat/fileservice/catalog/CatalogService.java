@@ -20,6 +20,8 @@ import io.refloat.protocol.files.GenerationRequest;
 import io.refloat.protocol.files.ListReply;
 import io.refloat.protocol.files.ListRequest;
 import io.refloat.protocol.files.LocateReply;
+import io.refloat.protocol.files.LookupFilesReply;
+import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.group.Command;
@@ -68,6 +70,7 @@ final class CatalogService {
     add(routes, CatalogGrpc.getNodesMethod(), Leader::nodes);
 
     read(routes, CatalogGrpc.getLookupMethod(), CatalogService::lookup);
+    read(routes, CatalogGrpc.getLookupFilesMethod(), CatalogService::lookupFiles);
     read(routes, CatalogGrpc.getListMethod(), CatalogService::list);
     read(routes, CatalogGrpc.getGenerationMethod(), CatalogService::generation);
 
@@ -163,6 +166,19 @@ final class CatalogService {
 
   private static EntryReply lookup(CatalogState state, LookupRequest request) {
     return Wire.replyWith(state.namespace().lookup(Wire.path(request.getPath())));
+  }
+
+  private static LookupFilesReply lookupFiles(CatalogState state, LookupFilesRequest request) {
+    if (request.getPathsCount() > MAX_LISTED) {
+      throw new IllegalArgumentException(
+          "at most " + MAX_LISTED + " names are looked up at a time");
+    }
+    var reply = LookupFilesReply.newBuilder();
+    for (String path : request.getPathsList()) {
+      EntryReply entry = Wire.replyWith(state.namespace().lookup(Wire.path(path)));
+      reply.addEntries(entry.hasFile() ? entry : Wire.replyWith(null));
+    }
+    return reply.build();
   }
 
   private static ListReply list(CatalogState state, ListRequest request) {

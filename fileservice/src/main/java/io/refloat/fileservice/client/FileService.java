@@ -38,6 +38,7 @@ public final class FileService implements SharedStorage {
   private final Set<LogWriter> writers = ConcurrentHashMap.newKeySet();
   private final NodeDirectory nodes;
   private final Names names;
+  private final FileLookups lookups;
   private final Retries retries;
   private final Sealer sealer;
 
@@ -46,6 +47,7 @@ public final class FileService implements SharedStorage {
     var catalog = new CatalogClient(network, environment, catalogMembers);
     nodes = new NodeDirectory(environment, network, catalog, patience);
     names = new Names(catalog, patience);
+    lookups = new FileLookups(environment, names);
     retries = new Retries(environment, nodes, patience);
     sealer = new Sealer(nodes, names);
   }
@@ -74,7 +76,7 @@ public final class FileService implements SharedStorage {
 
   @Override
   public FileReader openFile(StoragePath path, Locator locator) {
-    Segment file = Locators.file(path, locator).orElseGet(() -> names.file(path));
+    Segment file = Locators.file(path, locator).orElseGet(() -> lookups.file(path));
     return new ReplicatedFileReader(nodes, names, retries, path, file);
   }
 

@@ -14,6 +14,7 @@ import io.refloat.protocol.files.GenerationRequest;
 import io.refloat.protocol.files.Id;
 import io.refloat.protocol.files.ListRequest;
 import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.Outcome;
 import io.refloat.protocol.files.SealRequest;
@@ -39,8 +40,18 @@ record Names(CatalogClient catalog, Duration patience) {
         CatalogGrpc.getLookupMethod(), LookupRequest.newBuilder().setPath(path.name()).build());
   }
 
+  /** An entry for each path, in order. */
+  List<EntryReply> lookUpFiles(List<StoragePath> paths) {
+    var request = LookupFilesRequest.newBuilder();
+    paths.forEach(path -> request.addPaths(path.name()));
+    return call(CatalogGrpc.getLookupFilesMethod(), request.build()).getEntriesList();
+  }
+
   Segment file(StoragePath path) {
-    EntryReply reply = lookUp(path);
+    return fileIn(lookUp(path), path);
+  }
+
+  static Segment fileIn(EntryReply reply, StoragePath path) {
     if (!reply.hasFile()) {
       throw new StorageException(Reason.NOT_FOUND, "there is no file " + path);
     }

@@ -5,6 +5,7 @@ import static io.refloat.storage.StorageException.Reason.CORRUPT;
 import static io.refloat.storage.StorageException.Reason.NOT_FOUND;
 import static io.refloat.storage.StorageException.Reason.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.LocalFileService;
@@ -13,12 +14,15 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 class FileFaultsTest extends FaultScenario {
@@ -59,6 +63,32 @@ class FileFaultsTest extends FaultScenario {
       assertThat(withCopies(service)).isNotEmpty();
     }
     await().atMost(PATIENCE).until(() -> withCopies(service).isEmpty());
+  }
+
+  @Test
+  void filesThatAreOpenedAtOnceAreEachFoundOrNotByThemselves() throws Exception {
+    SharedStorage storage = start(3, 1).connect();
+    int files = 8;
+    for (int length = 1; length <= files; length++) {
+      try (FileWriter writer = storage.createFile(new StoragePath("f" + length))) {
+        writer.write(ByteBuffer.wrap(bytes, 0, length));
+        writer.commit();
+      }
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var opens = new ArrayList<Future<FileReader>>();
+      for (int i = 0; i < 200; i++) {
+        var path = new StoragePath("f" + i % (files + 1));
+        opens.add(threads.submit(() -> storage.openFile(path)));
+      }
+      for (int i = 0; i < opens.size(); i++) {
+        if (i % (files + 1) == 0) {
+          assertThatThrownBy(opens.get(i)::get).hasMessageContaining("there is no file f0");
+        } else {
+          assertThat(opens.get(i).get().length()).isEqualTo(i % (files + 1));
+        }
+      }
+    }
   }
 
   @Test
