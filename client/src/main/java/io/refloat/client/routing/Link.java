@@ -1,6 +1,7 @@
 package io.refloat.client.routing;
 
 import io.refloat.protocol.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,9 +11,13 @@ import java.util.List;
  * request never waits, and the server wakes once for the writes, gets and scans of a departure.
  */
 final class Link {
+  /** Callers who add nothing for this long are probably waiting for their answers. */
+  private static final long LULL_NANOS = Duration.ofMillis(5).toNanos();
+
   final Address server;
 
   private final List<Lane> lanes = new ArrayList<>();
+  private long lastArrivalNanos;
   private long lastDepartureNanos;
   private boolean hasSent;
 
@@ -24,25 +29,26 @@ final class Link {
   }
 
   /** A reply waits for all of its batch, so cold shards do not share a lane with the others. */
-  void add(Attempt attempt, boolean cold) {
+  void add(Attempt attempt, boolean cold, long nowNanos) {
+    lastArrivalNanos = nowNanos;
     laneFor(attempt.request.kind, cold).add(attempt);
   }
 
   /** The calls to make now, each of which counts until its lane is told that it has ended. */
   List<Call> takeCalls(long nowNanos, Pace pace) {
-    boolean due = !hasSent || pace.hasPassedSince(lastDepartureNanos, nowNanos);
+    if (!isDue(nowNanos, pace)) {
+      return List.of();
+    }
     var calls = new ArrayList<Call>();
     for (Lane lane : lanes) {
-      while (lane.maySend(nowNanos) && (due || lane.cannotWait(nowNanos, pace))) {
+      while (lane.maySend(nowNanos)) {
         List<Attempt> batch = lane.takeBatch(nowNanos);
         if (!batch.isEmpty()) {
           calls.add(new Call(lane, batch));
+          hasSent = true;
+          lastDepartureNanos = nowNanos;
         }
       }
-    }
-    if (due && !calls.isEmpty()) {
-      hasSent = true;
-      lastDepartureNanos = nowNanos;
     }
     return calls;
   }
@@ -51,6 +57,17 @@ final class Link {
   boolean isIdle() {
     lanes.removeIf(Lane::isIdle);
     return lanes.isEmpty();
+  }
+
+  private boolean isDue(long nowNanos, Pace pace) {
+    for (Lane lane : lanes) {
+      if (lane.maySend(nowNanos) && lane.cannotWait(nowNanos, pace)) {
+        return true;
+      }
+    }
+    return !hasSent
+        || nowNanos - lastArrivalNanos >= LULL_NANOS
+        || pace.hasPassedSince(lastDepartureNanos, nowNanos);
   }
 
   private Lane laneFor(Kind kind, boolean cold) {

@@ -15,7 +15,7 @@ import java.time.Duration;
  */
 record Pace(int outstanding) {
   private static final long GAP_NANOS_PER_REQUEST = 25_000;
-  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(30).toNanos();
 
   boolean hasPassedSince(long thenNanos, long nowNanos) {
     return nowNanos - thenNanos >= Math.min(outstanding * GAP_NANOS_PER_REQUEST, LONGEST_GAP_NANOS);

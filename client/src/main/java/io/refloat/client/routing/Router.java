@@ -177,7 +177,8 @@ public final class Router implements AutoCloseable {
     }
     request.attempt = new Attempt(request, route.shardId);
     Link link = links.computeIfAbsent(route.server, Link::new);
-    link.add(request.attempt, route.isCold(environment.nanos()));
+    long now = environment.nanos();
+    link.add(request.attempt, route.isCold(now), now);
     linksWithNews.add(link);
   }
 

@@ -45,13 +45,23 @@ class LinkTest {
     first.forEach(LinkTest::end);
     add(Kind.GET, 3, 2 * MILLISECOND);
     add(Kind.SCAN, 4, 3 * MILLISECOND);
-    add(Kind.WRITE, 5, 4 * MILLISECOND);
+    add(Kind.WRITE, 5, 28 * MILLISECOND);
 
     assertThat(first).hasSize(1);
-    assertThat(link.takeCalls(19 * MILLISECOND, CROWDED)).isEmpty();
-    assertThat(link.takeCalls(20 * MILLISECOND, CROWDED))
+    assertThat(link.takeCalls(29 * MILLISECOND, CROWDED)).isEmpty();
+    assertThat(link.takeCalls(30 * MILLISECOND, CROWDED))
         .extracting(call -> call.attempts().size())
         .containsExactly(2, 1, 1);
+  }
+
+  @Test
+  void gatheringEndsWhenNothingMoreComes() {
+    add(Kind.WRITE, 1, 0);
+    link.takeCalls(0, CROWDED);
+    add(Kind.WRITE, 2, MILLISECOND);
+
+    assertThat(link.takeCalls(5 * MILLISECOND, CROWDED)).isEmpty();
+    assertThat(link.takeCalls(6 * MILLISECOND, CROWDED)).hasSize(1);
   }
 
   @Test
@@ -91,6 +101,6 @@ class LinkTest {
     request.number = number;
     request.admittedNanos = admittedNanos;
     request.attempt = new Attempt(request, 1);
-    link.add(request.attempt, false);
+    link.add(request.attempt, false, Math.max(admittedNanos, 0));
   }
 }
