@@ -31,7 +31,7 @@ public final class ReadLease {
     if (age >= lengthNanos) {
       return log.commitFresh().join();
     }
-    if (age >= lengthNanos / 2 && !log.isAppending()) {
+    if (age >= lengthNanos / 4 * 3 && !log.isAppending()) {
       log.commitFresh(); // so that a steady stream of reads never has to wait
     }
     return !lifetime.isOver();

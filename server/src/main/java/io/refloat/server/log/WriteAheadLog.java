@@ -89,8 +89,9 @@ public final class WriteAheadLog {
     return last == null ? Long.MAX_VALUE : environment.nanos() - last.sentNanos();
   }
 
+  /** Whether an append is under way, or edits are being gathered for one. */
   boolean isAppending() {
-    return !inFlight.isEmpty();
+    return !inFlight.isEmpty() || !unsent.isEmpty();
   }
 
   /** How long the oldest unacknowledged append has waited. */
