@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,17 +140,13 @@ class CatalogGroupTest {
     await().atMost(PATIENCE).until(() -> !committer.isAlive());
   }
 
-  /** As on a full disk: links that lead nowhere stand where its next file of log will be. */
   @Test
   void aMemberThatCouldNotBeginAFileOfLogFollowsAgain() throws IOException {
     try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(100)).startAll()) {
       catalog.create("before");
       Address member = catalog.membersOtherThan(catalog.leader()).getFirst();
       catalog.awaitJoined(member);
-      Path files = raftFolderOn(catalog.diskOf(member)).files();
-      for (int index = 20; index < 200; index++) {
-        Files.createSymbolicLink(files.resolve("log_inprogress_" + index), root.resolve("no/such"));
-      }
+      blockNewFilesOfLog(catalog.diskOf(member));
 
       createMany(catalog, "enough-to-fill-a-file", 150);
       catalog.create("after");
@@ -159,6 +156,37 @@ class CatalogGroupTest {
           .ignoreExceptions()
           .until(() -> mentions(catalog.diskOf(member), "after"));
     }
+  }
+
+  @Test
+  void aFollowerThatHasRoomAgainStillCountsWhileAnotherIsCutOff() throws IOException {
+    try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(100)).startAll()) {
+      catalog.create("before");
+      List<Address> followers = catalog.membersOtherThan(catalog.leader());
+      Address member = followers.getFirst();
+      catalog.cables().isolate(followers.getLast());
+      List<Path> blocks = blockNewFilesOfLog(catalog.diskOf(member));
+      var names = CompletableFuture.supplyAsync(() -> createMany(catalog, "filling", 150));
+      await().atMost(PATIENCE).until(() -> names.isDone() || !catalog.hasJoined(member));
+
+      for (Path block : blocks) {
+        Files.deleteIfExists(block);
+      }
+
+      List<String> created = names.join();
+      assertThat(catalog.names()).containsAll(created).contains("before");
+    }
+  }
+
+  /** As on a full disk: links that lead nowhere stand where its next file of log will be. */
+  private List<Path> blockNewFilesOfLog(Path disk) throws IOException {
+    Path files = raftFolderOn(disk).files();
+    var links = new ArrayList<Path>();
+    for (int index = 20; index < 200; index++) {
+      Path name = files.resolve("log_inprogress_" + index);
+      links.add(Files.createSymbolicLink(name, root.resolve("no/such")));
+    }
+    return links;
   }
 
   private static RaftFolder raftFolderOn(Path disk) throws IOException {
