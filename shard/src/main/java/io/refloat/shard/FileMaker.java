@@ -11,6 +11,7 @@ import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.SortedFileWriter;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
@@ -54,8 +55,8 @@ final class FileMaker {
       var writer = new SortedFileWriter(file::write, blockBytes());
       sift(cursors, reach, writer, cancelled);
       var ref = new FileRef(path, writer.finish(checkpoint), range);
-      file.commit();
-      return SortedFile.open(context.storage(), context.cache(), ref);
+      FileReader stored = context.storage().openFile(path, file.commit());
+      return SortedFile.writtenBy(writer, stored, context.cache(), ref);
     } catch (RuntimeException e) {
       // A commit that failed may yet take effect, so the name is never used again.
       abandoned.add(path);

@@ -162,7 +162,7 @@ class ReadCostTest {
   }
 
   @Test
-  void openingReadsOnlyFootersAndOneCheckpoint() throws InterruptedException {
+  void openingReadsOnlyTheEndOfEachFile() throws InterruptedException {
     for (int i = 0; i < 3; i++) {
       writeWideRow(10_000);
       shard.flush();
@@ -172,7 +172,7 @@ class ReadCostTest {
 
     cluster.open(record);
 
-    assertThat(reads).hasValue(3 + 1);
+    assertThat(reads).hasValue(3);
   }
 
   @Test

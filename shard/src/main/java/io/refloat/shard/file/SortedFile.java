@@ -47,10 +47,9 @@ public final class SortedFile {
     this.footer = footer;
   }
 
-  /** Reads the footer and nothing else. */
+  /** Makes one read, of the end of the file. */
   public static SortedFile open(SharedStorage storage, BlockCache cache, FileRef ref) {
-    FileReader file = storage.openFile(ref.path());
-    FileBytes reader = new FileBytes.Slice(file, 0, file.length());
+    FileBytes reader = new CachedEnd(storage.openFile(ref.path()), ref.path(), cache);
     try {
       if (reader.length() != ref.bytes() || reader.length() < Footer.BYTES) {
         throw new CorruptDataException(
@@ -61,6 +60,12 @@ public final class SortedFile {
     } catch (CorruptDataException e) {
       throw new CorruptDataException("sorted file " + ref.path(), e);
     }
+  }
+
+  /** The file that {@code writer} has just finished. Reads nothing. */
+  public static SortedFile writtenBy(
+      SortedFileWriter writer, FileReader file, BlockCache cache, FileRef ref) {
+    return new SortedFile(ref, new CachedEnd(file, ref.path(), cache), cache, writer.footer());
   }
 
   /**

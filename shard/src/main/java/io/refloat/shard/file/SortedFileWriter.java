@@ -1,11 +1,14 @@
 package io.refloat.shard.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes cells, in order, as a sorted file. It holds one section's index and filter at a time. */
 public final class SortedFileWriter {
@@ -21,6 +24,7 @@ public final class SortedFileWriter {
   private Sequence newest = Sequence.FIRST;
   private long length;
   private long tailStart;
+  private @Nullable Footer footer;
 
   public SortedFileWriter(Consumer<ByteBuffer> file, int blockBytes) {
     this.file = file;
@@ -49,7 +53,7 @@ public final class SortedFileWriter {
     if (index.cells() > 0) {
       endSection();
     }
-    var footer =
+    footer =
         new Footer(
             write(topIndex.finish()),
             write(checkpoint.retryMemory()),
@@ -64,6 +68,10 @@ public final class SortedFileWriter {
   /** Of a finished file: the size of all that follows its last block of cells. */
   public int tailBytes() {
     return Math.toIntExact(length + Footer.BYTES - tailStart);
+  }
+
+  Footer footer() {
+    return requireNonNull(footer, "the file is not finished");
   }
 
   private void endBlock() {
