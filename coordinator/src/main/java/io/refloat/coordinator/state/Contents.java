@@ -14,20 +14,23 @@ import java.util.stream.Stream;
 public record Contents(List<SortedFile> files, List<LogPiece> pieces, List<Bequest> bequests) {
   public static final Contents EMPTY = new Contents(List.of(), List.of(), List.of());
 
+  /** However short the tail, an heir must open runs, and meet a backlog with nothing cached. */
+  private static final long BYTES_PER_BEQUEST = 1 << 20;
+
   public Contents {
     files = List.copyOf(files);
     pieces = List.copyOf(pieces);
     bequests = List.copyOf(bequests);
   }
 
-  /** Roughly the bytes of log that whoever opens the shard must replay. */
+  /** Roughly the work of opening the shard, as so many bytes of log to replay. */
   public long bytesToReplay() {
     long bytes = 0;
     for (LogPiece piece : pieces) {
       bytes += piece.bytes();
     }
     for (Bequest bequest : bequests) {
-      bytes += bequest.bytes();
+      bytes += BYTES_PER_BEQUEST + bequest.bytes();
     }
     return bytes;
   }

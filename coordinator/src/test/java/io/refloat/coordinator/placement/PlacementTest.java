@@ -1,5 +1,6 @@
 package io.refloat.coordinator.placement;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.state.Change;
@@ -10,6 +11,7 @@ import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.Address;
+import io.refloat.storage.FencedLog.Span;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -42,6 +44,23 @@ class PlacementTest {
     loads.addReplay(new Incarnation(1), 100 << 20);
     loads.report(new Incarnation(2), Map.of(new ShardId(99), new Loads.Load(50_000, 0)));
     assertThat(place()).containsOnly(3L, 4L);
+  }
+
+  @Test
+  void orphansAreSpreadEvenlyThoughTheirLogIsShortAndSomeSurvivorsAreBusier() {
+    var dead = new Incarnation(1);
+    List<ShardId> orphans = List.copyOf(state.table(new TableId(1)).shards());
+    apply(new Change.ShardsAssigned(dead, orphans));
+    apply(new Change.ServerDied(dead, "test", 1));
+    apply(new Change.LogBequeathed(dead, List.of(new Span(0, 1, 100)), nCopies(8, 1L), 2));
+    loads.report(new Incarnation(2), Map.of(new ShardId(99), new Loads.Load(80, 0)));
+    var survivors = state.servers().latest().stream().filter(it -> !it.isDead()).toList();
+
+    var placed =
+        new Placement(state, loads, survivors)
+            .place(orphans.stream().map(state::shard).toList(), _ -> false);
+
+    assertThat(placed.values()).extracting(List::size).containsExactlyInAnyOrder(2, 3, 3);
   }
 
   /** The server of each shard, in order of key. */
