@@ -127,7 +127,7 @@ class ReadBacklogTest {
           var reads = Stream.generate(() -> server.readLater(shard, "r")).limit(100).toList();
 
           assertThat(reads).allMatch(read -> read.join().getRow().getCellsCount() == 1);
-          assertThat(fetches).as("the top index, a filter, an index and the cells").hasValue(4);
+          assertThat(fetches).as("the cells, as the indexes came with the footer").hasValue(1);
         });
   }
 }

@@ -29,6 +29,11 @@ record CachedEnd(FileReader file, StoragePath path, BlockCache cache) implements
     return ByteBuffer.wrap(end, (int) (offset - start), count).slice();
   }
 
+  @Override
+  public FileBytes uncached() {
+    return new Slice(file, 0, length());
+  }
+
   private byte[] readFrom(long start) {
     var bytes = new byte[(int) (length() - start)];
     file.read(start, bytes.length).get(bytes);

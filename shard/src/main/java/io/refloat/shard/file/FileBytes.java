@@ -12,6 +12,11 @@ public interface FileBytes {
   /** As {@link FileReader#read}. */
   ByteBuffer read(long offset, int count);
 
+  /** The same bytes, for blocks of cells: those are cached one by one, or not at all. */
+  default FileBytes uncached() {
+    return this;
+  }
+
   /** Part of a stored file. */
   record Slice(FileReader file, long start, long length) implements FileBytes {
     public Slice {

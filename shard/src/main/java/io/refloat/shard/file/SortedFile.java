@@ -190,7 +190,7 @@ public final class SortedFile {
 
   /** A cursor for serving reads, which goes through the block cache. */
   public CellCursor cursor() {
-    var cells = new ReadAhead(reader);
+    var cells = new ReadAhead(reader.uncached());
     return new FileCursor(
         this, index -> cached(index, new ReadAhead(reader)), block -> cached(block, cells));
   }
@@ -200,13 +200,15 @@ public final class SortedFile {
     Function<Extent, byte[]> alone = extent -> cached(extent, new ReadAhead(reader));
     Function<Extent, byte[]> ifSmall =
         block ->
-            block.length() <= LARGEST_PREFETCH_BYTES ? alone.apply(block) : FileCursor.EMPTY_BLOCK;
+            block.length() <= LARGEST_PREFETCH_BYTES
+                ? cached(block, new ReadAhead(reader.uncached()))
+                : FileCursor.EMPTY_BLOCK;
     new FileCursor(this, alone, ifSmall).seek(key);
   }
 
   /** A cursor for reading everything once, which leaves the cache to others. */
   public CellCursor uncachedCursor() {
-    var cells = new ReadAhead(reader);
+    var cells = new ReadAhead(reader.uncached());
     return new FileCursor(
         this, index -> load(index, new ReadAhead(reader)), block -> load(block, cells));
   }
