@@ -33,6 +33,8 @@ public record Machine(int cores, long memoryMib) {
     options.add("-Dio.netty.eventLoopThreads=" + Math.clamp(cores / nodes, 1, processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
     options.add("-XX:+UseG1GC");
+    // An array of half a region gets fresh regions of its own, and their first touch is slow.
+    options.add("-XX:G1HeapRegionSize=4m");
     options.add("-XX:MaxGCPauseMillis=50");
     options.add("-Xms" + Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB) + "m");
     options.add("-Xmx" + heapMib + "m");

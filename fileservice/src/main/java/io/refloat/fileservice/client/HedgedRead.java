@@ -5,7 +5,7 @@ import io.refloat.fileservice.client.Answers.Answer;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.fileservice.segment.WireBytes;
+import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import io.refloat.protocol.files.Segment;
@@ -26,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * too as soon as that is slow or bad; the first answer that verifies wins. For one thread.
  */
 final class HedgedRead {
-  static final int MAX_BYTES = 2 << 20;
+  /** Under half a region of G1's, so that a reply is an ordinary short-lived array. */
+  static final int MAX_BYTES = 1536 << 10;
 
   private final NodeDirectory nodes;
   private final Segment source;
@@ -139,7 +140,7 @@ final class HedgedRead {
       var found =
           new Found(
               part.offset + reply.getSkipped(),
-              Frames.validPrefix(segment, first, WireBytes.view(reply.getFrames())));
+              Frames.validPrefix(segment, first, ByteViews.of(reply.getFrames())));
       if (isWanted(found)) {
         return Optional.of(found);
       }

@@ -6,7 +6,7 @@ import io.grpc.Status;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.fileservice.segment.WireBytes;
+import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
 import java.io.IOException;
@@ -191,7 +191,7 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
 
   private void write(Target to, AppendRequest request) throws IOException {
     Frames frames =
-        Frames.validPrefix(to.segment, written.nextNumber(), WireBytes.view(request.getFrames()));
+        Frames.validPrefix(to.segment, written.nextNumber(), ByteViews.of(request.getFrames()));
     if (frames.range().length() != request.getFrames().size()) {
       throw Status.INVALID_ARGUMENT
           .withDescription("damaged or misplaced frames for segment " + to.segment)

@@ -7,6 +7,7 @@ import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.segment.WireBytes;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.FetchRequest;
 import io.refloat.protocol.files.ReadReply;
@@ -154,7 +155,7 @@ final class Fetcher {
       try {
         ReadReply reply = read(source, segment, have.length(), length);
         Frames frames =
-            Frames.validPrefix(segment, have.nextNumber(), WireBytes.view(reply.getFrames()));
+            Frames.validPrefix(segment, have.nextNumber(), ByteViews.of(reply.getFrames()));
         if (!frames.range().isEmpty()) {
           return frames;
         }

@@ -1,7 +1,5 @@
 package io.refloat.fileservice.segment;
 
-import com.google.protobuf.ByteOutput;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -18,10 +16,6 @@ import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Takes frames off the wire with one copy. The generated code makes two, and then hands out only a
@@ -51,17 +45,6 @@ public final class WireBytes {
 
   private WireBytes() {}
 
-  /** A view of {@code bytes}, which must not be written to. */
-  public static ByteBuffer view(ByteString bytes) {
-    var pieces = new Pieces();
-    try {
-      UnsafeByteOperations.unsafeWriteTo(bytes, pieces);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return pieces.all.size() == 1 ? pieces.all.getFirst() : bytes.asReadOnlyByteBuffer();
-  }
-
   /** A message's fields point into the one array that it was read into. */
   private record Aliasing<T>(Marshaller<T> usual, Parser<T> parser) implements Marshaller<T> {
     @Override
@@ -86,35 +69,6 @@ public final class WireBytes {
             .withCause(e)
             .asRuntimeException();
       }
-    }
-  }
-
-  private static final class Pieces extends ByteOutput {
-    final List<ByteBuffer> all = new ArrayList<>(1);
-
-    @Override
-    public void writeLazy(byte[] bytes, int offset, int length) {
-      all.add(ByteBuffer.wrap(bytes, offset, length));
-    }
-
-    @Override
-    public void writeLazy(ByteBuffer bytes) {
-      all.add(bytes);
-    }
-
-    @Override
-    public void write(byte single) {
-      writeLazy(new byte[] {single}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-      write(ByteBuffer.wrap(bytes, offset, length));
-    }
-
-    @Override
-    public void write(ByteBuffer bytes) {
-      all.add(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip());
     }
   }
 }
