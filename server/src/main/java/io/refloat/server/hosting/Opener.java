@@ -27,7 +27,7 @@ public final class Opener {
   /** About a millisecond's work, which is not worth a thread. */
   private static final long BRIEF_REPLAY_BYTES = 128 << 10;
 
-  private static final long LONG_REPLAY_BYTES = 16 << 20;
+  private static final long LONG_REPLAY_BYTES = 2 << 20;
   private static final Duration LOOK_FOR_MEMORY_EVERY = Duration.ofMillis(20);
 
   private final ShardContext context;

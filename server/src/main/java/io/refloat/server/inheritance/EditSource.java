@@ -1,7 +1,5 @@
 package io.refloat.server.inheritance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.refloat.environment.Environment;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
@@ -48,7 +46,8 @@ final class EditSource {
   }
 
   /**
-   * The groups of the stretch at {@code index}. It throws only if the heir cannot read it either.
+   * The groups of the stretch at {@code index}, each in one buffer. It throws only if the heir
+   * cannot read it either.
    */
   List<EditGroup> fetch(int index, SortedMap<Long, Long> flushedThrough, long allowanceBytes)
       throws InterruptedException {
@@ -69,7 +68,7 @@ final class EditSource {
     while (groups.isEmpty()) {
       groups = heir.stretches().take(wanted, PATIENCE);
     }
-    return groups.get();
+    return groups.get().stream().map(EditGroup::joined).toList();
   }
 
   /** Begins to fetch one epoch's edits in a stretch that has some, however many they are. */
@@ -82,7 +81,7 @@ final class EditSource {
             () -> {
               try {
                 content.complete(
-                    requireNonNull(fetch(index, only, Long.MAX_VALUE).getFirst().content()));
+                    fetch(index, only, Long.MAX_VALUE).getFirst().content().getFirst());
               } catch (RuntimeException e) {
                 content.completeExceptionally(e);
               }

@@ -3,6 +3,7 @@ package io.refloat.server.inheritance;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Between the messages about dead logs and this package's own types. */
 public final class InheritanceWire {
@@ -60,16 +60,14 @@ public final class InheritanceWire {
   public static FetchEditsReply encode(Optional<List<EditGroup>> groups) {
     var reply = FetchEditsReply.newBuilder().setWorking(groups.isEmpty());
     for (EditGroup group : groups.orElse(List.of())) {
-      var message =
-          reply
-              .addGroupsBuilder()
-              .setEpoch(group.epoch())
-              .setEdits(group.edits())
-              .setBytes(group.bytes());
-      ByteBuffer content = group.content();
-      if (content != null) {
-        message.setContent(UnsafeByteOperations.unsafeWrap(content));
-      }
+      List<ByteString> chunks =
+          group.content().stream().map(UnsafeByteOperations::unsafeWrap).toList();
+      reply
+          .addGroupsBuilder()
+          .setEpoch(group.epoch())
+          .setEdits(group.edits())
+          .setBytes(group.bytes())
+          .setContent(ByteString.copyFrom(chunks)); // joins them with no copy
     }
     return reply.build();
   }
@@ -104,8 +102,8 @@ public final class InheritanceWire {
         .toList();
   }
 
-  private static @Nullable ByteBuffer contentOf(ByteString content) {
-    return content.isEmpty() ? null : ByteBuffer.wrap(content.toByteArray());
+  private static List<ByteBuffer> contentOf(ByteString content) {
+    return content.isEmpty() ? List.of() : List.of(ByteViews.of(content));
   }
 
   private static Span decode(Stretch stretch) {

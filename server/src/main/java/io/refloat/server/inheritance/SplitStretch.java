@@ -13,22 +13,52 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stretch of a fenced log in memory, grouped by epoch. An epoch nearly always has one heir, so
  * a group is dropped as soon as it has been handed over.
  */
 final class SplitStretch {
-  // Guarded by this, once it has been built.
-  private final Map<Long, PieceBuffer> groups = new HashMap<>();
+  // Guarded by this.
+  private final Map<Long, PieceBuffer> groups;
   private final Set<Long> handedOver = new HashSet<>();
   private long bytes;
 
-  /** Adds the next entry, checking each edit's checksum. Only before any other method is used. */
-  void add(byte[] entry) {
-    for (var edit = new EditScanner(ByteBuffer.wrap(entry)); edit.next(); ) {
-      bytes += groups.computeIfAbsent(edit.epoch(), epoch -> new PieceBuffer(epoch, 0)).offer(edit);
+  /** Collects the entries of a stretch, on one thread. */
+  static final class Builder {
+    private static final int RECENT_BITS = 12;
+
+    private final Map<Long, PieceBuffer> groups = new HashMap<>();
+
+    /** By a hash of the epoch. Looking in the map would box a number for each edit. */
+    private final @Nullable PieceBuffer[] recent = new PieceBuffer[1 << RECENT_BITS];
+
+    /** Adds the next entry, checking each edit's checksum. */
+    void add(byte[] entry) {
+      for (var edit = new EditScanner(ByteBuffer.wrap(entry)); edit.next(); ) {
+        groupOf(edit.epoch()).offer(edit);
+      }
     }
+
+    private PieceBuffer groupOf(long epoch) {
+      int slot = (int) ((epoch * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - RECENT_BITS));
+      PieceBuffer group = recent[slot];
+      if (group == null || group.epoch() != epoch) {
+        group = groups.computeIfAbsent(epoch, it -> new PieceBuffer(it, 0));
+        recent[slot] = group;
+      }
+      return group;
+    }
+
+    SplitStretch build() {
+      return new SplitStretch(groups);
+    }
+  }
+
+  private SplitStretch(Map<Long, PieceBuffer> groups) {
+    this.groups = groups;
+    bytes = groups.values().stream().mapToLong(PieceBuffer::bytes).sum();
   }
 
   /** The memory that is still held. */
@@ -64,7 +94,7 @@ final class SplitStretch {
       long edits = Math.min(group.edits(), group.lastCounter() - flushed);
       taken.add(
           allowance < 0
-              ? new EditGroup(group.epoch(), edits, group.editBytes(), null)
+              ? new EditGroup(group.epoch(), edits, group.editBytes(), List.of())
               : handOver(group, edits));
     }
     return Optional.of(taken);
@@ -75,12 +105,15 @@ final class SplitStretch {
     groups.remove(group.epoch());
     handedOver.add(group.epoch());
     bytes -= group.bytes();
-    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(group.editBytes()));
-    group.drain().forEach(content::put);
-    var flushed = new EditScanner(content.flip());
-    for (long left = group.edits() - edits; left > 0 && flushed.next(); left--) {
-      content.position(flushed.offset() + flushed.length());
+    List<ByteBuffer> chunks = group.drain();
+    long flushed = group.edits() - edits;
+    for (ByteBuffer chunk : chunks) {
+      for (var edit = new EditScanner(chunk); flushed > 0 && edit.next(); flushed--) {
+        chunk.position(edit.offset() + edit.length());
+      }
     }
-    return new EditGroup(group.epoch(), edits, content.remaining(), content);
+    chunks.removeIf(chunk -> !chunk.hasRemaining());
+    long length = chunks.stream().mapToLong(ByteBuffer::remaining).sum();
+    return new EditGroup(group.epoch(), edits, length, chunks);
   }
 }

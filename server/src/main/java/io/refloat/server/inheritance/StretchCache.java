@@ -142,14 +142,15 @@ public final class StretchCache {
 
   private void split(Slot slot) throws InterruptedException {
     var path = new StoragePath(StorageLayout.serverLog(slot.key.dead()));
-    var split = new SplitStretch();
+    var entries = new SplitStretch.Builder();
     try {
       new LogStretch(path, slot.key.stretch(), storage, environment)
           .forEach(
               entry -> {
                 counters.logBytesSplit().add(entry.length);
-                split.add(entry);
+                entries.add(entry);
               });
+      SplitStretch split = entries.build();
       keep(slot, split);
       slot.split.complete(split);
     } catch (RuntimeException e) {

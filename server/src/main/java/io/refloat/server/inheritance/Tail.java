@@ -32,7 +32,7 @@ final class Tail {
   /** Returns the memory that the group takes. Only while it is being gathered. */
   synchronized long add(int stretch, EditGroup group) {
     groups.put(stretch, group);
-    long bytes = group.content() == null ? 0 : group.bytes();
+    long bytes = group.isLeftOut() ? 0 : group.bytes();
     held.addAndGet(bytes);
     return bytes;
   }

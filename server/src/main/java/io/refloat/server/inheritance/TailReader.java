@@ -66,14 +66,14 @@ final class TailReader implements Iterator<ByteBuffer> {
 
   private void beginNext() {
     Map.Entry<Integer, EditGroup> next = left.pollFirstEntry();
-    ByteBuffer content = next.getValue().content();
+    EditGroup group = next.getValue();
     coming.add(
         new Coming(
-            next.getValue().bytes(),
-            content == null
+            group.bytes(),
+            group.isLeftOut()
                 ? source.fetchWhole(next.getKey(), epoch, flushedThrough)
-                : completedFuture(content)));
-    comingBytes += next.getValue().bytes();
+                : completedFuture(group.content().getFirst())));
+    comingBytes += group.bytes();
   }
 
   private static ByteBuffer await(CompletableFuture<ByteBuffer> content) {

@@ -11,9 +11,13 @@ public final class PieceBuffer {
   private static final int SMALLEST_CHUNK_BYTES = 512;
   private static final int LARGEST_CHUNK_BYTES = 256 << 10;
 
+  private static final byte[] NO_CHUNK = {};
+
   private final long epoch;
   private final long flushedThrough;
   private List<ByteBuffer> chunks = new ArrayList<>();
+  private byte[] lastChunk = NO_CHUNK;
+  private int filled;
   private long bytes;
   private long edits;
   private long editBytes;
@@ -36,22 +40,35 @@ public final class PieceBuffer {
     }
     lastCounter = counter;
     edits++;
-    editBytes += edit.length();
-    long before = bytes;
-    if (chunks.isEmpty() || chunks.getLast().remaining() < edit.length()) {
-      // Chunks grow with the piece, so that hundreds of quiet shards take little room.
-      int usual = Math.clamp(bytes / 4, SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES);
-      chunks.add(ByteBuffer.allocate(Math.max(usual, edit.length())));
-      bytes += chunks.getLast().capacity();
-    }
-    chunks.getLast().put(edit.array(), edit.offset(), edit.length());
-    return bytes - before;
+    int length = edit.length();
+    editBytes += length;
+    long grown = length > lastChunk.length - filled ? beginChunk(length) : 0;
+    System.arraycopy(edit.array(), edit.offset(), lastChunk, filled, length);
+    filled += length;
+    return grown;
   }
 
-  /** Hands over the edits that are held, and goes on with none. */
+  /** Chunks grow with the piece, so that hundreds of quiet shards take little room. */
+  private int beginChunk(int leastBytes) {
+    endChunk();
+    int usual = Math.clamp(bytes / 3, SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES);
+    lastChunk = new byte[Math.max(usual, leastBytes)];
+    bytes += lastChunk.length;
+    return lastChunk.length;
+  }
+
+  private void endChunk() {
+    if (filled > 0) {
+      chunks.add(ByteBuffer.wrap(lastChunk, 0, filled));
+    }
+    lastChunk = NO_CHUNK;
+    filled = 0;
+  }
+
+  /** Hands over the edits that are held, in chunks of whole edits, and goes on with none. */
   public List<ByteBuffer> drain() {
+    endChunk();
     List<ByteBuffer> drained = chunks;
-    drained.forEach(ByteBuffer::flip);
     chunks = new ArrayList<>();
     bytes = 0;
     return drained;

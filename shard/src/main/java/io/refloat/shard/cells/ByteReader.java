@@ -19,7 +19,7 @@ public final class ByteReader {
   private static final int LONGEST_NUMBER = 10;
 
   private final byte[] bytes;
-  private final int limit;
+  private int limit;
   private int position;
 
   public ByteReader(byte[] bytes) {
@@ -36,6 +36,12 @@ public final class ByteReader {
   public static ByteReader of(ByteBuffer buffer) {
     int base = buffer.arrayOffset();
     return new ByteReader(buffer.array(), base + buffer.position(), base + buffer.limit());
+  }
+
+  /** Goes on to read another part of the same array. */
+  public void moveTo(int position, int limit) {
+    this.position = position;
+    this.limit = limit;
   }
 
   /** The whole array, in which positions count. */

@@ -5,6 +5,7 @@ import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
 
 /**
  * Walks edits that lie back to back, checking each one's checksum. This is all that splitting a log
@@ -12,6 +13,11 @@ import java.util.function.IntConsumer;
  */
 public final class EditScanner {
   private final ByteReader edits;
+
+  // Used again for each edit: only the optimising compiler would see that they need no memory.
+  private final ByteReader body;
+  private final CRC32C crc = new CRC32C();
+
   private int start;
   private int rowFrom;
   private int rowTo;
@@ -22,6 +28,7 @@ public final class EditScanner {
   /** Walks the remaining bytes of an array-backed buffer, whose position it leaves alone. */
   public EditScanner(ByteBuffer edits) {
     this.edits = ByteReader.of(edits);
+    this.body = ByteReader.of(edits);
   }
 
   /** Whether the next edit surely ends within the buffer, when that holds only part of a run. */
@@ -42,10 +49,12 @@ public final class EditScanner {
     int size = edits.readVarInt();
     int checksum = edits.readInt();
     int bodyFrom = edits.skip(size);
-    if (ByteReader.checksum(array(), bodyFrom, bodyFrom + size) != checksum) {
+    crc.reset();
+    crc.update(array(), bodyFrom, size);
+    if ((int) crc.getValue() != checksum) {
       throw new CorruptDataException("an edit fails its checksum");
     }
-    var body = new ByteReader(array(), bodyFrom, bodyFrom + size);
+    body.moveTo(bodyFrom, bodyFrom + size);
     int format = body.readByte();
     if (format != EditFormat.FORMAT) {
       throw new CorruptDataException("an edit has the unknown format " + format);
@@ -90,7 +99,7 @@ public final class EditScanner {
 
   /** Gives the position in {@link #array} of each of the edit's cells, and returns the rest. */
   public Receipt read(IntConsumer cells) {
-    var body = new ByteReader(array(), receiptFrom, edits.position());
+    body.moveTo(receiptFrom, edits.position());
     Receipt receipt = EditFormat.readReceipt(body);
     while (body.remaining() > 0) {
       int position = body.position();

@@ -24,7 +24,7 @@ public final class ReplayedTable implements MemoryTable {
   private ReplayedTable(Builder builder) {
     chunks = new Chunks(builder.chunks);
     addresses = Arrays.copyOf(builder.addresses, builder.cells);
-    newest = builder.newest;
+    newest = new Sequence(builder.newestEpoch, builder.newestCounter);
     heapBytes = builder.heapBytes();
     CellSorter.sort(chunks, addresses, builder.rowHeads);
   }
@@ -46,21 +46,29 @@ public final class ReplayedTable implements MemoryTable {
 
     private final List<byte[]> chunks = new ArrayList<>();
     private final IntConsumer addCell = this::addCell;
+    private byte @Nullable [] lastChunk;
     private long[] addresses = new long[64];
     private long[] rowHeads = new long[64];
     private long rowHead;
     private int cells;
     private long chunkBytes;
-    private Sequence newest = Sequence.FIRST;
+    private long newestEpoch;
+    private long newestCounter;
 
     /** Adds the scanner's current edit. */
     @SuppressWarnings("ReferenceEquality") // the very same array, not one with equal bytes
     public Receipt add(EditScanner edit) {
-      if (chunks.isEmpty() || chunks.getLast() != edit.array()) {
-        chunks.add(edit.array());
+      if (lastChunk != edit.array()) {
+        lastChunk = edit.array();
+        chunks.add(lastChunk);
         chunkBytes += edit.array().length;
       }
-      newest = newest.max(new Sequence(edit.epoch(), edit.counter()));
+      if (edit.epoch() == newestEpoch
+          ? edit.counter() > newestCounter
+          : edit.epoch() > newestEpoch) {
+        newestEpoch = edit.epoch();
+        newestCounter = edit.counter();
+      }
       rowHead = edit.rowHead();
       return edit.read(addCell);
     }
