@@ -39,6 +39,9 @@ final class NodeDirectory implements AutoCloseable {
   private static final Duration REFRESH_EVERY = Duration.ofMillis(500);
   private static final Duration REFRESH_PATIENCE = Duration.ofSeconds(1);
 
+  /** After nodes have gone silent, the recovery of their rack's shards keeps the rest busy. */
+  private static final Duration UNREST = Duration.ofSeconds(5);
+
   private final Environment environment;
   private final GrpcNetwork network;
   private final CatalogClient catalog;
@@ -51,6 +54,7 @@ final class NodeDirectory implements AutoCloseable {
   private final Signal outdated;
   private final Thread refresher;
   private volatile @Nullable View view;
+  private volatile long calmFromNanos;
 
   private record View(int era, long version, Map<String, Node> byName, Set<String> overdue) {}
 
@@ -62,6 +66,7 @@ final class NodeDirectory implements AutoCloseable {
     this.patience = patience;
     this.slowWriters = new Suspects(environment);
     this.slowReaders = new Suspects(environment);
+    this.calmFromNanos = environment.nanos();
     this.outdated = new Signal(environment);
     this.refresher = environment.start("file-node-directory", this::keepFresh);
   }
@@ -128,6 +133,11 @@ final class NodeDirectory implements AutoCloseable {
     return !node.alive() || view().overdue.contains(node.name());
   }
 
+  /** Whether no node has been overdue lately. */
+  boolean isCalm() {
+    return environment.nanos() - calmFromNanos >= 0;
+  }
+
   /** Completes if anyone is there. */
   CompletableFuture<FollowReply> ping(Node node, Duration timeout) {
     var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
@@ -180,6 +190,9 @@ final class NodeDirectory implements AutoCloseable {
     var loaded =
         new View(reply.getEra(), reply.getVersion(), byName, Set.copyOf(reply.getOverdueList()));
     view = loaded;
+    if (!loaded.overdue.isEmpty()) {
+      calmFromNanos = environment.nanos() + UNREST.toNanos();
+    }
     return loaded;
   }
 

@@ -206,8 +206,12 @@ final class ReplicatedLogWriter implements LogWriter {
     }
   }
 
+  /** During a recovery a short lag is only its load, to which every writer's move would add. */
   private void moveEarlyFrom(List<Node> slow) {
-    Optional<OpenSegment> spare = slow.isEmpty() ? Optional.empty() : spares.takeClearOf(slow);
+    if (slow.isEmpty() || !(nodes.isCalm() || slow.stream().anyMatch(nodes::isSilent))) {
+      return;
+    }
+    Optional<OpenSegment> spare = spares.takeClearOf(slow);
     if (spare.isPresent()) {
       haste.spend(environment.nanos());
       blame(slow);
