@@ -108,6 +108,30 @@ class ReadBacklogTest {
   }
 
   @Test
+  void aRowThatIsInSeveralFilesIsFetchedFromAllAtOnce() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          var batch = ReadRequest.newBuilder();
+          for (int i = 0; i < 5; i++) {
+            batch.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r"));
+          }
+          for (int file = 0; file < 3; file++) {
+            server.put(shard, "r", "v" + file);
+            bed.move(shard, server, server);
+          }
+          var slowly = new Fate.Succeed(ofMillis(25), ofMillis(25));
+          server.storage().inject(Faults.on(Call.READ_FILE, "", slowly));
+          Duration sent = bed.simulation.elapsed();
+
+          ReadReply reply = server.send(DataGrpc.getReadMethod(), batch.build()).join();
+
+          assertThat(reply.getResultsList()).noneMatch(Got::hasRefusal);
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(300));
+        });
+  }
+
+  @Test
   void aCrowdOfReadsOnAColdShardFetchesEachBlockOnce() {
     Testbed.runWithShard(
         1,

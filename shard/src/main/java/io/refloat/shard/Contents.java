@@ -60,11 +60,16 @@ final class Contents {
     }
   }
 
-  /** Caches the blocks with which a read would begin, holding one at a time. */
+  /** Caches the blocks with which a read would begin. A busy row has one in every run. */
   void prefetch(ReadStart start) {
     Sources held = hold();
     try {
-      held.stored().forEach(start::prefetch);
+      List<SortedFile> cold = held.stored().stream().filter(start::wouldWaitFor).toList();
+      if (cold.size() == 1) {
+        start.prefetch(cold.getFirst());
+      } else {
+        Fetches.forEach(environment, cold, start::prefetch);
+      }
     } finally {
       held.readers().leave();
     }

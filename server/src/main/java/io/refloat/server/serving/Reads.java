@@ -1,5 +1,6 @@
 package io.refloat.server.serving;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.data.Change;
@@ -23,6 +24,7 @@ import io.refloat.shard.model.Selection;
 import io.refloat.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -98,12 +100,14 @@ public final class Reads {
     return fetches;
   }
 
-  /** The same for each change that reads its row: one with a condition or an increment. */
+  /** The same for each row that a change reads: for a condition or an increment. */
   List<Runnable> fetchesFor(WriteRequest request) {
     var fetches = new ArrayList<Runnable>();
+    var rows = new HashSet<ByteString>();
     for (Change change : request.getChangesList()) {
       if (readsItsRow(change)) {
         withFiles(change.getShardId())
+            .filter(_ -> rows.add(change.getRow()))
             .ifPresent(
                 shard -> fetches.add(() -> shard.prefetchRow(change.getRow().toByteArray())));
       }
