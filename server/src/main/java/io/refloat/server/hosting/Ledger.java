@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  * file. Only then may the log lose it, or a flush or close be called done.
  */
 public final class Ledger {
+  private final Environment environment;
   private final Backlog backlog;
   private final long openedNanos;
   private final boolean hasBequests;
   private final List<Wait> waits = new ArrayList<>();
+  private long gatheredNanos;
   private long pieceBytes;
   private long pieceEdits;
   private long inheritedRunBytes;
@@ -29,8 +31,10 @@ public final class Ledger {
   Ledger(Assignment assignment, Environment environment) {
     List<LogPiece> pieces = assignment.pieces();
     hasBequests = !assignment.bequests().isEmpty();
+    this.environment = environment;
     backlog = new Backlog(environment);
     openedNanos = environment.nanos();
+    gatheredNanos = openedNanos;
     pieceBytes = pieces.stream().mapToLong(LogPiece::bytes).sum();
     pieceEdits = pieces.stream().mapToLong(LogPiece::edits).sum();
     written = new Watermark(0, pieces.isEmpty() && !hasBequests);
@@ -75,9 +79,9 @@ public final class Ledger {
     return tail != null && tail.sinceNanos() - nanos < 0;
   }
 
-  /** Whether it was opened before {@code nanos}, and still keeps a dead server's log from going. */
+  /** Whether its bequests were gathered before {@code nanos}, and still keep a dead log. */
   public synchronized boolean hasUnwrittenBequestsFromBefore(long nanos) {
-    return hasBequests && !written.pieces() && openedNanos - nanos < 0;
+    return hasBequests && !written.pieces() && gatheredNanos - nanos < 0;
   }
 
   /** Whether a command is waiting for a flush that has not been made. */
@@ -87,6 +91,7 @@ public final class Ledger {
 
   /** Counts what its bequests turned out to hold, as so many more pieces, and runs beside them. */
   synchronized void inherited(long bytes, long edits, long runBytes) {
+    gatheredNanos = environment.nanos();
     inheritedRunBytes = runBytes;
     pieceBytes += bytes;
     pieceEdits += edits;
