@@ -11,6 +11,9 @@ public record Machine(int cores, long memoryMib) {
   /** Enough that a recovery need not wait for the heap to grow. */
   private static final long LARGEST_FIRST_HEAP_MIB = 256;
 
+  /** A heap up to this size is touched in about a second. */
+  private static final long LARGEST_FIXED_HEAP_MIB = 1280;
+
   /** This machine, or the container's part of it. */
   public static Machine current() {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -20,8 +23,10 @@ public record Machine(int cores, long memoryMib) {
   /**
    * Left alone, every JVM would size its heap, and its threads for collecting, compiling and the
    * network, as if it had the machine to itself.
+   *
+   * @param tuned the user's own options, which come last
    */
-  List<String> jvmOptions(Role role, ClusterShape shape) {
+  List<String> jvmOptions(Role role, ClusterShape shape, List<String> tuned) {
     int alike = shape.count(role);
     int nodes = Stream.of(Role.values()).mapToInt(shape::count).sum();
     // Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once.
@@ -36,12 +41,20 @@ public record Machine(int cores, long memoryMib) {
     // An array of half a region gets fresh regions of its own, and their first touch is slow.
     options.add("-XX:G1HeapRegionSize=4m");
     options.add("-XX:MaxGCPauseMillis=50");
-    options.add("-Xms" + Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB) + "m");
+    boolean resized = tuned.stream().anyMatch(option -> option.startsWith("-Xm"));
+    if (crowded && role == Role.SERVER && heapMib <= LARGEST_FIXED_HEAP_MIB && !resized) {
+      // A virtual machine may take over a second of CPU for each GB that is first touched. In a
+      // recovery all heirs would pay that at once, and mostly inside the collector's pauses.
+      options.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
+    } else {
+      options.add("-Xms" + Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB) + "m");
+    }
     options.add("-Xmx" + heapMib + "m");
     // Elsewhere the JVM does not know this option, and would refuse to start.
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    options.addAll(tuned);
     return options;
   }
 

@@ -19,8 +19,8 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
     List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
     command.add(1, ProcessTable.mark(folder) + node.name());
     command.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + "-crash.log"));
-    command.addAll(Machine.current().jvmOptions(node.role(), layout.shape()));
-    command.addAll(tuning.jvmOptionsOf(node));
+    command.addAll(
+        Machine.current().jvmOptions(node.role(), layout.shape(), tuning.jvmOptionsOf(node)));
     command.add(MAIN_CLASS);
     command.addAll(arguments(node));
     ProcessBuilder builder = session.apply(command);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,7 +62,7 @@ class LayoutTest {
 
     long totalMib =
         plan(shape).nodes().stream()
-            .flatMap(node -> laptop.jvmOptions(node.role(), shape).stream())
+            .flatMap(node -> laptop.jvmOptions(node.role(), shape, List.of()).stream())
             .filter(option -> option.startsWith("-Xmx"))
             .mapToLong(option -> Long.parseLong(option.replaceAll("\\D", "")))
             .sum();
@@ -71,5 +72,18 @@ class LayoutTest {
 
   private static Layout plan(ClusterShape shape) {
     return Layout.plan(shape, new AtomicInteger(10_000)::getAndIncrement);
+  }
+
+  @Test
+  void aCrowdedServersHeapIsFixedUnlessTheUserHasSizedIt() {
+    var machine = new Machine(32, 128 << 10);
+    var shape = new ClusterShape(15, 30, 30, 2);
+
+    assertThat(machine.jvmOptions(Role.SERVER, shape, List.of()))
+        .contains("-Xms1092m", "-Xmx1092m", "-XX:+AlwaysPreTouch");
+    assertThat(machine.jvmOptions(Role.SERVER, shape, List.of("-Xmx512m")))
+        .contains("-Xms256m")
+        .doesNotContain("-XX:+AlwaysPreTouch")
+        .endsWith("-Xmx512m");
   }
 }
