@@ -14,6 +14,9 @@ public record Machine(int cores, long memoryMib) {
   /** A heap up to this size is touched in about a second. */
   private static final long LARGEST_FIXED_HEAP_MIB = 1280;
 
+  /** From here on a cluster is for measuring, and its start may take a little longer. */
+  private static final int MANY_NODES = 24;
+
   /** This machine, or the container's part of it. */
   public static Machine current() {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -28,7 +31,7 @@ public record Machine(int cores, long memoryMib) {
    */
   List<String> jvmOptions(Role role, ClusterShape shape, List<String> tuned) {
     int alike = shape.count(role);
-    int nodes = Stream.of(Role.values()).mapToInt(shape::count).sum();
+    int nodes = nodesOf(shape);
     // Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once.
     boolean crowded = nodes > cores;
     int processors = Math.min(cores, crowded ? 2 : Math.clamp(2L * cores / alike, 4, 8));
@@ -42,20 +45,33 @@ public record Machine(int cores, long memoryMib) {
     options.add("-XX:G1HeapRegionSize=4m");
     options.add("-XX:MaxGCPauseMillis=50");
     boolean resized = tuned.stream().anyMatch(option -> option.startsWith("-Xm"));
-    if (crowded && role == Role.SERVER && heapMib <= LARGEST_FIXED_HEAP_MIB && !resized) {
-      // A virtual machine may take over a second of CPU for each GB that is first touched. In a
-      // recovery all heirs would pay that at once, and mostly inside the collector's pauses.
-      options.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
-    } else {
-      options.add("-Xms" + Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB) + "m");
-    }
+    // A virtual machine may take over a second of CPU for each GB that is first touched. In a
+    // recovery all nodes would pay that at once, and mostly inside the collector's pauses.
+    boolean touched = nodes >= MANY_NODES && nodes * LARGEST_FIRST_HEAP_MIB <= memoryMib / 4;
+    boolean fixed = touched && role == Role.SERVER && heapMib <= LARGEST_FIXED_HEAP_MIB && !resized;
+    options.add("-Xms" + (fixed ? heapMib : Math.min(heapMib / 2, LARGEST_FIRST_HEAP_MIB)) + "m");
     options.add("-Xmx" + heapMib + "m");
+    if (touched) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
     // Elsewhere the JVM does not know this option, and would refuse to start.
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
     options.addAll(tuned);
     return options;
+  }
+
+  /**
+   * What goes before a node's command. The system shares processors out by thread, so when hundreds
+   * of the nodes' threads are busy at once, a client on the same machine would all but stop.
+   */
+  List<String> priority(ClusterShape shape) {
+    return nodesOf(shape) >= MANY_NODES ? List.of("nice", "-n", "10") : List.of();
+  }
+
+  private static int nodesOf(ClusterShape shape) {
+    return Stream.of(Role.values()).mapToInt(shape::count).sum();
   }
 
   /** Upper limits. In all they come to under two thirds of the memory, where that is enough. */

@@ -23,6 +23,7 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
         Machine.current().jvmOptions(node.role(), layout.shape(), tuning.jvmOptionsOf(node)));
     command.add(MAIN_CLASS);
     command.addAll(arguments(node));
+    command.addAll(0, Machine.current().priority(layout.shape()));
     ProcessBuilder builder = session.apply(command);
     builder.environment().putAll(tuning.environment());
     Process process =

@@ -70,6 +70,21 @@ class LayoutTest {
     assertThat(totalMib).isBetween(3L << 10, 5L << 10);
   }
 
+  @Test
+  void onlyALargeClusterGivesWayToItsClientsAndTakesItsMemoryAtOnce() {
+    var few = new ClusterShape(4, 4, 4, 2);
+    var many = new ClusterShape(15, 30, 30, 2);
+    var roomy = new Machine(32, 128 << 10);
+    String touch = "-XX:+AlwaysPreTouch";
+
+    assertThat(roomy.priority(few)).isEmpty();
+    assertThat(roomy.priority(many)).startsWith("nice");
+    assertThat(roomy.jvmOptions(Role.SERVER, few, List.of())).doesNotContain(touch);
+    assertThat(roomy.jvmOptions(Role.SERVER, many, List.of())).contains(touch);
+    assertThat(new Machine(32, 32 << 10).jvmOptions(Role.SERVER, many, List.of()))
+        .doesNotContain(touch);
+  }
+
   private static Layout plan(ClusterShape shape) {
     return Layout.plan(shape, new AtomicInteger(10_000)::getAndIncrement);
   }
@@ -83,7 +98,6 @@ class LayoutTest {
         .contains("-Xms1092m", "-Xmx1092m", "-XX:+AlwaysPreTouch");
     assertThat(machine.jvmOptions(Role.SERVER, shape, List.of("-Xmx512m")))
         .contains("-Xms256m")
-        .doesNotContain("-XX:+AlwaysPreTouch")
         .endsWith("-Xmx512m");
   }
 }
