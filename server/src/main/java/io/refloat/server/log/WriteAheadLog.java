@@ -11,16 +11,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit. Edits of all shards join one queue, and one thread sends what has gathered there as
  * soon as few enough appends are outstanding: at once when the server is idle, and in ever larger
- * entries as it gets busier. A second thread applies the edits, in order, as they become durable.
+ * entries as it gets busier. The thread that hears that an entry is durable applies its edits.
  * The first append that fails ends the incarnation.
  *
  * <p>An entry is just edits back to back: each carries its length, checksum, epoch and counter. The
@@ -41,9 +39,11 @@ public final class WriteAheadLog {
   private final Signal work;
   private final Queue<Edit> unsent = new ConcurrentLinkedQueue<>();
   private final Queue<Append> inFlight = new ConcurrentLinkedQueue<>();
-  private final BlockingQueue<Unapplied> unapplied = new LinkedBlockingQueue<>();
   private volatile Entry next = new Entry(new LogPosition(0, 0));
   private volatile @Nullable Append lastAcknowledged;
+
+  /** The sender's own. True once all that was sent is applied, which keeps entries in order. */
+  private CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
 
   public WriteAheadLog(LogWriter writer, Lifetime lifetime) {
     this.writer = writer;
@@ -51,7 +51,6 @@ public final class WriteAheadLog {
     this.environment = lifetime.environment();
     this.work = new Signal(environment);
     lifetime.startDedicated("log-sender", this::sendUntilOver);
-    lifetime.startDedicated("log-applier", this::applyUntilOver);
   }
 
   /**
@@ -149,7 +148,8 @@ public final class WriteAheadLog {
     var append = new Append(next, environment.nanos());
     inFlight.add(append);
     next = new Entry(append.entry().position.after(size));
-    unapplied.add(new Unapplied(edits, append.entry().acknowledged));
+    CompletableFuture<Boolean> durable = append.entry().acknowledged;
+    applied = applied.thenCombine(durable, (earlier, own) -> earlier && own && apply(edits));
     writer.append(bytes.array()).whenComplete((_, failure) -> settle(append, failure));
   }
 
@@ -160,13 +160,17 @@ public final class WriteAheadLog {
       fail(failure);
     }
     inFlight.remove(append);
-    append.entry().acknowledged.complete(!lifetime.isOver());
     work.raise();
+    append.entry().acknowledged.complete(!lifetime.isOver());
   }
 
-  private void applyUntilOver() throws InterruptedException {
-    for (Unapplied sent = unapplied.take(); sent.acknowledged().join(); sent = unapplied.take()) {
-      sent.edits().forEach(Edit::apply);
+  private boolean apply(List<Edit> edits) {
+    try {
+      edits.forEach(Edit::apply);
+      return true;
+    } catch (RuntimeException | Error e) {
+      lifetime.endByBug(e);
+      return false;
     }
   }
 
@@ -187,6 +191,4 @@ public final class WriteAheadLog {
   }
 
   private record Append(Entry entry, long sentNanos) {}
-
-  private record Unapplied(List<Edit> edits, CompletableFuture<Boolean> acknowledged) {}
 }
