@@ -41,8 +41,8 @@ final class Backlog {
   }
 
   /**
-   * The only settings that differ from the shipped ones: room for the log, no flush of it, and if
-   * the plan says so no splitting ahead.
+   * The only settings that differ from the shipped ones: room for the log, no flush of it, speed in
+   * writing it, and if the plan says so no splitting ahead.
    */
   Tuning tuning() {
     long roomMb = 2L * plan.log().mb() + (plan.shape() == Shape.TINY ? 96 : 384);
@@ -54,9 +54,22 @@ final class Backlog {
                 "--flush-memory-mb=" + roomMb,
                 "--flush-log-mb=" + roomMb,
                 "--flush-shard-mb=" + roomMb);
+    Tuning quick = plan.shape() == Shape.TWENTIETH ? quickToFill(roomy) : roomy;
     return plan.log().unsplit()
-        ? roomy.withArguments(node -> node.role() == Role.SERVER, "--split-ahead-kb=0")
-        : roomy;
+        ? quick.withArguments(node -> node.role() == Role.SERVER, "--split-ahead-kb=0")
+        : quick;
+  }
+
+  /**
+   * A crowded machine gives each server two processors and no optimising compiler, but here two
+   * servers take the whole fill. Both are lost, so the recovery gains nothing by this.
+   */
+  private Tuning quickToFill(Tuning tuning) {
+    return tuning.withJvmOptions(
+        carries,
+        "-XX:TieredStopAtLevel=4",
+        "-XX:ActiveProcessorCount=8",
+        "-Dio.netty.eventLoopThreads=4");
   }
 
   Built build(DrillRun run, Stage stage) throws InterruptedException {
