@@ -16,6 +16,9 @@ public record Tiering(int mostRuns) {
   /** Runs this small together cost less to write again than to open and read apart. */
   private static final long TINY_BYTES = 4 << 10;
 
+  /** A run so many times the newer ones together stays out, or a trickle would rewrite a flood. */
+  private static final int LARGEST_STEP = 4;
+
   private static final int FEWEST_ALLOWED = 9;
   private static final int LIMITS = 5;
 
@@ -47,8 +50,11 @@ public record Tiering(int mostRuns) {
   private static Merge shallowest(List<Weight> runs, int first) {
     int from = runs.size() - 2;
     int depth = runs.get(from).depth();
-    while (from > first && runs.get(from - 1).depth() <= depth) {
-      from--;
+    long bytes = runs.get(from).bytes() + runs.getLast().bytes();
+    while (from > first
+        && runs.get(from - 1).depth() <= depth
+        && runs.get(from - 1).bytes() <= LARGEST_STEP * bytes) {
+      bytes += runs.get(--from).bytes();
     }
     return new Merge(from, depth + 1);
   }
