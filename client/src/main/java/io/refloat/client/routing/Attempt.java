@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One try of a request on one shard. Its fields may be read without the router's lock. */
 final class Attempt {
   final Request request;
+  final long number;
   final long shardId;
   final long stamp;
 
@@ -13,6 +14,7 @@ final class Attempt {
 
   Attempt(Request request, long shardId) {
     this.request = request;
+    this.number = request.number;
     this.shardId = shardId;
     this.stamp = request.stamp;
     this.route = request.route;

@@ -17,7 +17,11 @@ import java.util.function.Function;
 
 /** The three kinds of request, and how a batch of each goes on the wire. */
 enum Kind {
-  WRITE(4_096, 256),
+  /**
+   * A call passes through a dozen stages, each on one thread. Several short ones overlap there, and
+   * answer their callers a few at a time; one of thousands would make a convoy of them all.
+   */
+  WRITE(512, 256),
   GET(256, 32),
   SCAN(1, 64);
 

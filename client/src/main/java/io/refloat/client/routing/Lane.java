@@ -2,7 +2,6 @@ package io.refloat.client.routing;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -31,7 +30,7 @@ final class Lane {
 
   /** Oldest first: a busy server refuses the end of a batch, and those must not queue again. */
   private final Queue<Attempt> queue =
-      new PriorityQueue<>(Comparator.comparingLong(attempt -> attempt.request.number));
+      new PriorityQueue<>((one, other) -> Long.compare(one.number, other.number));
 
   private long queuedBytes;
   private long sentBytes;

@@ -8,16 +8,18 @@ import java.time.Duration;
  * they could would therefore keep a cluster flat out at almost any load.
  *
  * <p>The gap grows with what the client has outstanding. A few dozen callers that each await their
- * answer get a gap shorter than a round trip, and lose little. Hundreds at a time show an
- * application that does not stop for its answers, so that waiting gathers more.
+ * answer get next to none, since it would only slow them. Hundreds at a time show an application
+ * that does not stop for its answers, so that waiting gathers more.
  *
  * @param outstanding the client's unanswered requests, to all servers
  */
 record Pace(int outstanding) {
   private static final long GAP_NANOS_PER_REQUEST = 25_000;
   private static final long LONGEST_GAP_NANOS = Duration.ofMillis(30).toNanos();
+  private static final int UNPACED_REQUESTS = 40;
 
   boolean hasPassedSince(long thenNanos, long nowNanos) {
-    return nowNanos - thenNanos >= Math.min(outstanding * GAP_NANOS_PER_REQUEST, LONGEST_GAP_NANOS);
+    long gapNanos = (outstanding - UNPACED_REQUESTS) * GAP_NANOS_PER_REQUEST;
+    return nowNanos - thenNanos >= Math.min(gapNanos, LONGEST_GAP_NANOS);
   }
 }

@@ -324,7 +324,7 @@ public final class Router implements AutoCloseable {
       route.remove(request).forEach(heldBack -> attempt(heldBack, route));
     }
     ShardMap map = maps.get(request.table);
-    if (map != null) {
+    if (map != null && !map.waiting.isEmpty()) {
       map.waiting.remove(request);
     }
     return true;

@@ -20,6 +20,9 @@ final class Turns {
   /** Beyond this, callers wait for the lock after all. */
   private static final long MAX_LEFT_BYTES = 16 << 20;
 
+  /** A batch is worth the wait, and is sent by its own thread rather than all by the holder. */
+  private static final long LARGEST_LEFT_EVENT_BYTES = 128 << 10;
+
   private final Lock lock = new ReentrantLock();
   private final Runnable endOfEach;
   private final Queue<Left> left = new ConcurrentLinkedQueue<>();
@@ -41,6 +44,10 @@ final class Turns {
 
   /** Runs an event that holds so much memory, now or as soon as the present turn is over. */
   void takeOrLeave(long bytes, Runnable event) {
+    if (bytes > LARGEST_LEFT_EVENT_BYTES) {
+      take(event);
+      return;
+    }
     left.add(new Left(event, bytes));
     if (leftBytes.addAndGet(bytes) > MAX_LEFT_BYTES) {
       take(() -> {});

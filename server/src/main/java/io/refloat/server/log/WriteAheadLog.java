@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Group commit. Edits of all shards join one queue, and one thread sends what has gathered there as
  * soon as few enough appends are outstanding: at once when the server is idle, and in ever larger
- * entries as it gets busier. The thread that hears that an entry is durable applies its edits.
- * The first append that fails ends the incarnation.
+ * entries as it gets busier. The thread that hears that an entry is durable applies its edits. The
+ * first append that fails ends the incarnation.
  *
  * <p>An entry is just edits back to back: each carries its length, checksum, epoch and counter. The
  * queues here are bounded by the requests in flight, each of which waits for its edits.
