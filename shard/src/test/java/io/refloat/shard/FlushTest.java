@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class FlushTest {
@@ -73,8 +74,7 @@ class FlushTest {
   static List<Faults> failures() {
     return List.of(
         Faults.on(Faults.Call.COMMIT_FILE, "sorted/", new Faults.Fate.Refuse()),
-        Faults.on(Faults.Call.COMMIT_FILE, "sorted/", new Faults.Fate.LoseReply()),
-        Faults.on(Faults.Call.OPEN_FILE, "sorted/", new Faults.Fate.Refuse()));
+        Faults.on(Faults.Call.COMMIT_FILE, "sorted/", new Faults.Fate.LoseReply()));
   }
 
   /** Hazard 5: a flush is interrupted after its snapshot, and the server keeps serving. */
@@ -95,6 +95,25 @@ class FlushTest {
 
     FileChange change = shard.changes().getLast();
     assertThat(change.abandoned()).hasSize(1).doesNotContain(change.added().getFirst().path());
+    assertThat(shard.shard().usage().memoryTableBytes()).isZero();
+    assertThat(cluster.open(shard.crash().withPieces(List.of())).read("r"))
+        .containsExactly("f:a=1", "f:b=2");
+  }
+
+  /** Hazard 5: storage fails just after the commit. A flush needs nothing more of it by then. */
+  @ParameterizedTest
+  @EnumSource(names = {"OPEN_FILE", "READ_FILE"})
+  void aFlushWhoseFileCannotBeReadBackLosesNothing(Faults.Call call) throws InterruptedException {
+    shard.write("r", put("f:a", "1"));
+    cluster.storage().inject(Faults.on(call, "sorted/", new Faults.Fate.Refuse()));
+    shard.flush();
+    shard.write("r", put("f:b", "2"));
+
+    cluster.storage().inject(Faults.NONE);
+    assertThat(shard.read("r")).containsExactly("f:a=1", "f:b=2");
+    shard.flush();
+
+    assertThat(shard.changes()).hasSize(2).allMatch(change -> change.abandoned().isEmpty());
     assertThat(shard.shard().usage().memoryTableBytes()).isZero();
     assertThat(cluster.open(shard.crash().withPieces(List.of())).read("r"))
         .containsExactly("f:a=1", "f:b=2");
