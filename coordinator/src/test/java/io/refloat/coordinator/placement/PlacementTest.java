@@ -50,6 +50,7 @@ class PlacementTest {
   void orphansAreSpreadEvenlyThoughTheirLogIsShortAndSomeSurvivorsAreBusier() {
     var dead = new Incarnation(1);
     List<ShardId> orphans = List.copyOf(state.table(new TableId(1)).shards());
+    apply(new Change.ServerReady(dead));
     apply(new Change.ShardsAssigned(dead, orphans));
     apply(new Change.ServerDied(dead, "test", 1));
     apply(new Change.LogBequeathed(dead, List.of(new Span(0, 1, 100)), nCopies(8, 1L), 2));
