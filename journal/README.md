@@ -51,6 +51,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Straight to the heirs (design B)](recovery-heirs.md)
 - [Splitting the log ahead of the death (design C)](recovery-splitting-ahead.md)
 - [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
+- [From the death to the last open](recovery-opening.md)
 - [The waits around a recovery: the lease, the backlog and bystanders](recovery-around-the-edges.md)
 - [Sixty-seven JVMs on 32 cores](localcluster-jvm-settings.md)
 

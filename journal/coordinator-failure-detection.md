@@ -16,6 +16,8 @@ because the coordinator is the one in trouble. A wrong verdict loses nothing, bu
   rest. Two coordinators that are both cut off from the same majority will therefore evict it: we cannot tell that from death.
 - **Grace after a partition.** Servers come back one by one, and without it the later half would be evicted at the
   moment that the earlier half had returned.
+- **A rack goes together.** When one server is declared silent, so are those in its rack that have been silent for
+  four fifths of the limit ([why](recovery-opening.md)).
 - **A stalled log** evicts after about 4 s, unless most logs, or the coordinator's own, are stalled too. The limit
   on closing a shard (15 s) is suspended in the same cases.
 

@@ -62,7 +62,8 @@ machine was busy with other work**, so they cannot be compared with each other o
 | `3b9ab2f`, 1768078149 | 194 | 256 MB | 823, 3.3 | 2.15 | 0.22 | 0 | 1.27 | 0.66 | 11.6 |
 | `96fb7c4`, 1596536542 | 45 | 32 MB | 109, 2.4 | 0.66 | 0.09 | 0.12 | 0.28 | 0.17 | 7.1 |
 
-The tail is as short as planned, whatever the log. **The budget of 0.35 s is not met**, and no profile has been taken.
+The tail is as short as planned, whatever the log. **The budget of 0.35 s is not met**, and no profile had been taken.
+[Later runs](recovery-opening.md) have one.
 
 **A wrong guess:** we expected each edit to be written about twice more. `drill steady` had 4.4 bytes on disk for each
 client byte before, and 13.3 with splitting ahead. A round writes every merged run again, on three copies, and we
