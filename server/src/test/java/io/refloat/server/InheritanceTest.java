@@ -219,6 +219,24 @@ class InheritanceTest {
         });
   }
 
+  @Test
+  void bequestsAreFlushedNoFasterThanOneASecondHoweverSmall() {
+    Testbed.runWithShard(
+        2,
+        (bed, server, first) -> {
+          TestServer heir = bed.server("heir");
+          List<ShardRecord> shards = List.of(first, bed.newShardOn(server), bed.newShardOn(server));
+          shards.forEach(shard -> server.put(shard, "r", "v"));
+          server.node().kill();
+          open(heir, shards, bed.bequeath(server.incarnation())).join();
+
+          bed.await("one is flushed", () -> shards.stream().anyMatch(it -> it.bequests.isEmpty()));
+          bed.sleep(Duration.ofMillis(1_500));
+
+          assertThat(shards).filteredOn(shard -> shard.bequests.isEmpty()).hasSize(2);
+        });
+  }
+
   private record Loss(List<ShardRecord> shards, DeadLog log) {
     long bytes() {
       return log.getTailList().stream().mapToLong(Stretch::getBytes).sum();
