@@ -56,7 +56,8 @@ calls stayed small and the machine full.
 
 Now a new request never waits: if the lock is taken it is left in a queue for the holder (`Turns`). We did not do the same
 for answers. Their callbacks would run on the application's threads, and could nest without end. We have not measured
-whether pacing, streams and the shorter turn are each still worth their code once the convoy is gone.
+whether the shorter turn is still worth its code once the convoy is gone. Pacing and streams
+[are, and the pace has since changed](client-bystanders-and-backlog.md).
 
 ## A check that could not fail
 

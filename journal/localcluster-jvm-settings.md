@@ -53,6 +53,20 @@ carried its 100,000 writes a second either way:
 The fill goes to two servers only, which now have fewer threads. A crowded cluster gives up that much of one node's
 peak. These options are for local clusters; `refloat run` on a machine of its own gets none but the leak detection.
 
+## A large cluster gives way to its clients, and touches its heaps
+
+Both are settings of any local cluster of 24 nodes or more, and need no privileges. **They are not the store's own gain**:
+they take away what one shared machine adds. The runs are in [the entry on bystanders](client-bystanders-and-backlog.md).
+
+- **The nodes run under `nice -n 10`.** In a recovery hundreds of their threads are busy, and the drill, which stands for all the
+  clients' machines, got one core of the three that it needs. Without, its requests left up to 199 ms late (p99), the blackout was
+  2.04 s from detection and bystanders' p99 913 ms. With, 43 ms, 1.69 s and 457 ms; opening itself took longer, 1.23 s against 0.67.
+- **First heaps are touched at the start**, if that is at most a quarter of the memory. Fresh pages were 4-8% of the nodes' samples.
+  Without, there were up to five pauses of over 20 ms in each calm second; with, none in eight seconds of one
+  run, and up to two a second in the next.
+- **Tried and dropped:** compiler threads at a lower priority than the rest (1.37 s against 0.99 s, though the host was also
+  busier), and four event loops in the drill's JVM (no fewer cores).
+
 ## Cold code
 
 The build's rehearsal now loses a server under load, so the start-up cache holds a recovery's classes. It holds no

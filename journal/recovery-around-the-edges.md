@@ -32,7 +32,7 @@ suspect cold code, and have not profiled it. The blackout and the bystanders bot
 
 On the last of those trees, `twentieth` with `--log-mb 32 --warm-up 8s --observe 4s` took 1.60 s from detection, of which
 0.76 s came after the last shard had opened. The probe took 0.98 s there with no fault at all, so the way from the
-client to a loaded server is the next thing to profile.
+client to a loaded server was [the next thing to profile](client-bystanders-and-backlog.md).
 
 On the same tree, `./refloat drill pauses --shape small --each 20 --warm-up 10s --seed 1`, in ms:
 

@@ -3,6 +3,7 @@
 Every figure here is from a machine that others were using (load average 13 to 60 on 32 cores). Between two runs a few
 minutes apart, the same code differed by up to 70%. **None of the changes below has yet shown a gain in
 `./refloat bench storage`**, so they rest on the smaller experiments that are given with them.
+`Padding` and `WireBytes` were [later seen to pay](client-bystanders-and-backlog.md).
 
 ## The benchmark, before and after
 

@@ -40,7 +40,7 @@ whose memory we have not measured.
 A writer leaves a copy after 25 ms rather than 100, but only for a spare with three copies, and only once in 5 s, with
 three moves saved up. In the third run eight of the servers left within 10 ms of each other. The recovery's own load then
 caused eleven more moves in half a second, away from healthy nodes; whether those helped or hurt is not known. The
-bystanders' target of 100 ms was missed in every run.
+bystanders' target of 100 ms was missed in every run. Such moves were [later stopped](client-bystanders-and-backlog.md).
 
 ## Repair
 
