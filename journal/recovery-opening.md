@@ -25,10 +25,11 @@ violation, and builds kept four of the 32 cores busy throughout. Times are in ms
 | 8 | as `f8e357b`, profiled | `--shape twentieth --log-mb 32` | 102 | 390 | 482 | 1,692 |
 | 9 | `95be642` | the same, `--with-coordinator` | 68 | 365 | 385 | 1,144 |
 | 10 | `11cf594`+ | `--shape twentieth --log-mb 256` | 74 | 439 | 494 | 1,661 |
+| 11 | `48404b2`+ | the same, `--coordinator-option=--short-tail-kb=256` | 89 | 528 | 618 | 1,093 |
 
 "As" is that change before a rebase, and + has the favourite copies described below. Run 1 overlapped other work and
 is not a fair baseline. Run 9 took 5.1 s from the fault: 1.8 s until the standby fenced its predecessor, and 4.0 s until
-it declared the servers dead. **At `twentieth` the opening is within its budget. At `small` it is so only without the
+it declared the servers dead. **At `twentieth` the opening is within its budget (runs 8 to 10; 2 GB was not run). At `small` it is so only without the
 optimising compiler**, which is not the shipped setting.
 
 Run 7 step by step, for the first server to die:
@@ -48,7 +49,7 @@ Run 7 step by step, for the first server to die:
 ## What the profile said
 
 **The recovery's own work is small, and it queues.** In run 8 an heir spent about 25 ms of processor on its commands,
-manifest, tail and 29 openings. But 20 to 27 cores were busy *before* every fault that we sampled, and during the
+manifest, tail and 29 openings. But 15 to 27 cores were busy *before* every fault that we sampled, and during the
 opening 90 to 180 threads were runnable. A recovery is about a dozen hops in a row, and each waits its turn. At `small`
 the optimising compiler took 40 to 50% of all samples in the window (runs 1, 2 and 6).
 
@@ -57,17 +58,17 @@ the optimising compiler took 40 to 50% of all samples in the window (runs 1, 2 a
 - **A rack's silent servers are declared together** (`dbc13dc`). They had been found up to a heartbeat, 250 ms, apart.
   Once one has been silent for the limit, a neighbour that has been for four fifths of it goes too. A pause of 1 s is
   still forgiven. In runs 8 and 10 the two were last heard 101 and 152 ms apart, and declared within 2 ms.
-  Killed servers were found 11 to 25 ms apart, except in run 1; nothing was done about that, because a process that is
+  Killed servers were found 9 to 25 ms apart, except in run 1; nothing was done about that, because a process that is
   still being torn down cannot be told from one that is paused.
-- **Small reads that wait for the same file node share a call** (`4a544b3`). A read cost 280 to 480 µs,
-  [nearly all for the call](storage-costs.md). A lone read waits for nothing. This was not timed by itself.
+- **Small reads that wait for the same file node share a call** (`4a544b3`). Nearly all that a small read
+  costs is the call. A lone read waits for nothing. This was not timed by itself.
 - **No thread for a quiet orphan, nor for each of its runs** (`572508f`, `f8e357b`). A read is begun as soon as the
   manifest names it, and finished by whoever opens the shard. And each opening used to add up the memory of every shard
   on the server. Together these halved the heirs' processor time for opening 300 shards, from about 490 ms (run 2) to
   240 (run 6). The second of them **did not shorten the wait** at `small` (run 3 against 5): the runs now arrive during
   the gathering, and that takes longer.
-- **The build's rehearsal recovers from runs** (`0d0d88e`). It had been too quick for a round, so heirs linked that
-  code in the blackout. All linking was 128 ms over 28 heirs in run 8.
+- **The build's rehearsal recovers from runs** (`0d0d88e`). Heirs were linking that code in the blackout, presumably because
+  the rehearsal was too quick for a round. All linking was 128 ms over 28 heirs in run 8.
 - **Files that are opened at once are looked up in one call** (`95be642`). The drills' orphans have no files, but
   Tidewell's have some 64,000. With 64 threads opening one file 64,000 times, a warm catalog of three used 3.1 to 4.1 s of
   processor, against 4.9 to 6.2 s (a throwaway program; the last three of seven rounds, at a load average of 55). While it
@@ -80,6 +81,8 @@ the optimising compiler took 40 to 50% of all samples in the window (runs 1, 2 a
   large gain over run 2, but the profiler and other changes lay between them. On one build, runs 4 and 5, there was none.
 - **A favourite copy for each client**, so that 14 heirs do not read one tail from one file node. The tails took as long
   as before (runs 9 and 10, whose tails differ in length). Never merged.
+- **Splitters for short tails too**, so that each tail is read once (run 11). The tails came later, if anything. That
+  run's shorter blackout is all after the open, and comes of other changes.
 
 ## Not built
 
