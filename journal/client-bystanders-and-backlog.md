@@ -65,6 +65,15 @@ the optimising compiler, took 0.28 ms with it and 0.54 ms without.
 - **A busy row is in every run**, and prefetching read them one after another while its whole batch waited. They are now read
   side by side. Not timed by itself.
 
+## Under repair, and at 70% of the highest load
+
+- **Repair.** In the table's last run all 41 segments that lacked a copy had one again 7 s after the fault. Latency was normal
+  from 5 s, but not for good: two later seconds had a p99 of 140 and 117 ms against a limit of 86. Repair had ended by then, and
+  heirs were flushing. Repair of a whole log of 2 GB has not been run.
+- **70%.** `./refloat drill capacity --shape twentieth --step 4s --seed 1` at `e7e326d` held 168,750 writes a second, and not
+  179,296. At `48404b2`, `--log-mb 32 --observe 10s --writes-per-s 118125` did not tip over and failed no request. It took 1.23 s
+  from detection, bystanders' p99 was 457 ms and the longest 816, and latency was normal for good 4 s after the fault.
+
 ## What is left
 
 Until detection, bystanders' p99 is mostly 30-90 ms, so waiting for all three copies is not the problem, and acknowledging on two
