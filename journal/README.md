@@ -74,4 +74,5 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [An independent review of the file service](storage-review.md)
 - [An independent review of the store](store-review.md)
 - [The independent check of the promises](promise-check.md)
+- [The promises, checked again after recovery was made fast](promise-check-fast-recovery.md)
 - [The promises on separate machines](promise-separate-machines.md)

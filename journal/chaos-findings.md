@@ -153,3 +153,14 @@ we notice. After this one it leaves the log open and fails every later entry, so
 nobody. A trial of 115 full disks an hour earlier had not hit that moment.
 
 **Fix.** Ratis tells the state machine of each entry that it fails, and the member then rejoins (`CatalogGroupTest`).
+
+## 11. A full disk counted as a restart
+
+**Seen** at `661d174`, seed 1874692125: two catalog members were cut off, a third had had a full disk for 8 s, and the catalog had
+no leader for over 70 s, though three sound members could reach each other.
+
+**Cause.** A member whose log has failed rejoins as a new process would, and so must hear three of the other four. The fix for
+finding 10 had left that rule in place, and the closing check after it had not lined the two faults up.
+
+**Fix.** A process that has not restarted checks its disk against [what it has promised](catalog-ratis.md#a-leader-that-stopped-on-a-full-disk)
+(`CatalogGroupTest`, for a leader and for a follower).

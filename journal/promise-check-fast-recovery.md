@@ -1,0 +1,68 @@
+# The promises, checked again after recovery was made fast
+
+Heirs, splitters, runs and manifests came to some 10,000 lines that had had little chaos and no review. A reviewer who wrote none
+of the product read them, and the changes that followed, and repeated [the first check](promise-check.md). Reading found no bug.
+Chaos found one, which was older than any of this.
+
+## Making the drills show that they reach the new paths
+
+Chaos could reach no splitter, since its logs are far under 16 MB, and all its servers split ahead. The simulation never drew the
+shipped lease of 50 ms. Neither could say whether any death had fallen in a round of splitting ahead, or in an heir's load.
+`b861780` and `8696e14` add [such faults](chaos-injection.md#storms), and both drills now print `reached`. No check or limit changed. Two things are
+drawn a little less often for it: each other lease (a fifth, where it was a quarter), and in chaos a server that splits ahead.
+
+Two rarer paths have no counter. With an error planted in each, the simulation met a replay that spills at seed 2, and edits that
+are fetched only as the replay comes to them at seed 34 (at `48404b2`, from seed 1).
+
+## While the code was still changing
+
+`REFLOAT_JAVA_OPTS=-Xmx1g ./refloat drill chaos --minutes M --json --seed N`, five side by side on fresh seeds, on 32 cores.
+
+| commit, minutes, mean load average | seed | faults | operations completed, rolled back | acknowledged writes | longest wait | result |
+|---|---|---|---|---|---|---|
+| `661d174`, 9, 171 | 1874692125 | 72 | 753, 297 | 237,301 | over 70 s | **failed** at 380 s: [finding 11](chaos-findings.md#11-a-full-disk-counted-as-a-restart), a full disk |
+| | 1900010573 | 153 | 1,157, 409 | 343,910 | 47.2 s | passed |
+| | 342718 | 172 | 1,166, 470 | 338,014 | 17.6 s | passed |
+| | 467342660 | 174 | 1,329, 496 | 335,955 | 18.5 s | passed |
+| | 552699109 | 169 | 919, 347 | 329,169 | 20.3 s | passed |
+| `d025c3f` with the new faults, 1.2, 138 | 1350457435 | 31 | 290, 109 | 55,718 | 9.9 s | passed |
+| | 477010480 | 37 | 316, 141 | 55,057 | 2.6 s | passed |
+| | 495600237 | 39 | 263, 106 | 52,867 | 11.0 s | passed |
+| | 808213906 | 25 | 303, 122 | 51,650 | 12.7 s | passed |
+| | 821104261 | 33 | 246, 75 | 47,963 | 0.7 s | passed |
+| `11cf594`, 4, 99 | 1017355897 | 115 | 994, 381 | 155,189 | 5.6 s | passed |
+| | 103054390 | 98 | 970, 297 | 154,695 | 8.7 s | passed |
+| | 1427629537 | 110 | 832, 319 | 160,750 | 10.3 s | passed |
+| | 1997047127 | 119 | 1,034, 367 | 154,478 | 8.3 s | passed |
+| | 548304718 | 105 | 874, 297 | 156,303 | 9.2 s | passed |
+
+At `11cf594` there were 230 recoveries, 51 of them of a wholly unsplit log, and 24 deaths in a round and 21 in a load. The wait of 47 s was not
+explained: a run that passes deletes its logs. Builds and tests shared the machine at the time.
+
+`./refloat drill simulation --seed B --seeds 100`, on consecutive fresh seeds:
+
+| commit | first seed | seeds | result |
+|---|---|---|---|
+| `661d174` | 266598198 | 1,400 | passed |
+| `48404b2` | 1610179882 | 1,400 | passed |
+
+`./dev test` ran once, at `661d174`, at the lowest priority and mostly on four cores that builds were using too. **One test failed**,
+the minute of chaos (seed 1980736456): after a loss of the whole cluster a shard was away for 70 s. The logs show starvation. The coordinators
+needed 12 s to start, and the catalog 43 s to have a leader again, where both usually take a few seconds.
+
+## Fault tests that were changed
+
+| change | verdict |
+|---|---|
+| `c02cd80`, the coordinator's tests under both designs | As strict, and more: nothing was removed. Tests that name no design moved to the one that ships |
+| `0235103`, ambushes on heirs and splitters | Stricter: more faults, the same checks |
+| `605aedf`, the storage drill reads through locators | Stricter: every earlier read is still made |
+| `6de5625` and `3112a92`, a deleted name that an unanswered call brings back | The first alone was weaker. With the second, such a name must be an empty log or the rival's file, which is what the contract allows |
+| `3adbfbf`, the false commit returns a locator | As strict: the same lie, in the new type |
+| `47b010b`, a load that was never sent | Stricter: it only adds a condition |
+| `d65c16d`, a batch of 400 rows where there were 100 | As strict: the same limits. The batch must outlast its caller or the test fails, and one of 100 no longer did |
+| `361e936`, the server's tests keep a lease of 200 ms | As strict, but it left the shipped 50 ms to the real clusters. The simulation now draws it |
+| `41fc44f` and `e0d2c5f`, fewer reads of a file | As strict: each count is still exact |
+| `5ef8d00`, a flush that cannot read its file back | As strict: a flush no longer makes that call. The same fault, and a refused read, must now lose nothing |
+| the removal of design A | Each fault test that went with it has a twin for heirs. One had been loosened, from exactly 16 reads at once to more than one, and is exact again |
+| `db2a3b7`, faster JVMs for the two servers that `twentieth` fills | No check changed, and both are lost in the fault |
