@@ -26,6 +26,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Procedures: what a step is](procedure-steps.md)
 - [The procedure log: taking over](procedure-takeover.md)
 - [Who opens and closes shards](coordinator-assignment.md)
+- [The pause of a move, split or merge](coordinator-pauses.md)
 - [Deciding that a server is dead](coordinator-failure-detection.md)
 - [Sharing out a recovery](coordinator-recovery.md)
 - [Coordinator: how long a restart takes](coordinator-restart.md)
@@ -49,6 +50,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 - [The baseline](recovery-baseline.md)
 - [Straight to the heirs (design B)](recovery-heirs.md)
+- [A wholly unsplit log](recovery-unsplit.md)
+- [One shard that holds most of a log](recovery-hot-shard.md)
 - [Splitting the log ahead of the death (design C)](recovery-splitting-ahead.md)
 - [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
 - [From the death to the last open](recovery-opening.md)

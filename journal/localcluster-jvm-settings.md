@@ -67,6 +67,10 @@ they take away what one shared machine adds. The runs are in [the entry on bysta
 - **Tried and dropped:** compiler threads at a lower priority than the rest (1.37 s against 0.99 s, though the host was also
   busier), and four event loops in the drill's JVM (no fewer cores).
 
+## Regions, and touched heaps
+
+Regions of 4 MB, and fixed heaps for a crowded cluster's servers, came from [a wholly unsplit log](recovery-unsplit.md).
+
 ## Cold code
 
 The build's rehearsal now loses a server under load, so the start-up cache holds a recovery's classes. It holds no

@@ -42,4 +42,4 @@ On the same tree, `./refloat drill pauses --shape small --each 20 --warm-up 10s 
 | longest of 20 | 88 | 66 | 91 | 11 |
 
 That is within 100 ms, but twenty are too few for a p99. Three earlier runs of 100 each, which we had allowed only 80 s,
-were stopped with no result. Nothing has been done to shorten these pauses.
+were stopped with no result. [A hundred of each](coordinator-pauses.md) later missed the target.

@@ -57,3 +57,5 @@ target of 5**: fence 0.4, split 5.8, open 1.8, client 2.8. Bystanders' p99 was 4
 The work was shared as meant. Each of the 28 survivors split 145 to 171 MB and replayed 1.25 to 1.50 million edits, and
 nothing was read twice. But the survivors used 348 CPU-seconds, live load included, which is most of the machine, and
 5.6 GB reached the disks.
+
+[What a profile then showed](recovery-unsplit.md), and [what a hot shard costs](recovery-hot-shard.md).

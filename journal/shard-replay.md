@@ -30,7 +30,8 @@ too disturbed to show what that costs.
 
 A replayed table is never turned into a skip list: reads merge it with the live one until the next flush. A new table
 is begun every million cells, which bounds the sort's scratch space. Those sorts could run in parallel, and do not yet.
-Nothing here measures a cold JIT.
+Nothing here measures a cold JIT. The sort has since become a radix sort of eight bytes, and spills run side by side: see
+[a wholly unsplit log](recovery-unsplit.md).
 
 A shard's edits come as dozens of small pieces in different files, so up to 16 are fetched at a time, as are the files'
 footers. That was reasoned from 1 ms a round trip, not measured.
