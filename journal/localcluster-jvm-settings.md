@@ -69,7 +69,7 @@ they take away what one shared machine adds. The runs are in [the entry on bysta
 
 ## Regions, and touched heaps
 
-Regions of 4 MB, and fixed heaps for a crowded cluster's servers, came from [a wholly unsplit log](recovery-unsplit.md).
+Regions of 4 MB, and fixed heaps for a large cluster's servers, came from [a wholly unsplit log](recovery-unsplit.md).
 
 ## Cold code
 

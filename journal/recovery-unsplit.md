@@ -39,7 +39,7 @@ disk in the blackout went from 5.6 GB to 1.5, which is about what the live load 
 - A read of 2 MB was a *humongous* array to G1, on the file node and again on the splitter, and took fresh regions. That
   was about 4.8 of 53 sampled CPU-seconds. Reads are now 1.5 MB, and a local cluster's regions 4 MB, as a heap of 8 GB has anyway.
 - Each heir's heap grew from 256 MB to 1 GB during the recovery, and the pages were touched inside the collector's
-  pauses, of up to 180 ms. The kernel had 35 to 40% of the machine. A crowded local cluster now gives its servers a fixed
+  pauses, of up to 180 ms. The kernel had 35 to 40% of the machine. A local cluster of many nodes now gives its servers a fixed
   heap, touched at the start, if that is at most 1,280 MB and the user has not sized it. The kernel's part fell to 13%, and
   the collector's from 5.8 cores to 1.1. **This is a JVM setting and not a better algorithm**; the last two rows are with
   and without it. It takes 30 GB at `twentieth`. A real server should be run with `-Xms` equal to `-Xmx`, and `-XX:+AlwaysPreTouch`.
