@@ -26,11 +26,15 @@ violation, and builds kept four of the 32 cores busy throughout. Times are in ms
 | 9 | `95be642` | the same, `--with-coordinator` | 68 | 365 | 385 | 1,144 |
 | 10 | `11cf594`+ | `--shape twentieth --log-mb 256` | 74 | 439 | 494 | 1,661 |
 | 11 | `48404b2`+ | the same, `--coordinator-option=--short-tail-kb=256` | 89 | 528 | 618 | 1,093 |
+| 12 | `beb7478` | `--fault kill`, the optimising compiler in servers only | 56 | 158 | 255 | 383 |
+| 13 | `beb7478` | `--fault kill` | 54 | 154 | 309 | **378** |
+| 14 | `beb7478` | the same, logging the JVMs' pauses | 60 | 136 | 240 | **343** |
 
 "As" is that change before a rebase, and + has the favourite copies described below. Run 1 overlapped other work and
 is not a fair baseline. Run 9 took 5.1 s from the fault: 1.8 s until the standby fenced its predecessor, and 4.0 s until
-it declared the servers dead. **At `twentieth` the opening is within its budget (runs 8 to 10; 2 GB was not run). At `small` it is so only without the
-optimising compiler**, which is not the shipped setting.
+it declared the servers dead. **At `twentieth` the opening is within its budget** (runs 8 to 10; 2 GB was not run).
+**At `small` it is on the line**: one of the two runs with the shipped settings, 13 and 14, met 0.35 s. Those two
+also owe much to a cheaper live load and to [the JVMs' settings](localcluster-jvm-settings.md).
 
 Run 7 step by step, for the first server to die:
 
@@ -53,12 +57,16 @@ manifest, tail and 29 openings. But 15 to 27 cores were busy *before* every faul
 opening 90 to 180 threads were runnable. A recovery is about a dozen hops in a row, and each waits its turn. At `small`
 the optimising compiler took 40 to 50% of all samples in the window (runs 1, 2 and 6).
 
+**Two or three heirs set the time.** In runs 12 to 14 the quickest had finished about 140 ms after detection, while
+the slowest stood still for 40 to 70 ms at some point. In run 14 one such stop was a collection of 40 ms. The others are
+not explained.
+
 ## What we changed
 
 - **A rack's silent servers are declared together** (`dbc13dc`). They had been found up to a heartbeat, 250 ms, apart.
   Once one has been silent for the limit, a neighbour that has been for four fifths of it goes too. A pause of 1 s is
   still forgiven. In runs 8 and 10 the two were last heard 101 and 152 ms apart, and declared within 2 ms.
-  Killed servers were found 9 to 25 ms apart, except in run 1; nothing was done about that, because a process that is
+  Killed servers were found 2 to 25 ms apart, except in run 1; nothing was done about that, because a process that is
   still being torn down cannot be told from one that is paused.
 - **Small reads that wait for the same file node share a call** (`4a544b3`). Nearly all that a small read
   costs is the call. A lone read waits for nothing. This was not timed by itself.
@@ -81,6 +89,7 @@ the optimising compiler took 40 to 50% of all samples in the window (runs 1, 2 a
   large gain over run 2, but the profiler and other changes lay between them. On one build, runs 4 and 5, there was none.
 - **A favourite copy for each client**, so that 14 heirs do not read one tail from one file node. The tails took as long
   as before (runs 9 and 10, whose tails differ in length). Never merged.
+- **The optimising compiler in servers only** (run 12 against 13 and 14): no gain.
 - **Splitters for short tails too**, so that each tail is read once (run 11). The tails came later, if anything. That
   run's shorter blackout is all after the open, and comes of other changes.
 
@@ -91,5 +100,4 @@ the optimising compiler took 40 to 50% of all samples in the window (runs 1, 2 a
 - Starting the lease at the last revoke, or revoking while the catalog marks the log: 15 to 20 ms each, in the one protocol
   that must not be wrong.
 - Choosing heirs and fetching runs while a server is only suspect. It would help silent faults alone.
-- Leaving out the optimising compiler at `small`. `steady` uses the same shape and needs it. Doing so for all but the
-  servers has not been tried.
+- Leaving out the optimising compiler at `small` (run 7). `steady` uses the same shape and needs it.
