@@ -64,11 +64,15 @@ final class Lane {
         && (calls < USUAL_CALLS || (calls < mostCalls && (full || heldUp)));
   }
 
-  /** Whether what is queued has gathered or waited enough, here or for its shard to come back. */
+  /**
+   * Whether what is queued has gathered or waited enough, here or for its shard to come back. One
+   * that was refused is in no hurry, or the scouts of a recovery would undo the pace.
+   */
   boolean cannotWait(long nowNanos, Pace pace) {
+    Request oldest = queue.element().request;
     return queue.size() >= WORTHWHILE_ITEMS
         || queuedBytes >= WORTHWHILE_BYTES
-        || pace.hasPassedSince(queue.element().request.admittedNanos, nowNanos);
+        || (oldest.failures == 0 && pace.hasPassedSince(oldest.admittedNanos, nowNanos));
   }
 
   /** The next batch, which counts as a call until {@link #callEnded} unless it is empty. */

@@ -74,6 +74,15 @@ class LinkTest {
   }
 
   @Test
+  void aRequestThatWasRefusedWaitsForThePace() {
+    add(Kind.WRITE, 2, 0);
+    link.takeCalls(0, CROWDED);
+    add(Kind.GET, 1, -1_000 * MILLISECOND).failures = 1;
+
+    assertThat(link.takeCalls(MILLISECOND, CROWDED)).isEmpty();
+  }
+
+  @Test
   void aLinkIsIdleOnlyWhenNothingIsQueuedOrInFlight() {
     add(Kind.GET, 1, 0);
     assertThat(link.isIdle()).isFalse();
@@ -96,11 +105,12 @@ class LinkTest {
     call.lane().callEnded(call.attempts(), false);
   }
 
-  private void add(Kind kind, long number, long admittedNanos) {
+  private Request add(Kind kind, long number, long admittedNanos) {
     var request = new Request(kind, "table", ByteString.EMPTY, Get.getDefaultInstance());
     request.number = number;
     request.admittedNanos = admittedNanos;
     request.attempt = new Attempt(request, 1);
     link.add(request.attempt, false, Math.max(admittedNanos, 0));
+    return request;
   }
 }
