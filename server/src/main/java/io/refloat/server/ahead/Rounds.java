@@ -111,6 +111,10 @@ public final class Rounds {
     if (host.reports().record(reportOf(round.written(), round.tail()))) {
       recorded = round.written();
       tailOffset = round.tail().offset();
+      if (lastFile <= ReadBack.ROUNDS) {
+        host.lifetime()
+            .start("read-back", () -> ReadBack.sample(storage, incarnation, round.written()));
+      }
     } else {
       host.lifetime().end("the coordinator has declared it dead");
     }
