@@ -34,11 +34,15 @@ public record Machine(int cores, long memoryMib) {
     int nodes = nodesOf(shape);
     // Each JVM's optimising compiler wants a core for a quarter of a minute, and all at once.
     boolean crowded = nodes > cores;
-    int processors = Math.min(cores, crowded ? 2 : Math.clamp(2L * cores / alike, 4, 8));
+    // In a large crowd some nodes are always busier than the rest, and can use what those leave.
+    int leastLoops = crowded && nodes >= MANY_NODES ? 2 : 1;
+    int processors =
+        Math.min(cores, crowded ? 2 * leastLoops : Math.clamp(2L * cores / alike, 4, 8));
     long heapMib = heapMib(role, alike);
     var options = new ArrayList<String>();
     options.add("-XX:ActiveProcessorCount=" + processors);
-    options.add("-Dio.netty.eventLoopThreads=" + Math.clamp(cores / nodes, 1, processors));
+    options.add(
+        "-Dio.netty.eventLoopThreads=" + Math.min(Math.max(cores / nodes, leastLoops), processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
     options.add("-XX:+UseG1GC");
     // An array of half a region gets fresh regions of its own, and their first touch is slow.
