@@ -61,13 +61,15 @@ final class Backlog {
   }
 
   /**
-   * A crowded machine gives each server two processors and no optimising compiler, but here two
+   * A crowded machine gives each server few processors and no optimising compiler, but here two
    * servers take the whole fill. Both are lost, so the recovery gains nothing by this.
    */
   private Tuning quickToFill(Tuning tuning) {
     return tuning.withJvmOptions(
         carries,
         "-XX:TieredStopAtLevel=4",
+        // Their heaps grow by gigabytes, and touching each step would lengthen a pause.
+        "-XX:-AlwaysPreTouch",
         "-XX:ActiveProcessorCount=8",
         "-Dio.netty.eventLoopThreads=4");
   }
