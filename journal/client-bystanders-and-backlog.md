@@ -13,7 +13,7 @@ violation. Builds had 4 of the 32 cores throughout. Cores are those of the drill
 | paced by server at 20 ms, cheap polling (`f92a6c9`) | `--log-mb 32 --warm-up 36s`* | 18 | 53 | 2.04 (1.31) | 913; 1,505 |
 | and nodes under `nice` | `--log-mb 32 --warm-up 15s`, profiled, 4 event loops in the drill | 20 | 39 | 1.69 (0.41) | 457; 782 |
 | and 30 ms, fewer renewals of the lease (`e80390b`), runs read during the gathering | `--log-mb 32 --warm-up 20s --repair`, profiled | 16 | 39 | 1.35 (0.71) | 439; 810 |
-| and fewer early moves, prefetching (`050165e`), 27 heirs for 15, heaps touched | `--log-mb 128 --warm-up 12s`, profiled | 16 | 39 | **0.99** (0.36) | **308**; 645 |
+| and fewer early moves, prefetching (`050165e`), 27 heirs for 15, heaps touched | `--log-mb 128 --warm-up 12s`, profiled | 16 | 39 | 0.99 (0.36) | 308; 645 |
 | `e7e326d`, with compiler threads at a lower priority (dropped) | `--log-mb 128 --warm-up 12s --repair` | 17 | 70 | 1.37 (0.71) | 519; 827 |
 
 \* With the switches of the next section, so the gap was 10 ms for part of the blackout.
@@ -65,19 +65,38 @@ the optimising compiler, took 0.28 ms with it and 0.54 ms without.
 - **A busy row is in every run**, and prefetching read them one after another while its whole batch waited. They are now read
   side by side. Not timed by itself.
 
+## Cold code, and the scouts
+
+In the run that took 0.99 s, a third of the recovery's extra processor time was the JIT compiler. A server that has only taken
+writes has never read from storage, and its file nodes have never served a read. Now a server reads up to 400 of its own runs back
+after each of its first eight rounds, as an heir would (`ReadBack`). In the next profile the compiler no longer stood out. We also
+found by reading that each retry of a scout sent its whole link off early; a refused request now waits for the pace.
+
+With `--log-mb 128 --warm-up 12s --observe 4s`, on a machine with fewer builds than before, and the scouts' change in all:
+
+| | from detection, s | bystander p99; longest, ms |
+|---|---|---|
+| without reading back | 0.93 | 263; 542 |
+| with it (`8481bc3`) | 0.79 (profiled); 0.79 | 260; 547 and 192; 393 |
+| and [four processors for each node](localcluster-jvm-settings.md), as shipped | **0.62; 0.67** | 251; 434 and 235; 457 |
+
+The last row was run with `--jvm-option`. The whole log of 2 GB has more runs, and was not among these.
+
 ## Under repair, and at 70% of the highest load
 
-- **Repair.** In the table's last run all 41 segments that lacked a copy had one again 7 s after the fault. Latency was normal
+- **Repair.** In the first table's last run all 41 segments that lacked a copy had one again 7 s after the fault. Latency was normal
   from 5 s, but not for good: two later seconds had a p99 of 140 and 117 ms against a limit of 86. Repair had ended by then, and
   heirs were flushing. Repair of a whole log of 2 GB has not been run.
 - **70%.** `./refloat drill capacity --shape twentieth --step 4s --seed 1` at `e7e326d` held 168,750 writes a second, and not
   179,296. At `48404b2`, `--log-mb 32 --observe 10s --writes-per-s 118125` did not tip over and failed no request. It took 1.23 s
   from detection, bystanders' p99 was 457 ms and the longest 816, and latency was normal for good 4 s after the fault.
+- **Both, as shipped.** `--log-mb 128 --observe 12s --writes-per-s 118125 --repair` took 0.76 s, with a bystander p99 of 373 ms and a
+  longest of 588. Latency was normal for good 3 s after the fault, while 39 segments were repaired. The capacity was not measured again.
 
 ## What is left
 
 Until detection, bystanders' p99 is mostly 30-90 ms, so waiting for all three copies is not the problem, and acknowledging on two
-(not built) would not help. Nearly all slow requests fall in the 0.7 s after detection, when every core is busy: a write passes
-through a dozen threads, and waits for a core at each. In the best run the one survivor that inherited nothing still had a median
-of 100 ms then, and heirs about 170 ms. Of the extra work in that time, a third was the JIT compiler meeting the recovery's code.
+(not built) would not help. Nearly all slow requests fall in the 0.5-0.7 s after detection, when every core is busy: a write passes
+through a dozen threads, and waits for a core at each. In the run of 0.99 s the one survivor that inherited nothing still had a median
+of 100 ms then, and heirs about 170 ms.
 Survivors with machines of their own would not share that queue; we have not measured it.

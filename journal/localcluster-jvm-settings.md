@@ -55,7 +55,7 @@ peak. These options are for local clusters; `refloat run` on a machine of its ow
 
 ## A large cluster gives way to its clients, and touches its heaps
 
-Both are settings of any local cluster of 24 nodes or more, and need no privileges. **They are not the store's own gain**:
+These are settings of any local cluster of 24 nodes or more, and need no privileges. **They are not the store's own gain**:
 they take away what one shared machine adds. The runs are in [the entry on bystanders](client-bystanders-and-backlog.md).
 
 - **The nodes run under `nice -n 10`.** In a recovery hundreds of their threads are busy, and the drill, which stands for all the
@@ -64,6 +64,9 @@ they take away what one shared machine adds. The runs are in [the entry on bysta
 - **First heaps are touched at the start**, if that is at most a quarter of the memory. Fresh pages were 4-8% of the nodes' samples.
   Without, there were up to five pauses of over 20 ms in each calm second; with, none in eight seconds of one
   run, and up to two a second in the next.
+- **Four processors and two event loops, when it is also crowded.** This undoes "two" and "loop" above, which had helped a machine
+  that was full. Once it was half idle, cores stood unused while busy heirs queued: 0.79 s twice before, 0.62 and 0.67 s after.
+  Bystanders gained nothing.
 - **Tried and dropped:** compiler threads at a lower priority than the rest (1.37 s against 0.99 s, though the host was also
   busier), and four event loops in the drill's JVM (no fewer cores).
 
@@ -74,4 +77,4 @@ Regions of 4 MB, and fixed heaps for a large cluster's servers, came from [a who
 ## Cold code
 
 The build's rehearsal now loses a server under load, so the start-up cache holds a recovery's classes. It holds no
-compiled code, and a running node rehearses nothing. What that costs has not been measured by itself.
+compiled code, so a server also [reads some runs back](client-bystanders-and-backlog.md).
