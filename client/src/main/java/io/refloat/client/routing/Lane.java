@@ -3,8 +3,6 @@ package io.refloat.client.routing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 
 /** Attempts of one kind on their way to one server, and the calls that are carrying others. */
 final class Lane {
@@ -29,8 +27,7 @@ final class Lane {
   final boolean cold;
 
   /** Oldest first: a busy server refuses the end of a batch, and those must not queue again. */
-  private final Queue<Attempt> queue =
-      new PriorityQueue<>((one, other) -> Long.compare(one.number, other.number));
+  private final AttemptQueue queue = new AttemptQueue();
 
   private long queuedBytes;
   private long sentBytes;
@@ -95,12 +92,12 @@ final class Lane {
     return batch;
   }
 
-  void callEnded(List<Attempt> batch, boolean serverIsBehind) {
+  void callEnded(long bytes, boolean serverIsBehind) {
     mostCalls =
         serverIsBehind
             ? Math.max(Math.min(mostCalls, calls) / 2, USUAL_CALLS)
             : Math.min(mostCalls + 1, kind.maxCalls);
     calls--;
-    batch.forEach(attempt -> sentBytes -= attempt.request.bytes);
+    sentBytes -= bytes;
   }
 }

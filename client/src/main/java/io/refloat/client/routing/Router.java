@@ -121,7 +121,12 @@ public final class Router implements AutoCloseable {
       request.foreseen = map == null ? null : map.foresee(request.row);
       bytes += request.bytes;
     }
-    turns.takeOrLeave(bytes, () -> requests.forEach(this::admit));
+    turns.takeOrLeave(
+        bytes,
+        () -> {
+          long now = environment.nanos();
+          requests.forEach(request -> admit(request, now));
+        });
   }
 
   private void endTurn() {
@@ -133,15 +138,15 @@ public final class Router implements AutoCloseable {
     }
   }
 
-  private void admit(Request request) {
-    outstanding.add(request, environment.nanos());
+  private void admit(Request request, long now) {
+    outstanding.add(request, now);
     if (closed) {
       giveUp(request, Reason.CLOSED, "the client was closed");
     } else if (outstanding.bytes() > maxOutstandingBytes) {
       giveUp(request, Reason.TOO_MUCH_OUTSTANDING, "too many requests are waiting for an answer");
     } else if (request.foreseen != null && !request.foreseen.isReplaced()) {
       request.foreseen.add(request);
-      attempt(request, request.foreseen);
+      attempt(request, request.foreseen, now);
     } else {
       route(request);
     }
@@ -164,12 +169,12 @@ public final class Router implements AutoCloseable {
       request.failures = route.equals(before) ? request.failures : 0;
       route.add(request);
       if (request.attempt == null || before == null || !route.sameOwnerAs(before)) {
-        attempt(request, route);
+        attempt(request, route, environment.nanos());
       }
     }
   }
 
-  private void attempt(Request request, Route route) {
+  private void attempt(Request request, Route route, long now) {
     if (route.server == null || !route.admits(request)) {
       request.attempt = null;
       request.lastTrouble = "its shard is " + route.state.name().toLowerCase(Locale.ROOT);
@@ -177,7 +182,6 @@ public final class Router implements AutoCloseable {
     }
     request.attempt = new Attempt(request, route.shardId);
     Link link = links.computeIfAbsent(route.server, Link::new);
-    long now = environment.nanos();
     link.add(request.attempt, route.isCold(now), now);
     linksWithNews.add(link);
   }
@@ -199,16 +203,27 @@ public final class Router implements AutoCloseable {
     call.lane()
         .kind
         .send(network, batch)
-        .whenComplete(
-            (answers, failure) -> turns.take(() -> callEnded(link, call, answers, failure)));
+        .whenComplete((answers, failure) -> heardFrom(link, call, answers, failure));
+  }
+
+  /** Going through the requests before the turn also brings them into this core's cache for it. */
+  private void heardFrom(
+      Link link, Link.Call call, @Nullable List<Kind.Answer> answers, @Nullable Throwable failure) {
+    long bytes = call.attempts().stream().mapToLong(attempt -> attempt.request.bytes).sum();
+    boolean behind =
+        answers != null && answers.stream().anyMatch(it -> it.refusal().getNotReached());
+    turns.take(
+        () -> {
+          call.lane().callEnded(bytes, behind);
+          callEnded(link, call.attempts(), answers, failure);
+        });
   }
 
   private void callEnded(
-      Link link, Link.Call call, @Nullable List<Kind.Answer> answers, @Nullable Throwable failure) {
-    List<Attempt> attempts = call.attempts();
-    boolean behind =
-        answers != null && answers.stream().anyMatch(it -> it.refusal().getNotReached());
-    call.lane().callEnded(attempts, behind);
+      Link link,
+      List<Attempt> attempts,
+      @Nullable List<Kind.Answer> answers,
+      @Nullable Throwable failure) {
     linksWithNews.add(link);
     if (answers != null && answers.size() == attempts.size()) {
       for (int i = 0; i < attempts.size(); i++) {
@@ -321,7 +336,7 @@ public final class Router implements AutoCloseable {
     outstanding.remove(request);
     Route route = request.route;
     if (route != null) {
-      route.remove(request).forEach(heldBack -> attempt(heldBack, route));
+      route.remove(request).forEach(heldBack -> attempt(heldBack, route, environment.nanos()));
     }
     ShardMap map = maps.get(request.table);
     if (map != null && !map.waiting.isEmpty()) {
