@@ -43,6 +43,9 @@ final class WritePath {
   /** Counted from the present, so that there is always room for a stamp above any horizon. */
   private static final long MAX_STAMP_LEAD = 1L << 62;
 
+  /** Some tens of microseconds. */
+  private static final int SPINS = 2_000;
+
   private final Environment environment;
   private final ShardHost host;
   private final Opening opening;
@@ -78,7 +81,7 @@ final class WritePath {
   CompletableFuture<Outcome> write(Change change) {
     List<Column> columnsRead = Draft.columnsRead(change);
     warmCache(change.row(), columnsRead);
-    lock.lock();
+    lockSoon();
     try {
       if (stopped || inFlight.isAbandoned()) {
         return CompletableFuture.completedFuture(new Outcome.NotServing());
@@ -95,6 +98,20 @@ final class WritePath {
     } finally {
       lock.unlock();
     }
+  }
+
+  /**
+   * A change holds the lock for microseconds, and waking a thread takes tens of them. Batches that
+   * parked whenever they met at a busy shard would get through a few changes for each wake-up.
+   */
+  private void lockSoon() {
+    for (int spins = 0; spins < SPINS; spins++) {
+      if (lock.tryLock()) {
+        return;
+      }
+      Thread.onSpinWait();
+    }
+    lock.lock();
   }
 
   private void check(Change change) {
