@@ -22,7 +22,12 @@ final class Link {
   private boolean hasSent;
 
   /** One call's worth of a lane's attempts. */
-  record Call(Lane lane, List<Attempt> attempts) {}
+  record Call(Lane lane, List<Attempt> attempts) {
+    /** May be called without the router's lock. */
+    long bytes() {
+      return attempts.stream().mapToLong(attempt -> attempt.request.bytes).sum();
+    }
+  }
 
   Link(Address server) {
     this.server = server;

@@ -209,7 +209,7 @@ public final class Router implements AutoCloseable {
   /** Going through the requests before the turn also brings them into this core's cache for it. */
   private void heardFrom(
       Link link, Link.Call call, @Nullable List<Kind.Answer> answers, @Nullable Throwable failure) {
-    long bytes = call.attempts().stream().mapToLong(attempt -> attempt.request.bytes).sum();
+    long bytes = call.bytes();
     boolean behind =
         answers != null && answers.stream().anyMatch(it -> it.refusal().getNotReached());
     turns.take(

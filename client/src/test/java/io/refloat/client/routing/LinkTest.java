@@ -31,7 +31,7 @@ class LinkTest {
     LongStream.range(0, 1_000).forEach(number -> add(Kind.SCAN, number, 0));
 
     List<Link.Call> first = link.takeCalls(0, UNHURRIED);
-    first.forEach(call -> call.lane().callEnded(call.attempts(), true));
+    first.forEach(call -> call.lane().callEnded(call.bytes(), true));
 
     assertThat(first).hasSize(64);
     assertThat(link.takeCalls(0, UNHURRIED)).hasSize(2);
@@ -102,7 +102,7 @@ class LinkTest {
   }
 
   private static void end(Link.Call call) {
-    call.lane().callEnded(call.attempts(), false);
+    call.lane().callEnded(call.bytes(), false);
   }
 
   private Request add(Kind kind, long number, long admittedNanos) {
