@@ -22,8 +22,11 @@ public record AheadPace(long bytes, Duration interval) {
   /** Even an idle server looks this often, so that it lets go of runs that it has flushed. */
   private static final int MOST_INTERVALS = 60;
 
-  /** A log that grows by {@code bytes} in each interval has a round after this many. */
-  private static final int INTERVALS_IN_A_FLOOD = 4;
+  /**
+   * A log that grows by {@code bytes} in each interval waits this many, or for the longest tail.
+   * With few, a disk that slowed the writes would bring rounds closer, and so slow them further.
+   */
+  private static final int INTERVALS_IN_A_FLOOD = 16;
 
   private static final int LONGEST_TAIL_IN_ROUNDS = 8;
 

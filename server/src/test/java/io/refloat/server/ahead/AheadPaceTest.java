@@ -9,14 +9,15 @@ class AheadPaceTest {
 
   @Test
   void aQuarterOfTheWritesHasHalfAsManyRounds() {
-    assertThat(intervalsBetweenRounds(2 * MIB)).isEqualTo(2);
-    assertThat(intervalsBetweenRounds(MIB / 2)).isEqualTo(4);
+    assertThat(intervalsBetweenRounds(MIB)).isEqualTo(3);
+    assertThat(intervalsBetweenRounds(MIB / 4)).isEqualTo(6);
     assertThat(intervalsBetweenRounds(0)).isEqualTo(60);
   }
 
   @Test
   void aFloodPutsRoundsOffUntilTheTailIsLong() {
-    assertThat(intervalsBetweenRounds(8 * MIB)).isEqualTo(4);
+    assertThat(intervalsBetweenRounds(2 * MIB)).isEqualTo(4);
+    assertThat(intervalsBetweenRounds(8 * MIB)).isEqualTo(8);
     assertThat(intervalsBetweenRounds(32 * MIB)).isEqualTo(2);
     assertThat(intervalsBetweenRounds(64 * MIB)).isEqualTo(1);
   }
