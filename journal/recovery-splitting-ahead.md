@@ -66,6 +66,5 @@ The tail is as short as planned, whatever the log. **The budget of 0.35 s is not
 [Later runs](recovery-opening.md) have one.
 
 **A wrong guess:** we expected each edit to be written about twice more. `drill steady` had 4.4 bytes on disk for each
-client byte before, and 13.3 with splitting ahead. A round writes every merged run again, on three copies, and we
-suspect that most of the cost is there. Not tried yet: keep listing the runs that a merged one replaced, until the
-manifest has too many for the shard.
+client byte before, and 13.3 with splitting ahead. A round writes every merged run again, on three copies.
+[Sealing less often](steady-disk-bytes.md) brought that down.

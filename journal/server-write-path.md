@@ -6,8 +6,8 @@ a thread, an append or a sync for each shard is out.
 ## What was built
 
 A request's thread gives each change to its shard, which queues an edit. It then signals once, and waits. A sender
-thread takes all that has gathered and appends it as one entry, as long as fewer than two appends are outstanding. An
-applier thread makes the edits visible as their entries are acknowledged. A lone write therefore leaves at once, and
+thread takes all that has gathered and appends it as one entry, as long as fewer than two appends are outstanding. The
+thread that hears of an entry's acknowledgement makes its edits visible (at first a thread of its own did). A lone write therefore leaves at once, and
 entries grow by themselves when the server is busy.
 
 | option | why not | built? |
@@ -19,7 +19,7 @@ entries grow by themselves when the server is busy.
 | Frames of the server's own around each edit | The shard's edits turned out to carry length, checksum, epoch and counter already, and replay indexes them where they lie | yes, thrown away |
 
 Two appends in flight is a guess: one would make a write wait for half of another's round trip, and more make
-smaller entries. It has not been measured.
+smaller entries. One and four [did no better](steady-write-rate.md).
 
 ## The lock
 

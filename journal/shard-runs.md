@@ -10,7 +10,7 @@ opens each inherited run with one read, and replays only the tail.
 **A seal has two halves.** A run leaves out versions that later edits hide, so it must wait until its last edit is
 durable. 400 seals, one after another, would wait for 400 appends. `beginSeal` only freezes, and a server begins them
 all before it finishes any. Seals never merge, so a large merge cannot delay one; `RunKeeper` merges behind, and also
-seals any live table of 512 KB, whether or not the log is split ahead. That size is a guess.
+seals any live table of 8 MB, whether or not the log is split ahead. That was 512 KB at first, which [cost the disks](steady-disk-bytes.md).
 
 **A run's checkpoint is what replaying its edits would give.** A file carries the whole retry memory, and doing that
 for 1,000 clients in 400 shards every second would dwarf the edits. Marking what had changed in the live memory would
@@ -56,9 +56,9 @@ and none of these rules comes near: ten runs and two writes last for 65 seals, a
 alone, which bounds a merge but gives a shard with most of a log one more run for every 16 MB or more.
 
 The arithmetic flatters. In one run of `./refloat drill steady` at `2385319`, the disks took 13.3 bytes for each client
-byte, against 4.4 before splitting ahead. We have not traced that. One suspect is left out of the table: `RunKeeper`
-seals a busy shard up to ten times between two rounds, and each of those seals brings the next merge of runs that are
-already written nearer.
+byte, against 4.4 before splitting ahead. The table leaves out that `RunKeeper`
+sealed a busy shard up to ten times between two rounds. [That has been mended](steady-disk-bytes.md), and the rule now also
+leaves out a run that dwarfs the newer ones; the table is from before.
 
 ## What each stage costs
 
@@ -87,8 +87,8 @@ the last the range of three. The first compiler (C1) is all that a crowded local
   is lost in the noise above.
 
 At these rates 40 million edits replay in 16 to 31 CPU-seconds under C1, which is not yet well under the 30 that we
-wanted. Sealing and merging cost about 1 µs an edit, or 1.6 under C1. What share of a cluster's throughput that is has
-not been measured. An edit of 203 bytes with a random value (`-Drefloat.rowBytes=156`) takes 169 in a run, as the
+wanted. Sealing and merging cost about 1 µs an edit, or 1.6 under C1. The disk [costs a cluster more](steady-disk-bytes.md).
+An edit of 203 bytes with a random value (`-Drefloat.rowBytes=156`) takes 169 in a run, as the
 shard counts it; in the live table one of 200 took 286. One of 109 takes 74.
 
 ## Can the tests fail?
