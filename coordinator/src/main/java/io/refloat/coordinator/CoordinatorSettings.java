@@ -1,6 +1,5 @@
 package io.refloat.coordinator;
 
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.Address;
 import java.time.Duration;
@@ -22,7 +21,6 @@ public record CoordinatorSettings(
     Address advertised,
     Duration silenceLimit,
     long snapshotEvery,
-    RecoveryDesign recovery,
     long shortTailBytes) {
 
   /** Long enough for a pause of 1 s, short enough to find a silent server within 3 s. */
@@ -51,33 +49,27 @@ public record CoordinatorSettings(
         listen,
         Duration.ofMillis(USUAL_SILENCE_MILLIS),
         RunnerSettings.USUAL_SNAPSHOT_EVERY,
-        RecoveryDesign.HEIRS,
         USUAL_SHORT_TAIL_BYTES);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
     return new CoordinatorSettings(
-        name, rack, listen, address, silenceLimit, snapshotEvery, recovery, shortTailBytes);
+        name, rack, listen, address, silenceLimit, snapshotEvery, shortTailBytes);
   }
 
   public CoordinatorSettings withSilenceLimit(Duration limit) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, limit, snapshotEvery, recovery, shortTailBytes);
+        name, rack, listen, advertised, limit, snapshotEvery, shortTailBytes);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, silenceLimit, records, recovery, shortTailBytes);
-  }
-
-  public CoordinatorSettings withRecovery(RecoveryDesign design) {
-    return new CoordinatorSettings(
-        name, rack, listen, advertised, silenceLimit, snapshotEvery, design, shortTailBytes);
+        name, rack, listen, advertised, silenceLimit, records, shortTailBytes);
   }
 
   public CoordinatorSettings withShortTailBytes(long bytes) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, silenceLimit, snapshotEvery, recovery, bytes);
+        name, rack, listen, advertised, silenceLimit, snapshotEvery, bytes);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

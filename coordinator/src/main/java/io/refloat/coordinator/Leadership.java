@@ -16,7 +16,6 @@ import io.refloat.coordinator.garbage.Sweep;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.placement.Muster;
 import io.refloat.coordinator.recovery.DeadLogs;
-import io.refloat.coordinator.recovery.Splitters;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
@@ -37,7 +36,6 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final Loads loads = new Loads();
   private final Vigil vigil;
   private final Assignments assignments;
-  private final Splitters splitters;
   private final DeadLogs deadLogs;
   private final TailPlans tails;
   private final Set<Incarnation> changedServers = new LinkedHashSet<>();
@@ -55,8 +53,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     vigil = new Vigil(term, detector);
     tails = new TailPlans(muster, settings.shortTailBytes());
     assignments = new Assignments(term, detector, muster, loads, leases, tails);
-    splitters = new Splitters(term, detector, muster);
-    deadLogs = new DeadLogs(term, leases, splitters, loads, settings.recovery());
+    deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, loads);
     admin = new AdminService(term.engine());
     maps = new MapService(term.engine(), term.environment());
@@ -95,7 +92,6 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     for (Effect effect : effects) {
       switch (effect) {
         case Effect.FenceLog(var server) -> deadLogs.fence(server);
-        case Effect.SplitLog(var server) -> deadLogs.split(server);
         case Effect.SpreadSchema(var table) ->
             term.engine().post(new SchemaSpreader(term, table)::spread);
         case Effect.Start(var call) -> call.run();
@@ -118,7 +114,6 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
 
   private void tick(Transaction<ClusterState, Change, Effect> transaction) {
     assignments.tick(transaction);
-    splitters.tick(transaction.state());
     vigil.tick(transaction);
     transaction.after(FailureDetector.TICK, this::tick);
   }

@@ -9,7 +9,6 @@ import io.refloat.coordinator.garbage.Strays;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.recovery.RecoverServer;
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Family;
@@ -67,7 +66,6 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   private @Nullable Leadership leadership;
   private @Nullable Engine<ClusterState, Change, Effect> engine;
   private Incarnation doomed = Incarnation.NONE;
-  private RecoveryDesign design = RecoveryDesign.STORAGE;
   private boolean onTrial;
 
   ClusterScenario(
@@ -75,6 +73,7 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
     this.operation = operation;
     this.trouble = trouble;
     this.completed = completed;
+    outside.fencesTakeAMoment = true;
   }
 
   /** Has s3 die as the trial begins. */
@@ -83,13 +82,8 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
     return this;
   }
 
-  ClusterScenario splittingAtOnce() {
-    outside.splitsTakeAMoment = false;
-    return this;
-  }
-
-  ClusterScenario bequeathing() {
-    design = RecoveryDesign.HEIRS;
+  ClusterScenario fencingAtOnce() {
+    outside.fencesTakeAMoment = false;
     return this;
   }
 
@@ -110,7 +104,7 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   @Override
   public Leader<ClusterState, Change, Effect> lead(Engine<ClusterState, Change, Effect> next) {
     engine = next;
-    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1)).withRecovery(design);
+    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
     leadership = new Leadership(new Term(next, outside, outside, storage), settings, () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);

@@ -116,7 +116,7 @@ class CrashAtEveryRecordTest {
   /** The operation is a move that has nothing to do: what is on trial is the recovery of s3. */
   @ParameterizedTest
   @EnumSource(names = {"S1_DIES", "S2_DIES"})
-  void aRecoveryOutlivesItsSplitterAndItsHeir(Trouble trouble) {
+  void aRecoveryOutlivesItsHeir(Trouble trouble) {
     String survivor = trouble == Trouble.S1_DIES ? "s2" : "s1";
     var stay = new MoveShard("t", key(trouble == Trouble.S1_DIES ? "g" : "a"), survivor);
     BiConsumer<ClusterScenario, ClusterState> recovered =
@@ -134,20 +134,15 @@ class CrashAtEveryRecordTest {
   }
 
   /**
-   * Steps must be right whether or not they get to see a recovery, of either design. Reports the
-   * case that they do.
+   * Steps must be right whether or not they get to see a recovery. Reports the case that they do.
    *
    * @param undoneOnlyIfSeen whether the operation rolls back only on seeing a shard in recovery
    */
   private static Report underBothTimings(
       Supplier<ClusterScenario> scenarios, boolean undoneOnlyIfSeen) {
-    Report unseen =
-        CrashHarness.check(new ClusterDomain(), () -> scenarios.get().splittingAtOnce());
+    Report unseen = CrashHarness.check(new ClusterDomain(), () -> scenarios.get().fencingAtOnce());
     Report seen = CrashHarness.check(new ClusterDomain(), scenarios);
-    Report bequeathed =
-        CrashHarness.check(new ClusterDomain(), () -> scenarios.get().bequeathing());
-    assertThat(bequeathed.rolledBack() > 0).isEqualTo(unseen.rolledBack() > 0);
-    assertThat(List.of(unseen, seen, bequeathed)).allMatch(report -> report.completed() > 0);
+    assertThat(List.of(unseen, seen)).allMatch(report -> report.completed() > 0);
     assertThat(unseen.rolledBack() > 0)
         .as("whether any run rolls back when recoveries are missed")
         .isEqualTo(seen.rolledBack() > 0 && !undoneOnlyIfSeen);

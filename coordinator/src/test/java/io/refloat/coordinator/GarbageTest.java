@@ -3,7 +3,6 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.control.MembershipGrpc;
@@ -23,7 +22,7 @@ class GarbageTest {
 
   @Test
   void aDroppedTableAndADeadServerLeaveNothingBehind() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         3,
@@ -42,7 +41,6 @@ class GarbageTest {
   @Test
   void theSweepDeletesStraysAndSparesWhatMayYetBeReported() {
     SimulatedCluster.run(
-        RecoveryDesign.STORAGE,
         1,
         1,
         2,
@@ -52,11 +50,13 @@ class GarbageTest {
           long dead = cluster.servers.get(0).standIn().incarnation;
           cluster.restartServer(0);
           cluster.awaitRecovered(1);
+          flushBySplitting(cluster, "f");
+          cluster.complete(Ask.split("t", "mz"));
           cluster.sleep(Duration.ofSeconds(5));
           List<String> strays =
               List.of(
                   StorageLayout.sortedFile(oldEpoch, 99),
-                  StorageLayout.splitOutput(dead, "lost"),
+                  StorageLayout.aheadFile(dead, 99),
                   StorageLayout.serverLog(dead));
           List<String> spared =
               List.of(
@@ -89,16 +89,14 @@ class GarbageTest {
           cluster.sleep(A_SWEEP);
           assertThat(cluster.world.paths()).contains(log);
 
-          for (char key = 'a'; key <= 'x'; key++) {
-            cluster.complete(Ask.split("t", key + "m"));
-          }
+          flushBySplitting(cluster, "m");
           cluster.await("the log is deleted", () -> !cluster.world.paths().contains(log));
         });
   }
 
   @Test
   void straysAreSweptThoughNoCoordinatorLastsForLong() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         2,
@@ -117,7 +115,7 @@ class GarbageTest {
   /** Hazard 12: a former owner's clean-up deletes the new owner's files. */
   @Test
   void aFormerOwnersReportChangesNoFile() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         2,
@@ -141,7 +139,7 @@ class GarbageTest {
   /** Hazards 12 and 23, for a coordinator that wakes with a stale view and a sweep due. */
   @Test
   void aDeposedCoordinatorDeletesNothingOfItsSuccessors() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         2,
         3,
@@ -156,5 +154,12 @@ class GarbageTest {
           cluster.sleep(Duration.ofSeconds(10));
           assertThat(cluster.image().namedFiles()).isNotEmpty();
         });
+  }
+
+  /** A stand-in flushes only when told to, as it is before a split. */
+  private static void flushBySplitting(SimulatedCluster cluster, String suffix) throws Exception {
+    for (char key = 'a'; key <= 'x'; key++) {
+      cluster.complete(Ask.split("t", key + suffix));
+    }
   }
 }

@@ -9,7 +9,6 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.recovery.RecoverServer;
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
@@ -33,8 +32,6 @@ import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
-import io.refloat.protocol.control.SplitLogReply;
-import io.refloat.protocol.control.SplitLogRequest;
 import io.refloat.storage.memory.MemoryStorage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -50,8 +47,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * The core alone, with servers of 400 shards that answer at once. It asserts only how many records
@@ -67,14 +63,10 @@ class LargeClusterTest {
   private final InstantWorld outside = new InstantWorld();
   private final ClusterDomain domain = new ClusterDomain();
   private final Obliging servers = new Obliging();
+  private final Rig<ClusterState, Change, Effect> rig = new Rig<>(domain, this::lead);
 
-  @SuppressWarnings("NullAway.Init") // the test makes it first, for its design
-  private Rig<ClusterState, Change, Effect> rig;
-
-  @ParameterizedTest
-  @EnumSource
-  void losingARackCostsRecordsAndCallsByTheServerAndNotByTheShard(RecoveryDesign design) {
-    rig = new Rig<>(domain, engine -> lead(engine, design));
+  @Test
+  void losingARackCostsRecordsAndCallsByTheServerAndNotByTheShard() {
     timed("create", this::createCluster);
     timed("record the files", this::addFiles);
     int lost = SERVERS / RACKS;
@@ -163,9 +155,9 @@ class LargeClusterTest {
     assertThat(rig.bugs()).isEmpty();
   }
 
-  private Leadership lead(Engine<ClusterState, Change, Effect> engine, RecoveryDesign design) {
+  private Leadership lead(Engine<ClusterState, Change, Effect> engine) {
     var storage = new WorldStorage(outside.world, new MemoryStorage(outside));
-    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1)).withRecovery(design);
+    var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
     return new Leadership(new Term(engine, outside, servers, storage), settings, () -> {});
   }
 
@@ -192,7 +184,6 @@ class LargeClusterTest {
       calls++;
       return switch (request) {
         case CommandRequest commands -> CompletableFuture.completedFuture((R) done(commands));
-        case SplitLogRequest task -> CompletableFuture.completedFuture((R) pieces(task));
         case AttendRequest attend when attend.getWaitMillis() == 0 ->
             CompletableFuture.completedFuture((R) AttendReply.getDefaultInstance());
         default -> new CompletableFuture<>();
@@ -204,13 +195,6 @@ class LargeClusterTest {
       return CommandReply.newBuilder()
           .addAllResults(Collections.nCopies(request.getCommandsCount(), done))
           .build();
-    }
-
-    private static SplitLogReply pieces(SplitLogRequest task) {
-      var reply = SplitLogReply.newBuilder();
-      task.getEpochsList()
-          .forEach(it -> reply.addPiecesBuilder().setEpoch(it.getEpoch()).setBytes(80_000));
-      return reply.build();
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
@@ -20,14 +19,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Operations as an operator sees them, also with servers that will not do as they are told. */
 class OperationsTest {
   @Test
   void aBadRequestGetsOneClearLineAndChangesNothing() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         2,
@@ -76,7 +73,7 @@ class OperationsTest {
 
   @Test
   void aLateCopyOfARefusedRequestHasNoEffect() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         2,
@@ -96,7 +93,7 @@ class OperationsTest {
 
   @Test
   void aRetryIsNotRefusedBecauseItsFirstTrySucceeded() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         2,
@@ -111,7 +108,7 @@ class OperationsTest {
 
   @Test
   void operationsQueuedOnOneShardTakeEffectOneAfterAnother() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -133,7 +130,7 @@ class OperationsTest {
   /** Hazard 8: a table is created again under its old name, and old edits reappear. */
   @Test
   void aTableMadeUnderAnOldNameSharesNothingWithIt() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -154,7 +151,7 @@ class OperationsTest {
   /** Hazard 6: a dying server's refusal is taken for a clean close. */
   @Test
   void aCloseThatCannotFinishEndsInEviction() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -173,7 +170,7 @@ class OperationsTest {
 
   @Test
   void aMoveToAServerThatCannotOpenTheShardGoesBack() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -191,7 +188,7 @@ class OperationsTest {
 
   @Test
   void anOrphanThatOneServerCannotOpenGoesToAnother() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         3,
@@ -206,7 +203,7 @@ class OperationsTest {
   /** Hazard 29: a merge that rolls back leaves both parents closed. */
   @Test
   void aMergeWhoseOtherServerDiesReopensTheHealthyShardAtOnce() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -225,11 +222,9 @@ class OperationsTest {
   }
 
   /** Hazard 9: the parent's server dies during a split, and the children miss its edits. */
-  @ParameterizedTest
-  @EnumSource
-  void theChildrenOfAnOrphanInheritItsUnflushedEdits(RecoveryDesign design) {
+  @Test
+  void theChildrenOfAnOrphanInheritItsUnflushedEdits() {
     SimulatedCluster.run(
-        design,
         1,
         1,
         4,
@@ -244,18 +239,14 @@ class OperationsTest {
           assertThat(cluster.image().shards())
               .filteredOn(shard -> shard.range().start().escaped().startsWith("m"))
               .hasSize(2)
-              .extracting(
-                  child ->
-                      design == RecoveryDesign.HEIRS
-                          ? child.contents().bequests().size()
-                          : child.contents().pieces().size())
+              .extracting(child -> child.contents().bequests().size())
               .doesNotContain(0);
         });
   }
 
   @Test
   void aTableThatNoServerOpensIsRolledBackAtItsDeadline() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         2,
@@ -270,7 +261,7 @@ class OperationsTest {
 
   @Test
   void aFollowerOfTheMapGetsOnlyWhatChangedEvenFromAnotherCoordinator() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,

@@ -31,7 +31,7 @@ class RandomFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noWriteIsLostAndEverythingEndsAndServesAgain(long seed) {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         seed,
         2,
         5,

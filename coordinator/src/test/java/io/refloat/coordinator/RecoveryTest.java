@@ -3,7 +3,6 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
@@ -24,27 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RecoveryTest {
   @Test
-  void aLostRackIsSplitByAllSurvivorsAndSharedAmongThem() {
-    SimulatedCluster.run(
-        RecoveryDesign.STORAGE,
-        1,
-        1,
-        8,
-        cluster -> {
-          cluster.sleep(Duration.ofSeconds(10));
-          var lost = cluster.servers.stream().filter(server -> server.rack.equals("r0")).toList();
-          lost.forEach(server -> cluster.silence(server.node));
-          assertThat(cluster.awaitRecovered(2)).isLessThan(Duration.ofSeconds(3));
-          assertThat(cluster.servers)
-              .filteredOn(server -> !lost.contains(server))
-              .allMatch(server -> server.standIn().splitsDone > 0)
-              .allMatch(server -> server.standIn().shardsServed() == 4);
-          assertThat(cluster.recoveries()).allMatch(it -> it.getShards() == 3).hasSize(2);
-        });
-  }
-
-  @Test
-  void eachHeirOfALostRackLooksThroughOneLogAndNothingIsWritten() {
+  void eachHeirOfALostRackLooksThroughOneLog() {
     SimulatedCluster.run(
         1,
         1,
@@ -59,14 +38,13 @@ class RecoveryTest {
               .filteredOn(server -> !lost.contains(server))
               .allMatch(server -> server.standIn().shardsServed() == 4)
               .allMatch(server -> server.standIn().deadLogs.stream().distinct().count() == 1);
-          assertThat(cluster.world.paths())
-              .noneMatch(path -> path.startsWith(StorageLayout.SPLIT_OUTPUTS));
+          assertThat(cluster.recoveries()).allMatch(it -> it.getShards() == 3).hasSize(2);
         });
   }
 
   @Test
   void aRackThatTakesTheCoordinatorWithItIsBackWithinSevenSeconds() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         2,
         8,
@@ -83,7 +61,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 8, 12, 20, 30, 35, 40, 50, 70, 100, 300, 550})
   void theCoordinatorMayDieAtAnyMomentOfARecovery(int afterMillis) {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         afterMillis,
         2,
         4,
@@ -96,11 +74,11 @@ class RecoveryTest {
         });
   }
 
-  /** Hazard 11: a splitter dies in mid-write. Later on, the same server dies as an heir. */
+  /** Hazard 11: an heir dies before, while or after it takes its edits from a dead log. */
   @ParameterizedTest
   @ValueSource(ints = {0, 10, 20, 30, 40, 60, 100, 300, 550, 600})
-  void aSplitterOrHeirMayDieAtAnyMomentOfARecovery(int afterMillis) {
-    SimulatedCluster.runUnderEach(
+  void anHeirMayDieAtAnyMomentOfARecovery(int afterMillis) {
+    SimulatedCluster.run(
         afterMillis,
         1,
         4,
@@ -114,24 +92,27 @@ class RecoveryTest {
 
   /** Hazard 19: a slow call's answer arrives after another server has been chosen. */
   @Test
-  void aStalledSplitterIsOvertakenAndItsLateOutputThrownAway() {
+  void aStalledHeirIsOvertakenAndItsLateAnswerThrownAway() {
     SimulatedCluster.run(
-        RecoveryDesign.STORAGE,
         1,
         1,
         4,
         cluster -> {
-          cluster.servers.get(1).splitTime = Duration.ofSeconds(10);
+          SimulatedServer heir = cluster.servers.get(1);
+          heir.replyTime = Duration.ofSeconds(10);
           cluster.servers.get(0).node.kill();
-          assertThat(cluster.awaitRecovered(1))
-              .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(4));
+          cluster.await("it is told to inherit", () -> !heir.standIn().deadLogs.isEmpty());
+          heir.node.pause();
+          assertThat(cluster.awaitRecovered(2)).isLessThan(Duration.ofSeconds(4));
+          heir.replyTime = Duration.ZERO;
+          heir.node.resume();
           cluster.sleep(Duration.ofSeconds(10));
         });
   }
 
   @Test
   void nothingIsReopenedUntilTheFenceHasFinished() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -148,7 +129,7 @@ class RecoveryTest {
 
   @Test
   void oneLogThatCannotBeFencedHoldsUpNoOther() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -169,7 +150,7 @@ class RecoveryTest {
   /** Hazard 24: a table operation and a recovery wait for each other. */
   @Test
   void aStuckHolderOfTheTablesLockKeepsNoOrphanOffline() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -187,7 +168,7 @@ class RecoveryTest {
   /** Hazard 25: a shard moves away just as its server dies, and recovery disturbs the new copy. */
   @Test
   void aShardThatHasMovedAwayIsLeftAloneByItsOldServersRecovery() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -203,7 +184,7 @@ class RecoveryTest {
 
   @Test
   void aZombieIsDismissedAndJoinsAgain() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,
@@ -219,7 +200,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void afterAllServersRestartTheFirstBackDoesNotGetEveryShard(boolean coordinatorToo) {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         6,
@@ -244,7 +225,7 @@ class RecoveryTest {
 
   @Test
   void shardsDoNotWaitForServersThatNeverReturn() {
-    SimulatedCluster.runUnderEach(
+    SimulatedCluster.run(
         1,
         1,
         4,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.coordinator.world.SimulatedServer;
@@ -52,7 +51,6 @@ final class SimulatedCluster {
   private final MemoryStorage storage;
   private final List<Address> addresses;
   private final ActiveCoordinator admin;
-  private final RecoveryDesign design;
   private int tokens;
 
   /** What a test does with its cluster. */
@@ -60,8 +58,7 @@ final class SimulatedCluster {
     void run(SimulatedCluster cluster) throws Exception;
   }
 
-  private SimulatedCluster(Simulation simulation, int coordinatorCount, RecoveryDesign design) {
-    this.design = design;
+  private SimulatedCluster(Simulation simulation, int coordinatorCount) {
     this.simulation = simulation;
     SimulatedNode driver = simulation.driver();
     world = new World(() -> simulation.elapsed().toNanos(), simulation.random());
@@ -76,21 +73,10 @@ final class SimulatedCluster {
    * the script. Afterwards all must settle, with no invariant broken and no write lost.
    */
   static void run(long seed, int coordinators, int servers, Script script) {
-    run(RecoveryDesign.HEIRS, seed, coordinators, servers, script);
-  }
-
-  /** The same under each design of recovery in turn. */
-  static void runUnderEach(long seed, int coordinators, int servers, Script script) {
-    for (RecoveryDesign design : RecoveryDesign.values()) {
-      run(design, seed, coordinators, servers, script);
-    }
-  }
-
-  static void run(RecoveryDesign design, long seed, int coordinators, int servers, Script script) {
     Simulation.run(
         seed,
         simulation -> {
-          var cluster = new SimulatedCluster(simulation, coordinators, design);
+          var cluster = new SimulatedCluster(simulation, coordinators);
           for (int i = 0; i < coordinators; i++) {
             cluster.coordinators.add(cluster.launchCoordinator(i));
           }
@@ -250,8 +236,7 @@ final class SimulatedCluster {
     SimulatedNode node = simulation.node(address.host());
     MemoryStorage own = storage.connect(node);
     own.inject(Faults.random(node, STORAGE_LATENCY, 0));
-    var settings =
-        CoordinatorSettings.of(address.host(), "r" + index % RACKS, address).withRecovery(design);
+    var settings = CoordinatorSettings.of(address.host(), "r" + index % RACKS, address);
     var shared = new WorldStorage(world, own);
     return new Member(
         node, own, node.call(() -> Coordinator.start(settings, node, node.network(), shared)));

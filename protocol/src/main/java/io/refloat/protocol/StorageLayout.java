@@ -9,12 +9,10 @@ import java.util.List;
 public final class StorageLayout {
   public static final String SERVER_LOGS = "logs/";
   public static final String SORTED_FILES = "sorted/";
-  public static final String SPLIT_OUTPUTS = "split/";
   public static final String AHEAD_FILES = "ahead/";
 
   /** Every folder above. */
-  public static final List<String> FOLDERS =
-      List.of(SERVER_LOGS, SPLIT_OUTPUTS, SORTED_FILES, AHEAD_FILES);
+  public static final List<String> FOLDERS = List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES);
 
   /** A counter that is never raised, and is read only to see whether storage answers. */
   public static final String PROBED_COUNTER = "probe";
@@ -38,10 +36,5 @@ public final class StorageLayout {
 
   public static String aheadFolder(long incarnation) {
     return AHEAD_FILES + incarnation + "/";
-  }
-
-  /** A file that can be reported only while {@code deadIncarnation} is being recovered. */
-  public static String splitOutput(long deadIncarnation, String attempt) {
-    return SPLIT_OUTPUTS + deadIncarnation + "/" + attempt;
   }
 }

@@ -12,16 +12,11 @@ import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectReply;
-import io.refloat.protocol.control.SplitLogReply;
-import io.refloat.protocol.control.SplitLogRequest;
 import io.refloat.server.inheritance.Heir;
 import io.refloat.server.inheritance.InheritanceWire;
 import io.refloat.server.inheritance.StretchCache;
 import io.refloat.server.life.Counters;
-import io.refloat.server.recovery.SplitTask;
-import io.refloat.storage.StoragePath;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -43,7 +38,6 @@ final class HostingService {
   void addTo(Routes routes) {
     routes
         .addBlocking(HostingGrpc.getCommandMethod(), process.environment(), this::command)
-        .add(HostingGrpc.getSplitLogMethod(), this::splitLog)
         .addBlocking(HostingGrpc.getFetchEditsMethod(), process.environment(), this::fetchEdits)
         .add(HostingGrpc.getAttendMethod(), this::attend)
         .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
@@ -57,31 +51,6 @@ final class HostingService {
       throw notAlive(incarnation.number());
     }
     return reply;
-  }
-
-  private CompletableFuture<SplitLogReply> splitLog(SplitLogRequest request) {
-
-    var task =
-        new SplitTask(
-            new StoragePath(request.getLog()),
-            request.getFirstEntry(),
-            request.getEndEntry(),
-            InheritanceWire.decode(request.getEpochsList()),
-            new StoragePath(request.getOutput()));
-    return addressed(request.getTo()).splitter().split(task).thenApply(HostingService::piecesOf);
-  }
-
-  private static SplitLogReply piecesOf(List<SplitTask.Extent> extents) {
-    var reply = SplitLogReply.newBuilder();
-    for (SplitTask.Extent extent : extents) {
-      reply
-          .addPiecesBuilder()
-          .setEpoch(extent.epoch())
-          .setOffset(extent.offset())
-          .setBytes(extent.bytes())
-          .setEdits(extent.edits());
-    }
-    return reply.build();
   }
 
   private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {

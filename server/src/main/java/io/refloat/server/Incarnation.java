@@ -15,7 +15,6 @@ import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
 import io.refloat.server.log.ReadLease;
 import io.refloat.server.log.WriteAheadLog;
-import io.refloat.server.recovery.LogSplitter;
 import io.refloat.server.serving.DataService;
 import io.refloat.server.serving.Reads;
 import io.refloat.server.serving.Writes;
@@ -38,7 +37,6 @@ final class Incarnation {
   private final Upkeep upkeep;
   private final Rounds rounds;
   private final Commands commands;
-  private final LogSplitter splitter;
   private final StretchCache stretches;
   private final DataService.Desk desk;
   private final StorageProbe probe;
@@ -70,7 +68,6 @@ final class Incarnation {
             number, lifetime, process.network(), process.storage(), stretches, memory, counters);
     commands = new Commands(shards, host, new Opener(context, memory, heir));
 
-    splitter = new LogSplitter(process.storage(), settings.splitBytes(), lifetime, counters);
     var lease = new ReadLease(log, settings.lease(), lifetime);
     desk =
         new DataService.Desk(
@@ -111,10 +108,6 @@ final class Incarnation {
 
   Commands commands() {
     return commands;
-  }
-
-  LogSplitter splitter() {
-    return splitter;
   }
 
   StretchCache stretches() {

@@ -4,7 +4,7 @@
  *
  * <pre>
  * clients ──────► serving ──► hosting ──► log ──► shared storage
- * coordinator ──► hosting (open, flush, close), recovery (split a dead server's log)
+ * coordinator ──► hosting (open, flush, close) ──► inheritance (edits from a dead server's log)
  * upkeep ───────► flushes, compacts and trims; hosting reports the files to the coordinator
  * </pre>
  */

@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.Status;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.HostingGrpc;
-import io.refloat.protocol.control.LogPiece;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.Testbed.Gate;
@@ -66,16 +66,16 @@ class CommandTest {
 
   /** Hazard 13: a shard takes no request until it has all of its history. */
   @Test
-  void aCloseDuringAnOpenEndsItAndLeavesThePiecesToTheNextOwner() {
+  void aCloseDuringAnOpenEndsItAndLeavesTheBequestToTheNextOwner() {
     Testbed.runWithShard(
         (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
           server.put(shard, "r", "v");
           server.node().kill();
-          bed.fenceAndSplit(server.incarnation(), heir);
+          bed.orphan(server.incarnation());
 
-          var pieces = new Gate(Call.READ_FILE, StorageLayout.SPLIT_OUTPUTS);
-          heir.storage().inject(pieces);
+          var reads = new Gate(Call.READ_LOG, StorageLayout.SERVER_LOGS);
+          heir.storage().inject(reads);
           ShardCommand open = bed.assign(shard, heir).open();
           assertThat(heir.command(open)).isEqualTo(WORKING);
           assertThat(heir.write(bed.changes.put(shard, "r", "w")).getRefusal().getReason())
@@ -83,7 +83,7 @@ class CommandTest {
           assertThat(heir.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
 
           heir.obey(shard.close());
-          pieces.open();
+          reads.open();
           bed.sleep(ofSeconds(1));
 
           assertThat(heir.command(open)).isEqualTo(FAILED);
@@ -100,9 +100,9 @@ class CommandTest {
           TestServer heir = bed.server("heir");
           server.put(shard, "r", "v");
           server.node().kill();
-          bed.fenceAndSplit(server.incarnation(), heir);
+          bed.orphan(server.incarnation());
 
-          heir.storage().inject(Faults.on(Call.READ_FILE, "", new Fate.Refuse()));
+          heir.storage().inject(Faults.on(Call.READ_LOG, "", new Fate.Refuse()));
           ShardCommand open = bed.assign(shard, heir).open();
           bed.await("the failure is reported", () -> heir.begin(open) == FAILED);
 
@@ -281,17 +281,25 @@ class CommandTest {
         (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
 
-          heir.storage().inject(new Gate(Call.OPEN_FILE, "split/0/"));
+          TestServer other = bed.server("other");
+          ShardRecord parent = bed.newShardOn(other);
+          for (int i = 0; i < 40; i++) {
+            other.put(parent, "r" + i, "x".repeat(512 << 10));
+          }
+          other.node().kill();
+          bed.orphan(other.incarnation());
+
+          var files = new Gate(Call.OPEN_FILE, "sorted/0/");
+          heir.storage().inject(files);
+          var opens = heir.request().setWaitMillis(0);
           for (int i = 0; i < 30; i++) {
             ShardRecord busy = bed.assign(bed.newShard(), heir);
-            busy.pieces.add(
-                LogPiece.newBuilder()
-                    .setPath("split/0/" + i)
-                    .setBytes(20 << 20)
-                    .setEdits(1)
-                    .build());
-            heir.begin(busy.open());
+            busy.bequests.addAll(parent.bequests);
+            busy.files.add(SortedFile.newBuilder().setPath("sorted/0/" + i).build());
+            opens.addCommands(busy.open());
           }
+          heir.command(opens);
+          bed.await("the long replays are stuck", files::isHolding);
           server.put(shard, "r", "v");
           server.node().kill();
           bed.recover(server.incarnation(), heir);

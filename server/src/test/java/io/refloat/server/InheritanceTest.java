@@ -39,15 +39,16 @@ class InheritanceTest {
         bed -> {
           TestServer heir = bed.server("heir");
           Loss loss = lose(bed, "v");
+          var stored = bed.stored("");
 
           assertThat(open(heir, loss.shards(), loss.log()).join()).containsOnly(DONE);
 
+          assertThat(bed.stored("")).isEqualTo(stored);
           assertWhole(heir, loss.shards());
           assertThat(heir.inspect().getLogBytesSplit()).isEqualTo(loss.bytes());
           assertThat(heir.inspect().getEditsReplayed())
               .as("the flushed half of one shard is left out")
               .isEqualTo(SHARDS * ROWS - ROWS / 2);
-          assertThat(bed.stored(StorageLayout.SPLIT_OUTPUTS)).isEmpty();
         });
   }
 

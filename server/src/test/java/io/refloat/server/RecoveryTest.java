@@ -2,26 +2,20 @@ package io.refloat.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.grpc.Status;
 import io.refloat.protocol.StorageLayout;
-import io.refloat.protocol.control.HostingGrpc;
-import io.refloat.protocol.control.SplitLogReply;
-import io.refloat.protocol.control.SplitLogRequest;
+import io.refloat.protocol.control.CommandResult.State;
+import io.refloat.protocol.control.DeadLog;
+import io.refloat.protocol.control.Stretch;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
-import io.refloat.storage.FencedLog;
-import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
-import io.refloat.storage.memory.Faults.Fate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Splitting a dead server's log, and serving from the pieces. */
+/** Serving a dead server's shards from what it left in its log. */
 class RecoveryTest {
   private static final int ROWS = 150;
 
@@ -50,7 +44,7 @@ class RecoveryTest {
   }
 
   @Test
-  void theSmallPiecesOfAShardAreFetchedSideBySide() {
+  void theStretchesOfATailAreReadSideBySide() {
     Testbed.runWithShard(
         1,
         (bed, server, shard) -> {
@@ -59,13 +53,13 @@ class RecoveryTest {
             server.put(shard, row, "x".repeat(1_000));
           }
           server.node().kill();
-          bed.fenceAndSplit(server.incarnation(), heir);
-          var reads = new Gate(Call.READ_FILE, StorageLayout.SPLIT_OUTPUTS);
+          bed.orphan(server.incarnation());
+          var reads = new Gate(Call.READ_LOG, StorageLayout.SERVER_LOGS);
           heir.storage().inject(reads);
 
           heir.command(bed.assign(shard, heir).open());
 
-          assertThat(reads.held()).isEqualTo(shard.pieces.size()).isEqualTo(16);
+          assertThat(reads.held()).isEqualTo(3);
         });
   }
 
@@ -87,13 +81,13 @@ class RecoveryTest {
           assertThat(third.write(bed.changes.increment(shard, "n", 100)).getCounters(0))
               .isEqualTo(111);
           third.obey(shard.flush(1));
-          assertThat(shard.pieces).isEmpty();
+          assertThat(shard.bequests).isEmpty();
         });
   }
 
-  /** Hazard 8: edits of an epoch that the task does not name, as a dropped table's, stay out. */
+  /** Hazard 8: edits of an epoch that no bequest names, as a dropped table's, stay out. */
   @Test
-  void aSplitThatKeepsNothingWritesNothing() {
+  void theEditsOfADiscardedShardReachNoHeir() {
     Testbed.runWithShard(
         (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
@@ -107,104 +101,34 @@ class RecoveryTest {
           bed.recover(server.incarnation(), heir);
 
           assertThat(heir.rowsOf(successor)).isEmpty();
-          assertThat(bed.stored(StorageLayout.SPLIT_OUTPUTS)).isEmpty();
-        });
-  }
-
-  /** Hazard 7: a read that fails in mid-log fails the split, which may be sent again. */
-  @Test
-  void aFailedReadIsNeverTakenForTheEndOfTheLog() {
-    Testbed.runWithShard(
-        2,
-        (bed, server, shard) -> {
-          TestServer heir = bed.server("heir");
-
-          SplitLogRequest task = wholeLog(bed, server, shard, heir);
-          var reads = new AtomicInteger();
-          heir.storage()
-              .inject(
-                  (call, _) ->
-                      call == Call.READ_LOG && reads.incrementAndGet() > 2
-                          ? new Fate.Refuse()
-                          : Fate.PROMPT);
-
-          assertThat(heir.statusOf(HostingGrpc.getSplitLogMethod(), task))
-              .isEqualTo(Status.Code.ABORTED);
-
-          assertThat(bed.stored(StorageLayout.SPLIT_OUTPUTS)).isEmpty();
-          heir.storage().inject(Faults.NONE);
-          assertThat(split(heir, task).getPieces(0).getEdits()).isEqualTo(ROWS);
+          assertThat(heir.inspect().getEditsReplayed()).isZero();
         });
   }
 
   @Test
-  void aLogThatEndsEarlyOrIsDamagedFailsTheSplitButNotTheSplitter() {
+  void aLogThatEndsEarlyOrIsDamagedFailsTheOpenButNeitherHeirNorSplitter() {
     Testbed.runWithShard(
         1,
         (bed, server, shard) -> {
           TestServer heir = bed.server("heir");
+          TestServer splitter = bed.server("splitter");
+          writeRows(bed, server, List.of(shard), 0, ROWS);
+          server.node().kill();
+          DeadLog log = bed.bequeath(server.incarnation(), splitter);
 
-          SplitLogRequest task = wholeLog(bed, server, shard, heir);
-          var tooLong = task.toBuilder().setEndEntry(task.getEndEntry() + 1).build();
-          assertThat(heir.statusOf(HostingGrpc.getSplitLogMethod(), tooLong))
-              .isNotEqualTo(Status.Code.OK);
+          DeadLog.Builder tooLong = log.toBuilder();
+          Stretch.Builder last = tooLong.getTailBuilderList().getLast();
+          last.setEndEntry(last.getEndEntry() + 1);
+          assertThat(open(heir, shard, tooLong.build())).isEqualTo(State.FAILED);
 
           bed.storage.damageEntry(server.log(), ROWS / 2, _ -> new byte[0]);
-          assertThat(heir.statusOf(HostingGrpc.getSplitLogMethod(), task))
-              .isNotEqualTo(Status.Code.OK);
+          assertThat(open(heir, shard, log)).isEqualTo(State.FAILED);
           bed.storage.damageEntry(
               server.log(), 10, entry -> Arrays.copyOf(entry, entry.length - 1));
-          assertThat(heir.statusOf(HostingGrpc.getSplitLogMethod(), task))
-              .isNotEqualTo(Status.Code.OK);
+          assertThat(open(heir, shard, log)).isEqualTo(State.FAILED);
 
-          assertThat(bed.stored(StorageLayout.SPLIT_OUTPUTS)).isEmpty();
           heir.put(bed.newShardOn(heir), "r", "v");
-        });
-  }
-
-  /** Hazard 11: a splitter that dies in mid-write leaves nothing to be taken for whole. */
-  @Test
-  void anotherSplitterFinishesWhatADeadOneBegan() {
-    Testbed.runWithShard(
-        2,
-        (bed, server, shard) -> {
-          TestServer heir = bed.server("heir");
-
-          TestServer splitter = bed.server("splitter");
-          SplitLogRequest task = wholeLog(bed, server, shard, splitter);
-          var commit = new Gate(Call.COMMIT_FILE, "");
-          splitter.storage().inject(commit);
-          CompletableFuture<SplitLogReply> reply =
-              splitter.send(HostingGrpc.getSplitLogMethod(), task);
-          bed.await("the output is all but committed", commit::isHolding);
-          assertThat(reply).isNotDone();
-
-          splitter.node().kill();
-
-          assertThat(bed.stored(StorageLayout.SPLIT_OUTPUTS)).isEmpty();
-          bed.recover(server.incarnation(), heir);
-          assertThat(heir.rowsOf(shard)).isEqualTo(rows(ROWS));
-        });
-  }
-
-  @Test
-  void theSameOutputIsTheSameTaskEvenIfItsCommitWentUnanswered() {
-    Testbed.runWithShard(
-        2,
-        (bed, server, shard) -> {
-          TestServer heir = bed.server("heir");
-
-          SplitLogRequest task = wholeLog(bed, server, shard, heir);
-          heir.storage().inject(Faults.on(Call.COMMIT_FILE, "", new Fate.LoseReply()));
-          assertThat(heir.statusOf(HostingGrpc.getSplitLogMethod(), task))
-              .isEqualTo(Status.Code.ABORTED);
-          long bytesOfOneRun = heir.inspect().getLogBytesSplit();
-          heir.storage().inject(Faults.NONE);
-
-          CompletableFuture<SplitLogReply> twin = heir.send(HostingGrpc.getSplitLogMethod(), task);
-
-          assertThat(split(heir, task)).isEqualTo(twin.join()).isEqualTo(split(heir, task));
-          assertThat(heir.inspect().getLogBytesSplit()).isEqualTo(2 * bytesOfOneRun);
+          splitter.put(bed.newShardOn(splitter), "r", "v");
         });
   }
 
@@ -241,17 +165,9 @@ class RecoveryTest {
         });
   }
 
-  /** Writes to a shard, an entry for each row, and fences the log. */
-  private static SplitLogRequest wholeLog(
-      Testbed bed, TestServer server, ShardRecord shard, TestServer splitter) {
-    writeRows(bed, server, List.of(shard), 0, ROWS);
-    FencedLog log = bed.fence(server.incarnation());
-    server.node().kill();
-    return bed.splitTask(server.incarnation(), log.first(), log.end(), List.of(shard), splitter);
-  }
-
-  private static SplitLogReply split(TestServer splitter, SplitLogRequest task) {
-    return splitter.send(HostingGrpc.getSplitLogMethod(), task).join();
+  private static State open(TestServer heir, ShardRecord shard, DeadLog log) {
+    return heir.command(heir.request(heir.bed().assign(shard, heir).open()).addDeadLogs(log))
+        .getFirst();
   }
 
   /** Rows go to the two families in turn. */

@@ -1,6 +1,5 @@
 package io.refloat.server;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,11 +12,9 @@ import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.Addressee;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectRequest;
-import io.refloat.protocol.control.LogPiece;
-import io.refloat.protocol.control.SplitLogReply;
-import io.refloat.protocol.control.SplitLogRequest;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Outcome;
@@ -25,12 +22,10 @@ import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.protocol.table.KeyRange;
 import io.refloat.server.upkeep.FlushThresholds;
-import io.refloat.storage.FencedLog;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,7 +40,6 @@ import org.junit.jupiter.api.Test;
  */
 class ServerBenchmark {
   private static final int SHARDS = 400;
-  private static final int SPLIT_TASKS = 8;
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Address ANY_PORT = new Address("127.0.0.1", 0);
   private static final Mutation PUT =
@@ -138,48 +132,29 @@ class ServerBenchmark {
     var inspect = InspectRequest.getDefaultInstance();
     var lost = call(first, HostingGrpc.getInspectMethod(), inspect).join();
     long start = environment.nanos();
-    split(lost.getIncarnation(), heir);
-    Duration split = environment.since(start);
-    openAll(heir, "heir");
+    openAll(heir, "heir", bequeath(lost.getIncarnation()));
     System.out.printf(
-        "%d edits, %d MiB of log, %d MiB of memory: split in %d ms, replayed in %d ms%n",
+        "%d edits, %d MiB of log, %d MiB of memory: recovered in %d ms%n",
         lost.getUnflushedEdits(),
         lost.getUnflushedBytes() >> 20,
         lost.getMemoryTableBytes() >> 20,
-        split.toMillis(),
-        environment.since(start).minus(split).toMillis());
+        environment.since(start).toMillis());
     assertThat(call(heir, HostingGrpc.getInspectMethod(), inspect).join().getEditsReplayed())
         .isEqualTo(lost.getUnflushedEdits());
   }
 
-  private void split(long dead, StorageServer heir) {
-    var task = SplitLogRequest.newBuilder().setTo(to("heir")).setLog(StorageLayout.serverLog(dead));
-    coordinator.shards.values().forEach(shard -> task.addEpochsBuilder().setEpoch(shard.epoch));
-    List<FencedLog.Span> spans = storage.fenceLog(new StoragePath(task.getLog())).spans();
-    long taskBytes = spans.stream().mapToLong(FencedLog.Span::bytes).sum() / SPLIT_TASKS;
-    var replies = new LinkedHashMap<String, CompletableFuture<SplitLogReply>>();
-    long bytes = 0;
-    for (FencedLog.Span span : spans) {
-      bytes += span.bytes();
-      if (bytes >= taskBytes || span.equals(spans.getLast())) {
-        task.setEndEntry(span.end()).setOutput(StorageLayout.splitOutput(dead, "" + span.end()));
-        replies.put(task.getOutput(), call(heir, HostingGrpc.getSplitLogMethod(), task.build()));
-        task.setFirstEntry(span.end());
-        bytes = 0;
-      }
-    }
-    replies.forEach(
-        (output, reply) -> reply.join().getPiecesList().forEach(piece -> add(piece, output)));
+  private DeadLog bequeath(long dead) {
+    coordinator.shards.values().forEach(shard -> shard.orphan(dead));
+    return Testbed.describe(dead, storage.fenceLog(new StoragePath(StorageLayout.serverLog(dead))))
+        .build();
   }
 
-  /** The first epoch of each shard is one above its id. */
-  private void add(LogPiece piece, String output) {
-    ShardRecord shard = requireNonNull(coordinator.shards.get(piece.getEpoch() - 1));
-    shard.pieces.add(piece.toBuilder().setPath(output).build());
-  }
-
-  private void openAll(StorageServer server, String name) {
-    var request = CommandRequest.newBuilder().setTo(to(name)).addSchemas(Testbed.TABLE);
+  private void openAll(StorageServer server, String name, DeadLog... logs) {
+    var request =
+        CommandRequest.newBuilder()
+            .setTo(to(name))
+            .addSchemas(Testbed.TABLE)
+            .addAllDeadLogs(List.of(logs));
     for (ShardRecord shard : coordinator.shards.values()) {
       shard.begin(++lastEpoch, coordinator.incarnationOf(name));
       request.addCommands(shard.open());

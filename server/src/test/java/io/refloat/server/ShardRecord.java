@@ -6,7 +6,6 @@ import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.Flush;
-import io.refloat.protocol.control.LogPiece;
 import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
@@ -21,7 +20,6 @@ final class ShardRecord {
   final long tableId;
   final KeyRange range;
   final List<SortedFile> files = new ArrayList<>();
-  final List<LogPiece> pieces = new ArrayList<>();
   final List<Bequest> bequests = new ArrayList<>();
   final List<String> abandoned = new ArrayList<>();
   long epoch;
@@ -42,6 +40,16 @@ final class ShardRecord {
     changesRecorded = 0;
   }
 
+  void orphan(long dead) {
+    owner = 0;
+    bequests.add(
+        Bequest.newBuilder()
+            .setDeadIncarnation(dead)
+            .setEpoch(epoch)
+            .setFlushedThrough(flushedThrough)
+            .build());
+  }
+
   /** Also checks that the server keeps to its side of the contract. */
   boolean record(long incarnation, FileChange change) {
     if (incarnation != owner || change.getEpoch() != epoch) {
@@ -56,7 +64,6 @@ final class ShardRecord {
       abandoned.addAll(change.getAbandonedList());
       flushedThrough = Math.max(flushedThrough, change.getFlushedThrough());
       if (change.getPiecesFlushed()) {
-        pieces.clear();
         bequests.clear();
       }
     }
@@ -70,7 +77,6 @@ final class ShardRecord {
                 .setTableId(tableId)
                 .setRange(range)
                 .addAllFiles(files)
-                .addAllPieces(pieces)
                 .addAllBequests(bequests)
                 .setServeAfterMillis((int) serveAfter.toMillis()))
         .build();

@@ -66,6 +66,7 @@ record TestServer(Testbed bed, SimulatedNode node, MemoryStorage storage, Storag
     return CommandRequest.newBuilder()
         .setTo(addressee())
         .addSchemas(Testbed.TABLE)
+        .addAllDeadLogs(bed.deadLogs)
         .addAllCommands(List.of(commands))
         .setWaitMillis(WAIT_MILLIS);
   }

@@ -1,14 +1,8 @@
 package io.refloat.server;
 
-import static java.util.Objects.requireNonNull;
-
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
-import io.refloat.protocol.control.Bequest;
 import io.refloat.protocol.control.DeadLog;
-import io.refloat.protocol.control.HostingGrpc;
-import io.refloat.protocol.control.LogPiece;
-import io.refloat.protocol.control.SplitLogRequest;
 import io.refloat.protocol.table.FamilySchema;
 import io.refloat.protocol.table.KeyRange;
 import io.refloat.protocol.table.TableSchema;
@@ -20,9 +14,9 @@ import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -49,8 +43,8 @@ final class Testbed {
   final MemoryStorage storage;
   final ScriptedCoordinator coordinator;
   final Changes changes = new Changes();
+  final List<DeadLog> deadLogs = new ArrayList<>();
   private long lastEpoch;
-  private long lastOutput;
 
   Testbed(Simulation simulation) {
     this.simulation = simulation;
@@ -139,32 +133,21 @@ final class Testbed {
     to.obey(assign(shard, to).open());
   }
 
-  /** Fences an incarnation, splits its log and reopens its shards, all on {@code heir}. */
+  /** Fences an incarnation and reopens its shards, all on {@code heir}. */
   void recover(long dead, TestServer heir) {
-    for (ShardRecord shard : fenceAndSplit(dead, heir)) {
+    for (ShardRecord shard : orphan(dead)) {
       heir.obey(assign(shard, heir).open(LEASE));
     }
   }
 
-  /** Returns the orphans, whose records then name their pieces. */
-  List<ShardRecord> fenceAndSplit(long dead, TestServer splitter) {
-    Map<Long, ShardRecord> byEpoch = new TreeMap<>();
-    for (ShardRecord shard : coordinator.shards.values()) {
-      if (shard.owner == dead) {
-        shard.owner = 0;
-        byEpoch.put(shard.epoch, shard);
-      }
-    }
-    List<ShardRecord> orphans = List.copyOf(byEpoch.values());
-    for (FencedLog.Span span : fence(dead).spans()) {
-      SplitLogRequest task = splitTask(dead, span.first(), span.end(), orphans, splitter);
-      for (LogPiece piece :
-          splitter.send(HostingGrpc.getSplitLogMethod(), task).join().getPiecesList()) {
-        requireNonNull(byEpoch.get(piece.getEpoch()))
-            .pieces
-            .add(piece.toBuilder().setPath(task.getOutput()).build());
-      }
-    }
+  /** Returns the orphans. Every later command describes the log in which they have bequests. */
+  List<ShardRecord> orphan(long dead) {
+    List<ShardRecord> orphans =
+        coordinator.shards.values().stream()
+            .filter(shard -> shard.owner == dead)
+            .sorted(Comparator.comparingLong(shard -> shard.epoch))
+            .toList();
+    deadLogs.add(bequeath(dead));
     return orphans;
   }
 
@@ -172,22 +155,10 @@ final class Testbed {
   DeadLog bequeath(long dead, TestServer... splitters) {
     for (ShardRecord shard : coordinator.shards.values()) {
       if (shard.owner == dead) {
-        shard.owner = 0;
-        shard.bequests.add(
-            Bequest.newBuilder()
-                .setDeadIncarnation(dead)
-                .setEpoch(shard.epoch)
-                .setFlushedThrough(shard.flushedThrough)
-                .build());
+        shard.orphan(dead);
       }
     }
-    var log = DeadLog.newBuilder().setIncarnation(dead);
-    for (FencedLog.Span span : fence(dead).spans()) {
-      log.addTailBuilder()
-          .setFirstEntry(span.first())
-          .setEndEntry(span.end())
-          .setBytes(span.bytes());
-    }
+    DeadLog.Builder log = describe(dead, fence(dead));
     for (TestServer splitter : splitters) {
       log.addSplittersBuilder()
           .setIncarnation(splitter.incarnation())
@@ -196,23 +167,19 @@ final class Testbed {
     return log.build();
   }
 
-  FencedLog fence(long incarnation) {
-    return storage.fenceLog(new StoragePath(StorageLayout.serverLog(incarnation)));
+  static DeadLog.Builder describe(long dead, FencedLog fenced) {
+    var log = DeadLog.newBuilder().setIncarnation(dead);
+    for (FencedLog.Span span : fenced.spans()) {
+      log.addTailBuilder()
+          .setFirstEntry(span.first())
+          .setEndEntry(span.end())
+          .setBytes(span.bytes());
+    }
+    return log;
   }
 
-  SplitLogRequest splitTask(
-      long dead, long first, long end, List<ShardRecord> shards, TestServer splitter) {
-    var task =
-        SplitLogRequest.newBuilder()
-            .setTo(splitter.addressee())
-            .setLog(StorageLayout.serverLog(dead))
-            .setFirstEntry(first)
-            .setEndEntry(end)
-            .setOutput(StorageLayout.splitOutput(dead, "" + ++lastOutput));
-    shards.forEach(
-        shard ->
-            task.addEpochsBuilder().setEpoch(shard.epoch).setFlushedThrough(shard.flushedThrough));
-    return task.build();
+  FencedLog fence(long incarnation) {
+    return storage.fenceLog(new StoragePath(StorageLayout.serverLog(incarnation)));
   }
 
   List<StoragePath> stored(String prefix) {

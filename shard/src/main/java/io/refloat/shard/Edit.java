@@ -25,7 +25,7 @@ public final class Edit {
 
   /**
    * What to append. The bytes carry their own length, checksum, epoch and counter, so a log entry
-   * or a log piece is just edits back to back, which {@code EditScanner} walks.
+   * is just edits back to back, which {@code EditScanner} walks.
    */
   public byte[] bytes() {
     return bytes;

@@ -17,24 +17,22 @@ import java.util.function.Function;
  * blackout. Each call borrows a thread from the environment for as long as it waits.
  */
 final class Fetches<T, R> {
-  static final int MOST_AT_ONCE = 16;
+  private static final int MOST_AT_ONCE = 16;
 
   private final Environment environment;
   private final Iterator<T> wanted;
   private final Function<T, R> fetch;
-  private final int atOnce;
   private final Queue<CompletableFuture<R>> underWay = new ArrayDeque<>();
 
-  Fetches(Environment environment, List<T> wanted, Function<T, R> fetch, int atOnce) {
+  private Fetches(Environment environment, List<T> wanted, Function<T, R> fetch) {
     this.environment = environment;
     this.wanted = wanted.iterator();
     this.fetch = fetch;
-    this.atOnce = atOnce;
     beginMore();
   }
 
   static <T, R> Fetches<T, R> of(Environment environment, List<T> wanted, Function<T, R> fetch) {
-    return new Fetches<>(environment, wanted, fetch, MOST_AT_ONCE);
+    return new Fetches<>(environment, wanted, fetch);
   }
 
   /** Makes calls that have no result, and waits for them or for the first failure. */
@@ -47,7 +45,7 @@ final class Fetches<T, R> {
     of(environment, wanted, call).all();
   }
 
-  boolean hasNext() {
+  private boolean hasNext() {
     return !underWay.isEmpty() || wanted.hasNext();
   }
 
@@ -60,7 +58,7 @@ final class Fetches<T, R> {
   }
 
   /** The next result, or what its call threw. The wait is as bounded as storage's own. */
-  R next() {
+  private R next() {
     beginMore();
     return resultOf(underWay.remove());
   }
@@ -74,7 +72,7 @@ final class Fetches<T, R> {
   }
 
   private void beginMore() {
-    while (underWay.size() < atOnce && wanted.hasNext()) {
+    while (underWay.size() < MOST_AT_ONCE && wanted.hasNext()) {
       T item = wanted.next();
       underWay.add(
           CompletableFuture.supplyAsync(

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param removed no read uses these any more
  * @param flushedThrough the files now hold every edit of this epoch up to this counter
- * @param piecesFlushed and every log piece and inheritance with which the shard was opened
+ * @param piecesFlushed and every inheritance with which the shard was opened
  * @param abandoned begun in this epoch, and never to be added
  */
 public record FileChange(

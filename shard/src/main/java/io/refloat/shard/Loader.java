@@ -4,7 +4,6 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.model.CorruptDataException;
-import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.Inheritance;
 import io.refloat.shard.model.InheritedRun;
@@ -43,12 +42,9 @@ final class Loader {
     var replay = new Replay(history, spills, runs, opening.replayMemoryBytes(), cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
-    var pieces = new PieceReader(context, opening, replay, filed);
     for (Inheritance inheritance : inheritances) {
-      pieces.replayThrough(inheritance.epoch());
       replayTail(inheritance, replay, filed);
     }
-    pieces.replayThrough(new Epoch(Long.MAX_VALUE));
     var live = new LiveTable(opening.epoch());
     return new Sources(live, Unflushed.NONE, replay.finish(), recorded, new Readers());
   }

@@ -40,8 +40,7 @@ public final class Shard {
     contents = new Contents(context.environment(), sources);
     writes = new WritePath(context.environment(), host, opening, contents, inFlight, history);
     runs = new RunMaker(context, opening, contents, files);
-    boolean hasPieces = !opening.pieces().isEmpty() || !opening.inheritances().isEmpty();
-    upkeep = new Upkeep(host, contents, writes, files, hasPieces);
+    upkeep = new Upkeep(host, contents, writes, files, !opening.inheritances().isEmpty());
   }
 
   /**

@@ -9,16 +9,7 @@ import io.refloat.storage.SharedStorage;
 
 /** What all the shards of one server share. */
 public record ShardContext(
-    Environment environment,
-    SharedStorage storage,
-    BlockCache cache,
-    ShardSettings settings,
-    PieceFiles pieceFiles) {
-  public ShardContext(
-      Environment environment, SharedStorage storage, BlockCache cache, ShardSettings settings) {
-    this(environment, storage, cache, settings, new PieceFiles(storage));
-  }
-
+    Environment environment, SharedStorage storage, BlockCache cache, ShardSettings settings) {
   History newHistory() {
     return new History(settings.retryMemoryBytes());
   }

@@ -33,7 +33,7 @@ final class Strand {
    */
   static void requireFiled(Epoch epoch, long counter, Sequence filed) {
     if (counter > 0 && filed.isBefore(new Sequence(epoch.value(), counter))) {
-      throw new CorruptDataException("edit " + counter + " is in no file and no earlier piece");
+      throw new CorruptDataException("edit " + counter + " is in no file");
     }
   }
 

@@ -12,8 +12,8 @@ import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.FileRef;
-import io.refloat.shard.model.LogPiece;
 import io.refloat.storage.StoragePath;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -50,8 +50,8 @@ class DamageTest {
         .hasMessageContaining(path.name());
   }
 
-  private void assertEveryBitMatters(ShardRecord record, StoragePath path, long from, long bytes) {
-    for (long bit = from * 8; bit < (from + bytes) * 8; bit++) {
+  private void assertEveryBitMatters(ShardRecord record, StoragePath path, long bytes) {
+    for (long bit = 0; bit < bytes * 8; bit++) {
       UnaryOperator<byte[]> flip = flip((int) bit);
       cluster.storage().damageFile(path, flip);
       assertRefused(record, path);
@@ -73,15 +73,18 @@ class DamageTest {
     ShardRecord record = shard.close();
     FileRef file = record.files().getFirst();
 
-    assertEveryBitMatters(record, file.path(), 0, file.bytes());
+    assertEveryBitMatters(record, file.path(), file.bytes());
   }
 
   @Test
-  void anyFlippedBitOfALogPieceIsAClearError() {
+  void anyFlippedBitOfALogsTailIsAClearError() {
     ShardRecord record = shard.crash();
-    LogPiece piece = record.pieces().getFirst();
+    byte[] tail = joined(shard.log());
 
-    assertEveryBitMatters(record, piece.path(), piece.offset(), piece.bytes());
+    for (int bit = 0; bit < tail.length * 8; bit++) {
+      assertTailRefused(record, List.of(flip(bit).apply(tail)));
+    }
+    readAll(withTail(record, List.of(tail)));
   }
 
   @Test
@@ -97,17 +100,37 @@ class DamageTest {
     }
   }
 
+  /** A cut between two edits shows as a gap, when the next one comes. */
   @Test
-  void aLogPieceCutAnywhereIsAClearError() {
+  void aStretchOfALogsTailCutAnywhereIsAClearError() {
+    byte[] stretch = joined(shard.log());
+    shard.write("next", put("f:a", "v"));
+    byte[] next = shard.log().getLast();
     ShardRecord record = shard.crash();
-    LogPiece whole = record.pieces().getFirst();
 
-    for (long length = 0; length < whole.bytes(); length++) {
-      var cut =
-          new LogPiece(
-              whole.path(), whole.offset(), length, whole.edits(), whole.epoch(), whole.range());
-      assertRefused(record.withPieces(List.of(cut)), whole.path());
+    for (int length = 0; length < stretch.length; length++) {
+      assertTailRefused(record, List.of(Arrays.copyOf(stretch, length), next));
     }
+    for (int length = 1; length < next.length; length++) {
+      assertTailRefused(record, List.of(stretch, Arrays.copyOf(next, length)));
+    }
+    readAll(withTail(record, List.of(stretch, next)));
+  }
+
+  private void assertTailRefused(ShardRecord record, List<byte[]> tail) {
+    assertThatThrownBy(() -> cluster.open(withTail(record, tail)))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("the log of " + shard.epoch());
+  }
+
+  private static ShardRecord withTail(ShardRecord record, List<byte[]> tail) {
+    return record.withDead(record.dead().getFirst().with(List.of(), tail));
+  }
+
+  private static byte[] joined(List<byte[]> edits) {
+    var bytes = new ByteArrayOutputStream();
+    edits.forEach(bytes::writeBytes);
+    return bytes.toByteArray();
   }
 
   @Test

@@ -41,7 +41,7 @@ class FlushTest {
 
     assertThat(shard.changes().getLast().flushedThrough()).isEqualTo(2);
     ShardRecord record = shard.crash();
-    HostedShard filesOnly = cluster.open(record.withPieces(List.of()));
+    HostedShard filesOnly = cluster.open(record.withDead());
     assertThat(filesOnly.read("b")).containsExactly("f:a=in flight");
     assertThat(filesOnly.read("c")).isEmpty();
     assertThat(cluster.open(record).read("c")).containsExactly("f:a=later");
@@ -67,7 +67,7 @@ class FlushTest {
 
     ShardRecord record = shard.crash();
 
-    assertThat(record.pieces()).isEmpty();
+    assertThat(record.dead()).isEmpty();
     assertThat(cluster.open(record).read("r")).containsExactly("f:a=busy", "g:a=quiet");
   }
 
@@ -96,8 +96,7 @@ class FlushTest {
     FileChange change = shard.changes().getLast();
     assertThat(change.abandoned()).hasSize(1).doesNotContain(change.added().getFirst().path());
     assertThat(shard.shard().usage().memoryTableBytes()).isZero();
-    assertThat(cluster.open(shard.crash().withPieces(List.of())).read("r"))
-        .containsExactly("f:a=1", "f:b=2");
+    assertThat(cluster.open(shard.crash().withDead()).read("r")).containsExactly("f:a=1", "f:b=2");
   }
 
   /** Hazard 5: storage fails just after the commit. A flush needs nothing more of it by then. */
@@ -115,7 +114,7 @@ class FlushTest {
 
     assertThat(shard.changes()).hasSize(2).allMatch(change -> change.abandoned().isEmpty());
     assertThat(shard.shard().usage().memoryTableBytes()).isZero();
-    assertThat(cluster.open(shard.crash().withPieces(List.of())).read("r"))
+    assertThat(cluster.open(shard.crash().withDead()).read("r"))
         .containsExactly("f:a=1", "f:b=2");
   }
 
@@ -128,7 +127,7 @@ class FlushTest {
 
     ShardRecord record = shard.close();
 
-    assertThat(record.pieces()).isEmpty();
+    assertThat(record.dead()).isEmpty();
     assertThat(cluster.open(record).read("r")).containsExactly("f:a=1");
   }
 

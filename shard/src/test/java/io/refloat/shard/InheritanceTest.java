@@ -46,7 +46,7 @@ class InheritanceTest {
   }
 
   private void assertRefused(DeadEpoch dead, String complaint) {
-    var record = new ShardRecord(KeyRange.ALL, List.of(), List.of(), List.of(dead));
+    var record = new ShardRecord(KeyRange.ALL, List.of(), List.of(dead));
     assertThatThrownBy(() -> cluster.open(record))
         .isInstanceOf(CorruptDataException.class)
         .hasMessageContaining(complaint);
@@ -206,7 +206,7 @@ class InheritanceTest {
   @Test
   void anInheritanceOfNothingIsFlushedWithNoFile() throws InterruptedException {
     var nothing = new DeadEpoch(shard.epoch(), KeyRange.ALL, 0, List.of(), List.of());
-    var record = new ShardRecord(KeyRange.ALL, List.of(), List.of(), List.of(nothing));
+    var record = new ShardRecord(KeyRange.ALL, List.of(), List.of(nothing));
     HostedShard heir = cluster.open(record.from(bytes("m")));
 
     heir.flush();

@@ -252,8 +252,7 @@ class ModelTest {
       Collections.shuffle(files, random);
       cluster.replaceCache(random.nextBoolean() ? 0 : 1 << 20);
       long memory = random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(4000);
-      return cluster.open(
-          new ShardRecord(record.range(), files, record.pieces(), record.dead()), memory);
+      return cluster.open(new ShardRecord(record.range(), files, record.dead()), memory);
     }
 
     private HostedShard shardOf(byte[] row) {

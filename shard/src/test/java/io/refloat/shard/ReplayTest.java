@@ -7,18 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.shard.fixture.Background;
+import io.refloat.shard.fixture.DeadEpoch;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.KeyRange;
-import io.refloat.shard.model.LogPiece;
 import io.refloat.shard.model.Mutation;
 import io.refloat.storage.StorageException;
-import io.refloat.storage.memory.Faults;
+import java.util.AbstractList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReplayTest {
@@ -32,32 +33,43 @@ class ReplayTest {
     return shard.crash();
   }
 
+  /** The same record, in whose tail {@code arrival} comes before the last edit does. */
+  private static ShardRecord beforeLastEdit(ShardRecord record, Runnable arrival) {
+    DeadEpoch dead = record.dead().getFirst();
+    var tail =
+        new AbstractList<byte[]>() {
+          @Override
+          public byte[] get(int index) {
+            if (index == size() - 1) {
+              arrival.run();
+            }
+            return dead.tail().get(index);
+          }
+
+          @Override
+          public int size() {
+            return dead.tail().size();
+          }
+        };
+    return record.withDead(dead.with(List.of(), tail));
+  }
+
   /** Hazard 13: a shard takes new writes while old edits still arrive. */
   @Test
-  void thereIsNoShardUntilItsLastPieceIsReplayed() throws Exception {
-    ShardRecord record = crashAfter(20);
-    String last = record.pieces().getLast().path().name();
-    var arrive = new CountDownLatch(1);
-    cluster
-        .storage()
-        .inject(
-            (_, name) -> {
-              if (name.equals(last)) {
-                arrive.await();
-              }
-              return Faults.Fate.PROMPT;
-            });
+  void thereIsNoShardUntilItsLastEditIsReplayed() throws Exception {
+    var arrived = new CompletableFuture<Void>();
+    ShardRecord record = beforeLastEdit(crashAfter(20), arrived::join);
     var opening = new Background<>(() -> cluster.open(record));
     opening.awaitBlocked();
 
-    arrive.countDown();
+    arrived.complete(null);
 
     assertThat(opening.result().read("row 19")).containsExactly("f:a=value 19");
   }
 
   /** Hazard 13: one watermark cannot describe old and new edits, so the old have a flag. */
   @Test
-  void piecesCountAsFlushedOnlyWhenAFileHoldsThem() throws InterruptedException {
+  void inheritedEditsCountAsFlushedOnlyWhenAFileHoldsThem() throws InterruptedException {
     for (int i = 0; i < 4; i++) {
       shard.write("r", put("g:a", "filed"));
       shard.flush();
@@ -77,7 +89,7 @@ class ReplayTest {
   }
 
   @Test
-  void piecesThatExceedMemoryAreSpilledAndReportedWithTheFirstFlush() throws InterruptedException {
+  void editsThatExceedMemoryAreSpilledAndReportedWithTheFirstFlush() throws InterruptedException {
     HostedShard heir = cluster.open(crashAfter(1000), 10_000);
 
     assertThat(heir.shard().usage().memoryTableBytes()).isLessThanOrEqualTo(10_000);
@@ -110,7 +122,7 @@ class ReplayTest {
   }
 
   @Test
-  void aPieceInheritedByOneSideOfAMergeRevivesNothingOnTheOther() throws InterruptedException {
+  void aTailInheritedByOneSideOfAMergeRevivesNothingOnTheOther() throws InterruptedException {
     shard.write("a", put("f:a", "kept"));
     shard.write("z", put("f:a", "deleted"));
     ShardRecord parent = shard.crash();
@@ -125,52 +137,70 @@ class ReplayTest {
   }
 
   @Test
-  void aMissingOrRepeatedPieceStopsTheOpening() {
+  void missingOrRepeatedEditsStopTheOpening() {
     ShardRecord record = crashAfter(21);
-    List<LogPiece> pieces = record.pieces();
+    DeadEpoch dead = record.dead().getFirst();
+    List<byte[]> first = dead.tail().subList(0, 7);
 
-    assertThatThrownBy(() -> cluster.open(record.withPieces(List.of(pieces.get(0), pieces.get(2)))))
-        .isInstanceOf(CorruptDataException.class)
-        .hasMessageContainingAll(pieces.get(2).path().name(), "edit 15 follows edit 7");
-    assertThatThrownBy(() -> cluster.open(record.withPieces(List.of(pieces.get(0), pieces.get(0)))))
-        .hasMessageContaining("edit 1 follows edit 7");
+    assertRefused(
+        record, joining(dead, first, dead.tail().subList(14, 21)), "edit 15 follows edit 7");
+    assertRefused(record, joining(dead, first, first), "edit 1 follows edit 7");
   }
 
   @Test
-  void aMissingFirstPieceStopsTheOpening() {
-    assertRefusedWithoutItsFirstPiece(crashAfter(21), "edit 7 is in no file");
+  void aTailThatLacksItsBeginningStopsTheOpening() {
+    assertRefusedWithoutItsFirstEdits(
+        crashAfter(21), "edit 8 follows edit 0", "edit 7 is in no file");
   }
 
   @Test
-  void aMissingFirstPieceAfterAFlushStopsTheOpening() throws InterruptedException {
+  void aTailThatLacksItsBeginningAfterAFlushStopsTheOpening() throws InterruptedException {
     shard.write("r", put("f:a", "filed"));
     shard.flush();
 
-    assertRefusedWithoutItsFirstPiece(crashAfter(21), "edit 8 is in no file");
+    assertRefusedWithoutItsFirstEdits(
+        crashAfter(21), "edit 9 follows edit 1", "edit 8 is in no file");
   }
 
-  private void assertRefusedWithoutItsFirstPiece(ShardRecord whole, String complaint) {
-    ShardRecord lacking = whole.withPieces(whole.pieces().stream().skip(1).toList());
-    assertThatThrownBy(() -> cluster.open(lacking))
-        .isInstanceOf(CorruptDataException.class)
-        .hasMessageContaining(complaint);
+  private void assertRefusedWithoutItsFirstEdits(
+      ShardRecord record, String complaint, String ifSaidToBeFlushed) {
+    DeadEpoch dead = record.dead().getFirst();
+    List<byte[]> rest = dead.tail().subList(7, 21);
+    assertRefused(record, dead.with(List.of(), rest), complaint);
+    long flushed = dead.flushedThrough() + 7;
+    assertRefused(
+        record,
+        new DeadEpoch(dead.epoch(), dead.range(), flushed, List.of(), rest),
+        ifSaidToBeFlushed);
   }
 
   @Test
-  void aPieceOfAnotherEpochStopsTheOpening() {
+  void aTailOfAnotherEpochStopsTheOpening() {
     ShardRecord record = crashAfter(3);
-    LogPiece piece = cluster.storePiece(new Epoch(99), KeyRange.ALL, shard.log());
+    var other = new DeadEpoch(new Epoch(99), KeyRange.ALL, 0, List.of(), shard.log());
 
-    assertThatThrownBy(() -> cluster.open(record.withPieces(List.of(piece))))
-        .hasMessageContaining("another epoch");
+    assertRefused(record, other, "another epoch");
   }
 
   @Test
-  void aPieceThatCannotBeReadIsNotTakenForEmpty() {
-    ShardRecord record = crashAfter(20);
-    String last = record.pieces().getLast().path().name();
-    cluster.storage().inject(Faults.on(Faults.Call.READ_FILE, last, new Faults.Fate.Refuse()));
+  void aTailThatCannotBeReadIsNotTakenForEnded() {
+    ShardRecord record =
+        beforeLastEdit(
+            crashAfter(20),
+            () -> {
+              throw new StorageException(StorageException.Reason.UNAVAILABLE, "it is a test");
+            });
 
     assertThatThrownBy(() -> cluster.open(record)).isInstanceOf(StorageException.class);
+  }
+
+  private static DeadEpoch joining(DeadEpoch dead, List<byte[]> first, List<byte[]> second) {
+    return dead.with(List.of(), Stream.concat(first.stream(), second.stream()).toList());
+  }
+
+  private void assertRefused(ShardRecord record, DeadEpoch dead, String complaint) {
+    assertThatThrownBy(() -> cluster.open(record.withDead(dead)))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContainingAll(dead.epoch().toString(), complaint);
   }
 }

@@ -80,7 +80,7 @@ class RunsBenchmark {
       joined.get(buffers.getLast());
     }
     var dead = new DeadEpoch(shard.epoch(), KeyRange.ALL, 0, List.of(), buffers);
-    return new ShardRecord(KeyRange.ALL, List.of(), List.of(), List.of(dead));
+    return new ShardRecord(KeyRange.ALL, List.of(), List.of(dead));
   }
 
   /** Shards are chosen about as by Zipf's law, and the rows of one share their first bytes. */

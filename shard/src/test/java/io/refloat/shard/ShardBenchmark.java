@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.put;
 
+import io.refloat.shard.fixture.DeadEpoch;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
@@ -68,8 +69,8 @@ class ShardBenchmark {
         () -> logs.forEach(log -> log.edits().forEach(new LiveTable(log.epoch())::add)));
     List<ShardRecord> records =
         logs.stream()
-            .map(log -> cluster.storePiece(log.epoch(), KeyRange.ALL, log.edits()))
-            .map(piece -> new ShardRecord(KeyRange.ALL, List.of(), List.of(piece)))
+            .map(log -> new DeadEpoch(log.epoch(), KeyRange.ALL, 0, List.of(), log.edits()))
+            .map(dead -> new ShardRecord(KeyRange.ALL, List.of(), List.of(dead)))
             .toList();
     time("replay, sorted in bulk", ROUNDS, () -> records.forEach(cluster::open));
 
@@ -79,7 +80,8 @@ class ShardBenchmark {
       heir.flush();
     }
     long nanos = System.nanoTime() - start;
-    long log = records.stream().mapToLong(record -> record.pieces().getFirst().bytes()).sum();
+    long log =
+        logs.stream().flatMap(it -> it.edits().stream()).mapToLong(edit -> edit.length).sum();
     long files = heirs.stream().mapToLong(heir -> heir.crash().files().getFirst().bytes()).sum();
     System.out.printf(
         "  flush: %d ns an edit; %d bytes an edit in the log, %d in files%n",
@@ -145,8 +147,7 @@ class ShardBenchmark {
           @Override
           public void filesChanged(FileChange change) {}
         };
-    var opening =
-        new Opening(new Epoch(cluster.nextId()), KeyRange.ALL, List.of(), List.of(), List.of(), 0);
+    var opening = new Opening(new Epoch(cluster.nextId()), KeyRange.ALL, List.of(), List.of(), 0);
     return Shard.open(cluster.context(), opening, host, () -> false);
   }
 

@@ -2,7 +2,6 @@ package io.refloat.cli.run;
 
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.procedure.runner.RunnerSettings;
@@ -40,13 +39,6 @@ final class CoordinatorCommand extends NodeCommand {
   private boolean noSnapshots;
 
   @Option(
-      names = "--recovery",
-      paramLabel = "VIA",
-      description =
-          "Split a dead server's log straight to the 'heirs' (the default), or into files on 'storage' first.")
-  private RecoveryDesign recovery = RecoveryDesign.HEIRS;
-
-  @Option(
       names = "--short-tail-kb",
       paramLabel = "N",
       description =
@@ -60,7 +52,6 @@ final class CoordinatorCommand extends NodeCommand {
         CoordinatorSettings.of(name, rack, listen)
             .withAdvertised(advertised())
             .withSilenceLimit(Duration.ofMillis(silenceMillis))
-            .withRecovery(recovery)
             .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     SharedStorage storage = process.own(FileService.connect(catalog.members));

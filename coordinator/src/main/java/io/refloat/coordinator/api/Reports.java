@@ -53,7 +53,6 @@ final class Reports {
           .setLogBytes(recovery.logBytes())
           .setDetectedMicros(recovery.times().detected())
           .setFencedMicros(recovery.times().fenced())
-          .setSplitMicros(recovery.times().split())
           .setOpenedMicros(recovery.times().opened());
     }
     return status.build();

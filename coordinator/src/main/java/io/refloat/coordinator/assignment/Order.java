@@ -64,8 +64,7 @@ final class Order {
   }
 
   private static long bytesOfOpen(Shard shard) {
-    int unflushed = shard.contents().pieces().size() + shard.contents().bequests().size();
-    long bytes = bytesOfReference(shard.range()) * (1 + unflushed);
+    long bytes = bytesOfReference(shard.range()) * (1 + shard.contents().bequests().size());
     for (SortedFile file : shard.contents().files()) {
       bytes += bytesOfReference(file.range());
     }

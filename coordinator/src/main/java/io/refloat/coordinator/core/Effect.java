@@ -8,9 +8,6 @@ public sealed interface Effect {
   /** Fences a dead server's log, until a record says that it is fenced. */
   record FenceLog(Incarnation server) implements Effect {}
 
-  /** Splits a fenced log by shard, until {@link Change.LogSplit} is recorded. */
-  record SplitLog(Incarnation server) implements Effect {}
-
   /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
   record SpreadSchema(TableId table) implements Effect {}
 

@@ -5,7 +5,6 @@ import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.KeyRange;
-import io.refloat.coordinator.state.LogPiece;
 import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Schema;
@@ -102,18 +101,6 @@ public final class Wire {
           .setPath(file.path())
           .setBytes(file.bytes())
           .setRange(file.range().equals(shard.range()) ? whole : range(file.range()));
-    }
-    for (LogPiece piece : shard.contents().pieces()) {
-      var message =
-          open.addPiecesBuilder()
-              .setPath(piece.path())
-              .setOffset(piece.offset())
-              .setBytes(piece.bytes())
-              .setEdits(piece.edits())
-              .setEpoch(piece.epoch().value());
-      if (!piece.range().equals(shard.range())) {
-        message.setRange(range(piece.range()));
-      }
     }
     shard.contents().bequests().forEach(bequest -> addBequest(open, bequest, shard));
     return open.build();

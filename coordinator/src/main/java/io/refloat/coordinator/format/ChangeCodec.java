@@ -40,9 +40,6 @@ final class ChangeCodec implements Codec<Change> {
               in.text(), in.text(), Address.parse(in.text()), in.number(), in.millis());
       case 21 -> new Change.ServerReady(in.server());
       case 22 -> new Change.ServerDied(in.server(), in.text(), in.number());
-      case 23 -> new Change.LogFenced(in.server(), in.number());
-      case 24 -> new Change.LogPartSplit(in.server(), in.part());
-      case 25 -> new Change.LogSplit(in.server(), in.number());
       case 26 -> new Change.RecoveryEnded(in.server(), in.number());
       case 27 ->
           new Change.LogBequeathed(
@@ -76,10 +73,6 @@ final class ChangeCodec implements Codec<Change> {
           out.number(30).server(server).place(place).list(dropped, Encoder::number);
       case Change.ServerDied(var server, var cause, long micros) ->
           out.number(22).server(server).text(cause).number(micros);
-      case Change.LogFenced(var server, long micros) ->
-          out.number(23).server(server).number(micros);
-      case Change.LogPartSplit(var server, var part) -> out.number(24).server(server).part(part);
-      case Change.LogSplit(var server, long micros) -> out.number(25).server(server).number(micros);
       case Change.RecoveryEnded(var server, long micros) ->
           out.number(26).server(server).number(micros);
       case Change.LogBequeathed(var server, var spans, var weights, long micros) ->

@@ -9,7 +9,6 @@ import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.coordinator.state.SplitPart;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
@@ -147,14 +146,5 @@ final class Decoder {
 
   Span span() {
     return new Span(number(), number(), number(), Locator.fromBytes(bytes()));
-  }
-
-  SplitPart part() {
-    return new SplitPart(
-        number(),
-        number(),
-        number(),
-        text(),
-        list(_ -> new SplitPart.Piece(epoch(), number(), number(), number())));
   }
 }

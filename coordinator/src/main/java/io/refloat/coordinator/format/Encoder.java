@@ -8,7 +8,6 @@ import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.coordinator.state.SplitPart;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.storage.FencedLog.Span;
 import java.io.ByteArrayOutputStream;
@@ -116,17 +115,6 @@ final class Encoder {
         .number(span.end())
         .number(span.bytes())
         .bytes(span.locator().toBytes());
-  }
-
-  Encoder part(SplitPart part) {
-    number(part.first()).number(part.end()).number(part.logBytes()).text(part.output());
-    return list(
-        part.pieces(),
-        (_, piece) ->
-            number(piece.epoch().value())
-                .number(piece.offset())
-                .number(piece.bytes())
-                .number(piece.edits()));
   }
 
   Encoder place(Manifest.Place place) {

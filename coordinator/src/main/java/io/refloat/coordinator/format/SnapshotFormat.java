@@ -8,7 +8,6 @@ import io.refloat.coordinator.state.Counters;
 import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.KeyRange;
-import io.refloat.coordinator.state.LogPiece;
 import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Schema;
@@ -26,7 +25,7 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private static final List<Phase> PHASES =
       List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
@@ -35,11 +34,7 @@ final class SnapshotFormat {
   private static final List<Table.Stage> TABLE_STAGES =
       List.of(Table.Stage.CREATING, Table.Stage.SERVING, Table.Stage.DROPPING);
   private static final List<Recovery.Stage> RECOVERY_STAGES =
-      List.of(
-          Recovery.Stage.FENCING,
-          Recovery.Stage.SPLITTING,
-          Recovery.Stage.REOPENING,
-          Recovery.Stage.ENDED);
+      List.of(Recovery.Stage.FENCING, Recovery.Stage.REOPENING, Recovery.Stage.ENDED);
 
   private SnapshotFormat() {}
 
@@ -113,12 +108,10 @@ final class SnapshotFormat {
         .text(recovery.server())
         .text(recovery.cause())
         .list(recovery.orphans(), Encoder::shardId)
-        .list(recovery.parts(), Encoder::part)
         .number(recovery.logBytes())
         .choice(recovery.stage(), RECOVERY_STAGES)
         .number(times.detected())
         .number(times.fenced())
-        .number(times.split())
         .number(times.opened());
   }
 
@@ -128,10 +121,9 @@ final class SnapshotFormat {
         in.text(),
         in.text(),
         in.list(Decoder::shardId),
-        in.list(Decoder::part),
         in.number(),
         in.choice(RECOVERY_STAGES),
-        new Recovery.Times(in.number(), in.number(), in.number(), in.number()));
+        new Recovery.Times(in.number(), in.number(), in.number()));
   }
 
   private static void writeTable(Encoder out, Table.Head table) {
@@ -158,12 +150,6 @@ final class SnapshotFormat {
         shard.contents().files(),
         (_, file) -> writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard));
     out.list(
-        shard.contents().pieces(),
-        (_, piece) -> {
-          out.text(piece.path()).number(piece.offset()).number(piece.bytes()).number(piece.edits());
-          writeRange(out.number(piece.epoch().value()), piece.range(), shard);
-        });
-    out.list(
         shard.contents().bequests(),
         (_, bequest) -> {
           writeRange(
@@ -187,28 +173,12 @@ final class SnapshotFormat {
     KeyRange range = in.range();
     List<SortedFile> files =
         in.list(_ -> new SortedFile(in.text(), in.number(), readRange(in, range)));
-    List<LogPiece> pieces =
-        in.list(
-            _ ->
-                new LogPiece(
-                    in.text(),
-                    in.number(),
-                    in.number(),
-                    in.number(),
-                    in.epoch(),
-                    readRange(in, range)));
     List<Bequest> bequests = in.list(_ -> readBequest(in, range));
     var assignment =
         new Assignment(
             in.choice(PHASES), in.server(), in.epoch(), in.number(), in.number(), in.millis());
     return new Shard(
-        id,
-        table,
-        range,
-        new Contents(files, pieces, bequests),
-        assignment,
-        in.goal(),
-        in.number());
+        id, table, range, new Contents(files, bequests), assignment, in.goal(), in.number());
   }
 
   private static Bequest readBequest(Decoder in, KeyRange whole) {

@@ -46,7 +46,6 @@ public final class Strays {
   public boolean contains(String path) {
     return !named.contains(path)
         && (isPast(path, StorageLayout.SORTED_FILES, counters.epoch(), currentEpochs)
-            || isPast(path, StorageLayout.SPLIT_OUTPUTS, counters.incarnation(), neededLogs)
             || isPast(path, StorageLayout.AHEAD_FILES, counters.incarnation(), neededLogs)
             || isOvertaken(path)
             || isPast(path, StorageLayout.SERVER_LOGS, counters.incarnation(), neededLogs));

@@ -29,11 +29,6 @@ import java.util.stream.Stream;
 public final class Placement {
   private static final double REPLAY_BYTES_PER_SHARD = 64 << 10;
 
-  /**
-   * When many logs are split into files, in about this many batches each survivor gets its share.
-   */
-  private static final int BATCHES_PER_HEIR = 4;
-
   /** Each of them reads all of it, from the same three disks. */
   private static final int MOST_HEIRS_OF_A_SHORT_TAIL = 32;
 
@@ -117,7 +112,7 @@ public final class Placement {
                 Math.min(
                     share,
                     Math.max(MOST_HEIRS_OF_A_SHORT_TAIL, log.tailBytes() / TAIL_BYTES_PER_HEIR)))
-        .orElse(BATCHES_PER_HEIR * share);
+        .orElse(share);
   }
 
   /** A silent rack's servers are declared dead one by one, so those that are missing count too. */

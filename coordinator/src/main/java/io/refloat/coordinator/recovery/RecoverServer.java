@@ -10,7 +10,6 @@ import io.refloat.coordinator.state.Recovery.Stage;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.procedure.Action;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
@@ -25,8 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Recovers one dead server. It locks nothing but that server, so no operator's procedure can hold
  * it up, and it waits for no other dead server. It opens nothing either: once the orphans refer to
- * their edits, each one's assignment does what that shard's goal asks for. A log that the fence
- * bequeathed is split by its heirs as they open, so the second step then has nothing to do.
+ * their edits, each one's assignment does what that shard's goal asks for.
  */
 public record RecoverServer(Incarnation server, String name)
     implements Procedure<ClusterState, Change, Effect> {
@@ -55,13 +53,14 @@ public record RecoverServer(Incarnation server, String name)
   @Override
   public Plan<ClusterState, Change, Effect> plan() {
     return Plan.<ClusterState, Change, Effect>forwardOnly()
-        .then("fence its log", during(Stage.FENCING, new Effect.FenceLog(server)))
-        .then("split its log by shard", during(Stage.SPLITTING, new Effect.SplitLog(server)))
+        .then("fence its log", this::fenceLog)
         .then("wait for its shards to reopen", this::awaitOrphans);
   }
 
-  private Action<ClusterState, Change, Effect> during(Stage stage, Effect work) {
-    return step -> recovery(step).stage() == stage ? step.send(work).waitFor(server) : step.done();
+  private Next fenceLog(Step<ClusterState, Change, Effect> step) {
+    return recovery(step).stage() == Stage.FENCING
+        ? step.send(new Effect.FenceLog(server)).waitFor(server)
+        : step.done();
   }
 
   private Next awaitOrphans(Step<ClusterState, Change, Effect> step) {

@@ -40,14 +40,6 @@ public sealed interface Change {
   record LogBequeathed(Incarnation server, List<Span> spans, List<Long> weights, long micros)
       implements OfServer {}
 
-  /** The log has been fenced, and is to be split into files. */
-  record LogFenced(Incarnation server, long micros) implements OfServer {}
-
-  record LogPartSplit(Incarnation server, SplitPart part) implements OfServer {}
-
-  /** Hands each orphan its pieces of the log, which closes it, and makes the log garbage. */
-  record LogSplit(Incarnation server, long micros) implements OfServer {}
-
   record RecoveryEnded(Incarnation server, long micros) implements OfServer {}
 
   /** Adds a table that clients cannot see yet, with shards that are to be opened. */

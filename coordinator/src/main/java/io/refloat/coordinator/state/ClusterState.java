@@ -137,7 +137,7 @@ public final class ClusterState {
     return requireNonNull(shards.get(id), "unknown shard");
   }
 
-  /** The shards that a server has or may have open, or that wait for its log to be split. */
+  /** The shards that a server has or may have open, or that wait for its log to be fenced. */
   public Set<ShardId> shardsOn(Incarnation server) {
     return Collections.unmodifiableSet(shardsByServer.getOrDefault(server, Set.of()));
   }

@@ -1,34 +1,28 @@
 package io.refloat.coordinator.state;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * All of a shard's data, apart from what its current owner has logged and not flushed.
  *
- * @param pieces for any one row, in the order of their edits
  * @param bequests in any order
  */
-public record Contents(List<SortedFile> files, List<LogPiece> pieces, List<Bequest> bequests) {
-  public static final Contents EMPTY = new Contents(List.of(), List.of(), List.of());
+public record Contents(List<SortedFile> files, List<Bequest> bequests) {
+  public static final Contents EMPTY = new Contents(List.of(), List.of());
 
   /** However short the tail, an heir must open runs, and meet a backlog with nothing cached. */
   private static final long BYTES_PER_BEQUEST = 1 << 20;
 
   public Contents {
     files = List.copyOf(files);
-    pieces = List.copyOf(pieces);
     bequests = List.copyOf(bequests);
   }
 
   /** Roughly the work of opening the shard, as so many bytes of log to replay. */
   public long bytesToReplay() {
     long bytes = 0;
-    for (LogPiece piece : pieces) {
-      bytes += piece.bytes();
-    }
     for (Bequest bequest : bequests) {
       bytes += BYTES_PER_BEQUEST + bequest.bytes();
     }
@@ -42,20 +36,15 @@ public record Contents(List<SortedFile> files, List<LogPiece> pieces, List<Beque
 
   /** The paths of the references that the next flush makes needless. */
   Stream<String> unflushedPaths() {
-    return Stream.concat(pieces.stream().map(LogPiece::path), bequests.stream().map(Bequest::log));
+    return bequests.stream().map(Bequest::log);
   }
 
   Contents withFiles(List<SortedFile> others) {
-    return new Contents(others, pieces, bequests);
-  }
-
-  Contents withPieces(List<LogPiece> others) {
-    return new Contents(files, others, bequests);
+    return new Contents(others, bequests);
   }
 
   Contents with(Bequest latest) {
-    return new Contents(
-        files, pieces, Stream.concat(bequests.stream(), Stream.of(latest)).toList());
+    return new Contents(files, Stream.concat(bequests.stream(), Stream.of(latest)).toList());
   }
 
   /** What the child of a split inherits. */
@@ -63,9 +52,6 @@ public record Contents(List<SortedFile> files, List<LogPiece> pieces, List<Beque
     return new Contents(
         files.stream()
             .flatMap(file -> file.range().clippedTo(child).map(file::withRange).stream())
-            .toList(),
-        pieces.stream()
-            .flatMap(piece -> piece.range().clippedTo(child).map(piece::withRange).stream())
             .toList(),
         bequests.stream()
             .flatMap(it -> it.range().clippedTo(child).map(it::withRange).stream())
@@ -81,12 +67,7 @@ public record Contents(List<SortedFile> files, List<LogPiece> pieces, List<Beque
     upper.files.forEach(file -> join(joined, file));
     var bequeathed = new ArrayList<>(bequests);
     upper.bequests.forEach(bequest -> join(bequeathed, bequest));
-    return new Contents(
-        joined,
-        Stream.concat(pieces.stream(), upper.pieces.stream())
-            .sorted(Comparator.comparingLong(piece -> piece.epoch().value()))
-            .toList(),
-        bequeathed);
+    return new Contents(joined, bequeathed);
   }
 
   private static void join(List<SortedFile> files, SortedFile upper) {

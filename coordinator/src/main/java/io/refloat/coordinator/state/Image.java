@@ -46,11 +46,6 @@ public record Image(
   public Set<String> namedFiles() {
     var named = new HashSet<String>();
     shards.forEach(shard -> shard.contents().paths().forEach(named::add));
-    for (Recovery recovery : recoveries) {
-      recovery.parts().stream()
-          .filter(part -> !part.pieces().isEmpty())
-          .forEach(part -> named.add(part.output()));
-    }
     manifests.forEach(manifest -> manifest.paths().forEach(named::add));
     return named;
   }

@@ -1,19 +1,11 @@
 package io.refloat.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import io.refloat.coordinator.state.Change.LogBequeathed;
-import io.refloat.coordinator.state.Change.LogFenced;
-import io.refloat.coordinator.state.Change.LogPartSplit;
-import io.refloat.coordinator.state.Change.LogSplit;
 import io.refloat.coordinator.state.Change.ManifestRecorded;
 import io.refloat.coordinator.state.Change.RecoveryEnded;
 import io.refloat.coordinator.state.Change.ServerDied;
 import io.refloat.coordinator.state.Change.ServerJoined;
 import io.refloat.coordinator.state.Change.ServerReady;
-import io.refloat.protocol.StorageLayout;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 
 /** What the changes of a server's life do to the state. */
@@ -25,9 +17,6 @@ record ServerChanges(ClusterState state) {
       case ManifestRecorded recorded -> state.manifests().record(recorded);
       case ServerDied died -> die(died);
       case LogBequeathed bequeathed -> bequeath(recoveryOf(bequeathed.server()), bequeathed);
-      case LogFenced(var server, long micros) -> put(recoveryOf(server).fenced(micros));
-      case LogPartSplit(var server, var part) -> put(recoveryOf(server).with(part));
-      case LogSplit(var server, long micros) -> handOutPieces(recoveryOf(server), micros);
       case RecoveryEnded(var server, long micros) -> put(recoveryOf(server).ended(micros));
     }
   }
@@ -75,35 +64,6 @@ record ServerChanges(ClusterState state) {
       state.update(shard.with(shard.contents().with(bequest)).with(shard.assignment().recovered()));
     }
     put(recovery.bequeathed(tailBytes, change.micros()));
-  }
-
-  private void handOutPieces(Recovery recovery, long micros) {
-    var byEpoch = new HashMap<Epoch, List<LogPiece>>();
-    var ranges = new HashMap<Epoch, KeyRange>();
-    for (ShardId id : recovery.orphans()) {
-      Shard shard = state.shard(id);
-      byEpoch.put(shard.epoch(), new ArrayList<>(shard.contents().pieces()));
-      ranges.put(shard.epoch(), shard.range());
-    }
-    for (SplitPart part : recovery.parts()) {
-      state.files().add(part.output(), part.pieces().size());
-      for (SplitPart.Piece piece : part.pieces()) {
-        Epoch epoch = piece.epoch();
-        KeyRange range = requireNonNull(ranges.get(epoch));
-        requireNonNull(byEpoch.get(epoch))
-            .add(
-                new LogPiece(
-                    part.output(), piece.offset(), piece.bytes(), piece.edits(), epoch, range));
-      }
-    }
-    for (ShardId id : recovery.orphans()) {
-      Shard shard = state.shard(id);
-      var contents = shard.contents().withPieces(requireNonNull(byEpoch.get(shard.epoch())));
-      state.update(shard.with(contents).with(shard.assignment().recovered()));
-    }
-    state.files().condemn(StorageLayout.serverLog(recovery.incarnation().value()));
-    state.manifests().release(recovery.incarnation());
-    put(recovery.split(micros));
   }
 
   private Recovery recoveryOf(Incarnation server) {

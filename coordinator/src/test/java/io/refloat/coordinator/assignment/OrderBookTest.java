@@ -31,8 +31,7 @@ class OrderBookTest {
   void opensWithLongKeysAndManyFilesAreSentInCallsThatAServerAccepts() {
     var key = new RowKey(new byte[Limits.MAX_ROW_KEY_BYTES]);
     var range = new KeyRange(key, RowKey.UNBOUNDED);
-    var contents =
-        new Contents(Collections.nCopies(60, new SortedFile("f", 1, range)), List.of(), List.of());
+    var contents = new Contents(Collections.nCopies(60, new SortedFile("f", 1, range)), List.of());
     var opening =
         new Assignment(
             Assignment.Phase.OPENING, new Incarnation(1), new Epoch(1), 0, 0, Duration.ZERO);

@@ -54,8 +54,7 @@ class ClusterStateTest {
     assertThatThrownBy(() -> apply(new Change.ShardsAssigned(SERVER, List.of(FIRST))))
         .hasMessageContaining("cannot be opened");
     apply(new Change.ServerDied(SERVER, "test", 1));
-    apply(new Change.LogFenced(SERVER, 2));
-    apply(new Change.LogSplit(SERVER, 3));
+    apply(new Change.LogBequeathed(SERVER, List.of(), List.of(1L), 2));
     assertThatThrownBy(() -> apply(new Change.ShardSplit(FIRST, new RowKey(new byte[] {'m'}))))
         .hasMessageContaining("may answer");
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.protocol.Address;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ServersTest {
@@ -31,8 +32,7 @@ class ServersTest {
 
   private void recover(Incarnation server) {
     apply(new Change.ServerDied(server, "lost", 1));
-    apply(new Change.LogFenced(server, 2));
-    apply(new Change.LogSplit(server, 3));
+    apply(new Change.LogBequeathed(server, List.of(), List.of(), 2));
     apply(new Change.RecoveryEnded(server, 4));
   }
 

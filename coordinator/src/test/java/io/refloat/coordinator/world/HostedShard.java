@@ -48,14 +48,6 @@ final class HostedShard {
     range = Wire.range(open.getRange());
     servesFrom = world.now() + open.getServeAfterMillis() * 1_000_000L;
     files = new ArrayList<>(open.getFilesList());
-    for (var piece : open.getPiecesList()) {
-      KeyRange bounds = piece.hasRange() ? Wire.range(piece.getRange()) : range;
-      world.read(piece.getPath()).stream()
-          .skip(piece.getOffset())
-          .limit(piece.getBytes())
-          .filter(edit -> edit.isIn(table, bounds))
-          .forEach(unflushed::add);
-    }
     for (Bequest bequest : open.getBequestsList()) {
       deadLogs.stream()
           .filter(log -> log.getIncarnation() == bequest.getDeadIncarnation())
@@ -117,7 +109,7 @@ final class HostedShard {
     return isRecorded() && flushRequests.contains(request);
   }
 
-  /** Edits that it only replayed are left in their pieces and bequests, as the contract allows. */
+  /** Edits that it only replayed are left in their bequests, as the contract allows. */
   boolean close(boolean discard) {
     serving = false;
     if (discard) {

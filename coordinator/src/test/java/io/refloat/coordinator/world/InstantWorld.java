@@ -12,8 +12,6 @@ import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
-import io.refloat.protocol.control.SplitLogReply;
-import io.refloat.protocol.control.SplitLogRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +23,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The network and environment of a coordinator under the crash harness. Everything happens on the
- * caller's thread, and time passes when the test says so. A log split takes a moment, so that
+ * caller's thread, and time passes when the test says so. A fence may take a moment, so that
  * waiting steps get to see a shard that is being recovered. Servers never go silent here: one that
  * is declared dead runs on as a zombie, which is the harder case.
  */
@@ -33,7 +31,7 @@ public final class InstantWorld implements Environment, Network {
   public final World world = new World(this::nanos, new Random(1));
 
   /** Otherwise a recovery is over before any waiting step has seen it. */
-  public boolean splitsTakeAMoment = true;
+  public boolean fencesTakeAMoment;
 
   private final Map<Address, StandIn> servers = new HashMap<>();
   private final List<Runnable> heldCalls = new ArrayList<>();
@@ -64,10 +62,6 @@ public final class InstantWorld implements Environment, Network {
             results.getResultsList().stream()
                 .anyMatch(result -> result.getState() == CommandResult.State.WORKING);
         answer(working, () -> reply.complete((R) results));
-      }
-      case SplitLogRequest task -> {
-        SplitLogReply pieces = server.splitLog(task);
-        answer(splitsTakeAMoment, () -> reply.complete((R) pieces));
       }
       case AttendRequest attend ->
           answer(
@@ -116,7 +110,7 @@ public final class InstantWorld implements Environment, Network {
 
   @Override
   public Thread start(String name, Runnable work) {
-    work.run();
+    answer(fencesTakeAMoment && name.startsWith("fence"), work);
     return Thread.currentThread();
   }
 

@@ -16,8 +16,6 @@ import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
-import io.refloat.protocol.control.SplitLogReply;
-import io.refloat.protocol.control.SplitLogRequest;
 import io.refloat.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -42,9 +40,6 @@ public final class SimulatedServer {
   /** What its heartbeats say of the catalog. */
   public Duration catalogUnanswered = Duration.ZERO;
 
-  /** How long it takes over a task of splitting. */
-  public Duration splitTime = Duration.ofMillis(20);
-
   /** How long the answer to a command is held back, once the command has been carried out. */
   public Duration replyTime = Duration.ZERO;
 
@@ -68,7 +63,6 @@ public final class SimulatedServer {
             address,
             new Routes()
                 .addBlocking(HostingGrpc.getCommandMethod(), node, this::command)
-                .addBlocking(HostingGrpc.getSplitLogMethod(), node, this::splitLog)
                 .addBlocking(HostingGrpc.getAttendMethod(), node, this::attend));
     node.start("main", this::live);
   }
@@ -136,11 +130,6 @@ public final class SimulatedServer {
       pause(replyTime);
     }
     return reply;
-  }
-
-  private SplitLogReply splitLog(SplitLogRequest request) {
-    pause(splitTime);
-    return standIn().splitLog(request);
   }
 
   private AttendReply attend(AttendRequest request) {

@@ -3,7 +3,6 @@ package io.refloat.coordinator.world;
 import io.grpc.Status;
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.TableId;
-import io.refloat.coordinator.world.World.Edit;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.Addressee;
 import io.refloat.protocol.control.CommandReply;
@@ -14,9 +13,6 @@ import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.ShardCommand;
-import io.refloat.protocol.control.SplitLogReply;
-import io.refloat.protocol.control.SplitLogRequest;
-import io.refloat.protocol.control.UnflushedEpoch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,8 +34,6 @@ public final class StandIn {
 
   /** Commands that fail here. */
   public Predicate<ShardCommand> failing = _ -> false;
-
-  public int splitsDone;
 
   /** Every dead log that it has been told of. */
   public final List<DeadLog> deadLogs = new ArrayList<>();
@@ -82,36 +76,6 @@ public final class StandIn {
     request
         .getCommandsList()
         .forEach(each -> reply.addResultsBuilder().setState(obey(each, request)));
-    return reply.build();
-  }
-
-  public SplitLogReply splitLog(SplitLogRequest request) {
-    admit(request.getTo());
-    world.expect(world.fencedAt.containsKey(request.getLog()), "a live log is being split");
-    List<Edit> entries = world.stored.get(request.getLog());
-    if (entries == null || entries.size() < request.getEndEntry()) {
-      throw Status.NOT_FOUND.asRuntimeException();
-    }
-    var output = new ArrayList<Edit>();
-    var reply = SplitLogReply.newBuilder();
-    for (UnflushedEpoch wanted : request.getEpochsList()) {
-      int offset = output.size();
-      entries.subList((int) request.getFirstEntry(), (int) request.getEndEntry()).stream()
-          .filter(
-              it -> it.epoch() == wanted.getEpoch() && it.counter() > wanted.getFlushedThrough())
-          .forEach(output::add);
-      if (output.size() > offset) {
-        reply
-            .addPiecesBuilder()
-            .setEpoch(wanted.getEpoch())
-            .setOffset(offset)
-            .setBytes(output.size() - offset);
-      }
-    }
-    if (!output.isEmpty()) {
-      world.stored.put(request.getOutput(), output);
-    }
-    splitsDone++;
     return reply.build();
   }
 

@@ -26,7 +26,7 @@ public final class WorldStorage implements SharedStorage {
     this.own = own;
   }
 
-  /** Each edit counts as large, so that a log of a few makes several tasks. */
+  /** Each edit counts as large, so that a log of a few is a long one. */
   @Override
   public FencedLog fenceLog(StoragePath path) {
     FencedLog real = own.fenceLog(path);

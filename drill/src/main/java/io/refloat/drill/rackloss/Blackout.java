@@ -85,10 +85,10 @@ record Blackout(
     return sinceFault(recoveries.stream().mapToLong(reachedMicros).max().orElseThrow());
   }
 
-  /** From the fault until every edit had been split: into a file, or to its heir. */
+  /** From the fault until every edit had reached its heir. */
   Duration untilSplit() {
     long gathered = survivorsWork.stream().mapToLong(Work::tailsReadMicros).max().orElse(0);
-    return untilAll(recovery -> Math.max(recovery.getSplitMicros(), gathered));
+    return untilAll(recovery -> Math.max(recovery.getFencedMicros(), gathered));
   }
 
   /** From detection until the last of the chosen orphans was back, if there is one. */

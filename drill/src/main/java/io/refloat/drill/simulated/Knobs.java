@@ -1,6 +1,5 @@
 package io.refloat.drill.simulated;
 
-import io.refloat.coordinator.recovery.RecoveryDesign;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
@@ -25,7 +24,6 @@ record Knobs(
     Duration betweenOperations,
     Duration betweenFaults,
     AheadPace ahead,
-    RecoveryDesign recovery,
     long shortTailBytes) {
 
   private static final int SHIPPED_LEASE_MILLIS = (int) ServerSettings.DEFAULT_LEASE.toMillis();
@@ -50,7 +48,6 @@ record Knobs(
         Duration.ofMillis(oneOf(random, 500, 1_500, 4_000)),
         new AheadPace(
             oneOf(random, 0, 1, 1, 4_096), Duration.ofMillis(oneOf(random, 30, 200, 1_000))),
-        random.nextInt(4) == 0 ? RecoveryDesign.STORAGE : RecoveryDesign.HEIRS,
         oneOf(random, 0, 8, 16_384) << 10);
   }
 

@@ -81,7 +81,6 @@ final class SimulatedStore {
     var settings =
         CoordinatorSettings.of(node.host(), rackOf(node.host()), new Address(node.host(), PORT))
             .withSilenceLimit(knobs.silenceLimit())
-            .withRecovery(knobs.recovery())
             .withShortTailBytes(knobs.shortTailBytes())
             .withSnapshotEvery(knobs.snapshotEvery());
     Coordinator coordinator = Coordinator.start(settings, node, wiretap.on(node), storage);

@@ -4,7 +4,6 @@ import io.refloat.server.inheritance.Bequest;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
-import io.refloat.shard.model.LogPiece;
 import java.util.List;
 
 /**
@@ -17,6 +16,5 @@ record Assignment(
     Epoch epoch,
     KeyRange range,
     List<FileRef> files,
-    List<LogPiece> pieces,
     List<Bequest> bequests,
     long serveFromNanos) {}

@@ -3,7 +3,6 @@ package io.refloat.server.hosting;
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.control.BequestOrBuilder;
 import io.refloat.protocol.control.CommandResult;
-import io.refloat.protocol.control.LogPieceOrBuilder;
 import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
@@ -17,7 +16,6 @@ import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
-import io.refloat.shard.model.LogPiece;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
@@ -42,7 +40,6 @@ public final class ControlWire {
         new Epoch(command.getEpoch()),
         range,
         open.getFilesList().stream().map(ControlWire::decodeFile).toList(),
-        open.getPiecesList().stream().map(piece -> decodePiece(piece, range)).toList(),
         open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
         arrivedNanos + wait.toNanos());
   }
@@ -87,16 +84,6 @@ public final class ControlWire {
 
   private static FileRef decodeFile(SortedFile file) {
     return new FileRef(new StoragePath(file.getPath()), file.getBytes(), decode(file.getRange()));
-  }
-
-  private static LogPiece decodePiece(LogPieceOrBuilder piece, KeyRange shardRange) {
-    return new LogPiece(
-        new StoragePath(piece.getPath()),
-        piece.getOffset(),
-        piece.getBytes(),
-        piece.getEdits(),
-        new Epoch(piece.getEpoch()),
-        piece.hasRange() ? decode(piece.getRange()) : shardRange);
   }
 
   private static Bequest decodeBequest(

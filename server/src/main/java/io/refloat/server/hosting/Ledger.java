@@ -4,7 +4,6 @@ import io.refloat.environment.Environment;
 import io.refloat.server.log.LogPosition;
 import io.refloat.shard.Edit;
 import io.refloat.shard.FileChange;
-import io.refloat.shard.model.LogPiece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,15 +28,12 @@ public final class Ledger {
   private Watermark recorded;
 
   Ledger(Assignment assignment, Environment environment) {
-    List<LogPiece> pieces = assignment.pieces();
     hasBequests = !assignment.bequests().isEmpty();
     this.environment = environment;
     backlog = new Backlog(environment);
     openedNanos = environment.nanos();
     gatheredNanos = openedNanos;
-    pieceBytes = pieces.stream().mapToLong(LogPiece::bytes).sum();
-    pieceEdits = pieces.stream().mapToLong(LogPiece::edits).sum();
-    written = new Watermark(0, pieces.isEmpty() && !hasBequests);
+    written = new Watermark(0, !hasBequests);
     recorded = written;
   }
 
@@ -89,12 +85,12 @@ public final class Ledger {
     return waits.stream().anyMatch(wait -> !written.covers(wait.goal()));
   }
 
-  /** Counts what its bequests turned out to hold, as so many more pieces, and runs beside them. */
+  /** Counts what its bequests turned out to hold: edits in dead logs, and runs beside them. */
   synchronized void inherited(long bytes, long edits, long runBytes) {
     gatheredNanos = environment.nanos();
     inheritedRunBytes = runBytes;
-    pieceBytes += bytes;
-    pieceEdits += edits;
+    pieceBytes = bytes;
+    pieceEdits = edits;
   }
 
   synchronized long pieceBytes() {

@@ -4,7 +4,7 @@ package io.refloat.server.hosting;
  * How much of a shard's history is in files.
  *
  * @param counter every edit of this epoch up to this one
- * @param pieces every log piece and bequest with which the shard was opened
+ * @param pieces every bequest with which the shard was opened
  */
 record Watermark(long counter, boolean pieces) {
   boolean covers(Watermark other) {

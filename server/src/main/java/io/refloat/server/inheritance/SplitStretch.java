@@ -2,7 +2,6 @@ package io.refloat.server.inheritance;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.server.recovery.PieceBuffer;
 import io.refloat.shard.edit.EditScanner;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -37,7 +36,7 @@ final class SplitStretch {
     /** Adds the next entry, checking each edit's checksum. */
     void add(byte[] entry) {
       for (var edit = new EditScanner(ByteBuffer.wrap(entry)); edit.next(); ) {
-        groupOf(edit.epoch()).offer(edit);
+        groupOf(edit.epoch()).add(edit);
       }
     }
 
@@ -45,7 +44,7 @@ final class SplitStretch {
       int slot = (int) ((epoch * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - RECENT_BITS));
       PieceBuffer group = recent[slot];
       if (group == null || group.epoch() != epoch) {
-        group = groups.computeIfAbsent(epoch, it -> new PieceBuffer(it, 0));
+        group = groups.computeIfAbsent(epoch, PieceBuffer::new);
         recent[slot] = group;
       }
       return group;

@@ -8,7 +8,6 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
-import io.refloat.server.recovery.LogStretch;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;

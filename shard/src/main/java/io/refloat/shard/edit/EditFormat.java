@@ -24,7 +24,7 @@ public final class EditFormat {
   static final int FORMAT = 1;
 
   /** The size of the body and its checksum take at most this much. */
-  static final int MAX_FRAME_BYTES = 9;
+  private static final int MAX_FRAME_BYTES = 9;
 
   private static final int OWN_TIMESTAMP = 4;
   private static final int USUAL_OVERHEAD = 64;

@@ -31,15 +31,6 @@ public final class EditScanner {
     this.body = ByteReader.of(edits);
   }
 
-  /** Whether the next edit surely ends within the buffer, when that holds only part of a run. */
-  public boolean hasWholeEdit() {
-    if (edits.remaining() < EditFormat.MAX_FRAME_BYTES) {
-      return false;
-    }
-    var frame = new ByteReader(array(), edits.position(), edits.position() + edits.remaining());
-    return frame.readVarInt() <= frame.remaining() - Integer.BYTES;
-  }
-
   /** Moves to the next edit, if there is one. A damaged one is a {@link CorruptDataException}. */
   public boolean next() {
     if (edits.remaining() == 0) {

@@ -1,2 +1,2 @@
-/** The bytes of an edit, which are the same in the log, in a log piece and in a memory table. */
+/** The bytes of an edit, which are the same in the log and in a memory table. */
 package io.refloat.shard.edit;

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /**
  * A run that an earlier owner wrote, from {@code offset} on, into a file that many share. The file
- * must last until a {@code FileChange} says that the pieces are flushed.
+ * must last until a {@code FileChange} says that the inheritance is flushed.
  *
  * @param tail the read of its last {@link RunOutline#tailBytes}, which the opening finishes
  */

@@ -1,4 +1,4 @@
-package io.refloat.server.recovery;
+package io.refloat.server.inheritance;
 
 import io.refloat.shard.edit.EditScanner;
 import io.refloat.shard.model.CorruptDataException;
@@ -6,15 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The unflushed edits of one epoch that a split has found and not yet handed on. */
-public final class PieceBuffer {
+/** The edits of one epoch that a splitter has found in a stretch of log. */
+final class PieceBuffer {
   private static final int SMALLEST_CHUNK_BYTES = 512;
   private static final int LARGEST_CHUNK_BYTES = 256 << 10;
 
   private static final byte[] NO_CHUNK = {};
 
   private final long epoch;
-  private final long flushedThrough;
   private List<ByteBuffer> chunks = new ArrayList<>();
   private byte[] lastChunk = NO_CHUNK;
   private int filled;
@@ -23,17 +22,12 @@ public final class PieceBuffer {
   private long editBytes;
   private long lastCounter;
 
-  public PieceBuffer(long epoch, long flushedThrough) {
+  PieceBuffer(long epoch) {
     this.epoch = epoch;
-    this.flushedThrough = flushedThrough;
   }
 
-  /** Keeps the edit unless it was flushed, and returns how much more memory that took. */
-  public long offer(EditScanner edit) {
+  void add(EditScanner edit) {
     long counter = edit.counter();
-    if (counter <= flushedThrough) {
-      return 0;
-    }
     if (edits > 0 && counter != lastCounter + 1) {
       throw new CorruptDataException(
           "in the log, edit %d of epoch %d follows edit %d".formatted(counter, epoch, lastCounter));
@@ -42,19 +36,19 @@ public final class PieceBuffer {
     edits++;
     int length = edit.length();
     editBytes += length;
-    long grown = length > lastChunk.length - filled ? beginChunk(length) : 0;
+    if (length > lastChunk.length - filled) {
+      beginChunk(length);
+    }
     System.arraycopy(edit.array(), edit.offset(), lastChunk, filled, length);
     filled += length;
-    return grown;
   }
 
-  /** Chunks grow with the piece, so that hundreds of quiet shards take little room. */
-  private int beginChunk(int leastBytes) {
+  /** Chunks grow with the buffer, so that hundreds of quiet shards take little room. */
+  private void beginChunk(int leastBytes) {
     endChunk();
     int usual = Math.clamp(bytes / 3, SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES);
     lastChunk = new byte[Math.max(usual, leastBytes)];
     bytes += lastChunk.length;
-    return lastChunk.length;
   }
 
   private void endChunk() {
@@ -66,7 +60,7 @@ public final class PieceBuffer {
   }
 
   /** Hands over the edits that are held, in chunks of whole edits, and goes on with none. */
-  public List<ByteBuffer> drain() {
+  List<ByteBuffer> drain() {
     endChunk();
     List<ByteBuffer> drained = chunks;
     chunks = new ArrayList<>();
@@ -74,26 +68,26 @@ public final class PieceBuffer {
     return drained;
   }
 
-  public long epoch() {
+  long epoch() {
     return epoch;
   }
 
   /** The memory that is held now. */
-  public long bytes() {
+  long bytes() {
     return bytes;
   }
 
   /** All that were kept, drained or not. */
-  public long edits() {
+  long edits() {
     return edits;
   }
 
   /** The length of all that were kept. */
-  public long editBytes() {
+  long editBytes() {
     return editBytes;
   }
 
-  public long lastCounter() {
+  long lastCounter() {
     return lastCounter;
   }
 }

@@ -1,4 +1,4 @@
-package io.refloat.server.recovery;
+package io.refloat.server.inheritance;
 
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
@@ -11,46 +11,37 @@ import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Reads exactly the entries asked for, or fails. Trouble is never taken for the end of the log. */
-public final class LogStretch {
+final class LogStretch {
   private static final int TRIES = 4;
   private static final Backoff BETWEEN_TRIES =
       new Backoff(Duration.ofMillis(20), Duration.ofMillis(200));
   private static final Duration READ_WAIT = Duration.ofSeconds(1);
 
   private final StoragePath log;
-  private final long end;
-  private final Supplier<LogReader> readers;
+  private final Span span;
+  private final SharedStorage storage;
   private final Environment environment;
   private long next;
 
-  LogStretch(SplitTask task, SharedStorage storage, Environment environment) {
-    this.log = task.log();
-    this.next = task.firstEntry();
-    this.end = task.endEntry();
-    this.readers = () -> storage.readLog(task.log(), task.firstEntry());
-    this.environment = environment;
-  }
-
-  public LogStretch(StoragePath log, Span span, SharedStorage storage, Environment environment) {
+  LogStretch(StoragePath log, Span span, SharedStorage storage, Environment environment) {
     this.log = log;
     this.next = span.first();
-    this.end = span.end();
-    this.readers = () -> storage.readSpan(log, span);
+    this.span = span;
+    this.storage = storage;
     this.environment = environment;
   }
 
   /** Gives each entry to {@code consumer} once, in order. */
-  public void forEach(Consumer<byte[]> consumer) throws InterruptedException {
-    if (next == end) {
+  void forEach(Consumer<byte[]> consumer) throws InterruptedException {
+    if (next == span.end()) {
       return;
     }
-    try (LogReader reader = readers.get()) {
-      while (next < end) {
+    try (LogReader reader = storage.readSpan(log, span)) {
+      while (next < span.end()) {
         List<byte[]> entries = nextEntries(reader);
-        int wanted = (int) Math.min(entries.size(), end - next);
+        int wanted = (int) Math.min(entries.size(), span.end() - next);
         entries.subList(0, wanted).forEach(consumer);
         next += wanted;
       }
@@ -77,6 +68,6 @@ public final class LogStretch {
 
   private StorageException failure(Reason reason, String how) {
     return new StorageException(
-        reason, "%s %s at entry %d, before %d".formatted(log, how, next, end));
+        reason, "%s %s at entry %d, before %d".formatted(log, how, next, span.end()));
   }
 }
