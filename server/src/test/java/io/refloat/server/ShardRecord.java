@@ -63,7 +63,7 @@ final class ShardRecord {
       files.addAll(change.getAddedList());
       abandoned.addAll(change.getAbandonedList());
       flushedThrough = Math.max(flushedThrough, change.getFlushedThrough());
-      if (change.getPiecesFlushed()) {
+      if (change.getInheritanceFlushed()) {
         bequests.clear();
       }
     }

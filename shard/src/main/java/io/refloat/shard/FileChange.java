@@ -9,12 +9,12 @@ import java.util.List;
  *
  * @param removed no read uses these any more
  * @param flushedThrough the files now hold every edit of this epoch up to this counter
- * @param piecesFlushed and every inheritance with which the shard was opened
+ * @param inheritanceFlushed and every inheritance with which the shard was opened
  * @param abandoned begun in this epoch, and never to be added
  */
 public record FileChange(
     List<FileRef> added,
     List<FileRef> removed,
     long flushedThrough,
-    boolean piecesFlushed,
+    boolean inheritanceFlushed,
     List<StoragePath> abandoned) {}

@@ -73,7 +73,7 @@ final class Replay {
         : ByteBuffer.allocate(edits.remaining()).put(edits.duplicate()).flip();
   }
 
-  void take(Strand strand, EditScanner edit) {
+  private void take(Strand strand, EditScanner edit) {
     if (strand.admit(edit)) {
       receipts.add(building.add(edit));
     }
@@ -81,7 +81,7 @@ final class Replay {
   }
 
   /** Spills if memory is short, and throws if the opening has been cancelled. */
-  void endBuffer() {
+  private void endBuffer() {
     FileMaker.check(cancelled);
     if (receipts.size() >= RECEIPTS_AT_ONCE) {
       noteReceipts();

@@ -190,7 +190,7 @@ public final class Shard {
         writes.retryMemoryBytes(),
         writes.lastCounter(),
         flushed.through(),
-        flushed.pieces(),
+        flushed.inheritance(),
         sources.allFiles().size());
   }
 }

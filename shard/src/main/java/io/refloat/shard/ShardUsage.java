@@ -8,12 +8,12 @@ package io.refloat.shard;
  * @param retryMemoryBytes heap that it would not
  * @param lastCounter of the newest edit, durable or not; 0 if this epoch has none
  * @param flushedThrough as in the last {@link FileChange}
- * @param piecesFlushed no inherited edit is waiting for a flush
+ * @param inheritanceFlushed no inherited edit is waiting for a flush
  */
 public record ShardUsage(
     long memoryTableBytes,
     long retryMemoryBytes,
     long lastCounter,
     long flushedThrough,
-    boolean piecesFlushed,
+    boolean inheritanceFlushed,
     int files) {}

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Upkeep {
   /** What the reported files hold. */
-  record Flushed(long through, boolean pieces) {}
+  record Flushed(long through, boolean inheritance) {}
 
   private final ShardHost host;
   private final Contents contents;
@@ -29,12 +29,12 @@ final class Upkeep {
 
   private volatile Flushed flushed;
 
-  Upkeep(ShardHost host, Contents contents, WritePath writes, FileMaker files, boolean hasPieces) {
+  Upkeep(ShardHost host, Contents contents, WritePath writes, FileMaker files, boolean inherits) {
     this.host = host;
     this.contents = contents;
     this.writes = writes;
     this.files = files;
-    this.flushed = new Flushed(0, !hasPieces);
+    this.flushed = new Flushed(0, !inherits);
   }
 
   void flush(BooleanSupplier cancelled) throws InterruptedException {
@@ -42,7 +42,7 @@ final class Upkeep {
     try {
       if (flushed.through() < writes.lastCounter() || !contents.current().inherited().isEmpty()) {
         flush(writes.takeForFlush().awaitDurable(), cancelled);
-      } else if (!flushed.pieces()) {
+      } else if (!flushed.inheritance()) {
         flushed = new Flushed(flushed.through(), true);
         report(List.of(), List.of());
       }
@@ -107,7 +107,7 @@ final class Upkeep {
               added.stream().map(SortedFile::ref).toList(),
               removed.stream().map(SortedFile::ref).toList(),
               flushed.through(),
-              flushed.pieces(),
+              flushed.inheritance(),
               files.takeAbandoned()));
     } finally {
       reporting.unlock();

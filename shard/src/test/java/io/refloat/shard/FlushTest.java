@@ -114,8 +114,7 @@ class FlushTest {
 
     assertThat(shard.changes()).hasSize(2).allMatch(change -> change.abandoned().isEmpty());
     assertThat(shard.shard().usage().memoryTableBytes()).isZero();
-    assertThat(cluster.open(shard.crash().withDead()).read("r"))
-        .containsExactly("f:a=1", "f:b=2");
+    assertThat(cluster.open(shard.crash().withDead()).read("r")).containsExactly("f:a=1", "f:b=2");
   }
 
   @Test

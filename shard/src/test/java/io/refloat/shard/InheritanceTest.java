@@ -200,7 +200,7 @@ class InheritanceTest {
     resume.countDown();
     flush.result();
     assertThat(read.result()).containsExactly("f:a=sealed");
-    assertThat(heir.changes().getLast().piecesFlushed()).isTrue();
+    assertThat(heir.changes().getLast().inheritanceFlushed()).isTrue();
   }
 
   @Test

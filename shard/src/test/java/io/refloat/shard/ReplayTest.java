@@ -79,11 +79,11 @@ class ReplayTest {
     heir.write("r", put("g:c", "new"));
 
     heir.compact();
-    assertThat(heir.changes().getLast().piecesFlushed()).isFalse();
+    assertThat(heir.changes().getLast().inheritanceFlushed()).isFalse();
     assertThat(heir.changes().getLast().flushedThrough()).isZero();
     heir.flush();
 
-    assertThat(heir.changes().getLast().piecesFlushed()).isTrue();
+    assertThat(heir.changes().getLast().inheritanceFlushed()).isTrue();
     assertThat(cluster.open(heir.crash()).read("r"))
         .containsExactly("g:a=filed", "g:b=replayed", "g:c=new");
   }

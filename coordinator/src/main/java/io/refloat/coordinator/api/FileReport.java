@@ -33,7 +33,7 @@ record FileReport(Epoch epoch, long number, Change.FilesChanged change, List<Str
             message.getAddedList().stream().map(Wire::file).toList(),
             message.getRemovedList().stream().map(Wire::file).toList(),
             message.getFlushedThrough(),
-            message.getPiecesFlushed());
+            message.getInheritanceFlushed());
     var report =
         new FileReport(
             new Epoch(message.getEpoch()),
@@ -86,7 +86,7 @@ record FileReport(Epoch epoch, long number, Change.FilesChanged change, List<Str
         change.added().stream().map(widen).toList(),
         change.removed().stream().map(widen).toList(),
         change.flushedThrough(),
-        change.piecesFlushed());
+        change.inheritanceFlushed());
   }
 
   private Optional<Shard> shardOf(Incarnation server, ClusterState state) {

@@ -113,7 +113,7 @@ final class ChangeCodec implements Codec<Change> {
               .list(files.added(), ChangeCodec::write)
               .list(files.removed(), ChangeCodec::write)
               .number(files.flushedThrough())
-              .flag(files.piecesFlushed());
+              .flag(files.inheritanceFlushed());
     }
   }
 

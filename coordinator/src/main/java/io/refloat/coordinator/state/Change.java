@@ -78,7 +78,7 @@ public sealed interface Change {
       List<SortedFile> added,
       List<SortedFile> removed,
       long flushedThrough,
-      boolean piecesFlushed)
+      boolean inheritanceFlushed)
       implements OfShards {}
 
   /** Files that no record names, and that nobody can report any more. */

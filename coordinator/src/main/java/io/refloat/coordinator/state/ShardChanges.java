@@ -81,7 +81,7 @@ record ShardChanges(ClusterState state) {
       files.add(file.withRange(file.range().clippedTo(shard.range()).orElseThrow()));
     }
     Contents kept = shard.contents();
-    if (changed.piecesFlushed()) {
+    if (changed.inheritanceFlushed()) {
       kept.unflushedPaths().forEach(state.files()::release);
       state.forgetUnneededLogsOf(kept);
       kept = Contents.EMPTY;

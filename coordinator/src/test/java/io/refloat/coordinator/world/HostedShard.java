@@ -129,7 +129,7 @@ final class HostedShard {
             .setEpoch(opening.getEpoch())
             .setNumber(++changes)
             .setFlushedThrough(counter)
-            .setPiecesFlushed(true);
+            .setInheritanceFlushed(true);
     var edits = new ArrayList<>(unflushed);
     unflushed.clear();
     if (files.size() >= COMPACT_AT_FILES) {

@@ -45,7 +45,7 @@ final class EmptyShard {
             .setEpoch(epoch)
             .setNumber(reports)
             .setFlushedThrough(reports)
-            .setPiecesFlushed(true);
+            .setInheritanceFlushed(true);
     var file =
         SortedFile.newBuilder()
             .setPath(StorageLayout.sortedFile(epoch, reports))

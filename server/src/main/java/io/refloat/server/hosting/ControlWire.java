@@ -68,7 +68,7 @@ public final class ControlWire {
         .addAllAdded(change.added().stream().map(ControlWire::encodeFile).toList())
         .addAllRemoved(change.removed().stream().map(ControlWire::encodeFile).toList())
         .setFlushedThrough(change.flushedThrough())
-        .setPiecesFlushed(change.piecesFlushed())
+        .setInheritanceFlushed(change.inheritanceFlushed())
         .addAllAbandoned(change.abandoned().stream().map(StoragePath::name).toList())
         .build();
   }

@@ -21,8 +21,8 @@ public final class Ledger {
   private final boolean hasBequests;
   private final List<Wait> waits = new ArrayList<>();
   private long gatheredNanos;
-  private long pieceBytes;
-  private long pieceEdits;
+  private long replayBytes;
+  private long replayEdits;
   private long inheritedRunBytes;
   private Watermark written;
   private Watermark recorded;
@@ -58,7 +58,7 @@ public final class Ledger {
   }
 
   public synchronized long unrecordedEdits() {
-    return backlog.lastCounter() - recorded.counter() + (recorded.pieces() ? 0 : pieceEdits);
+    return backlog.lastCounter() - recorded.counter() + (recorded.inheritance() ? 0 : replayEdits);
   }
 
   /** Whether this epoch's edits up to {@code counter} are in recorded files. */
@@ -68,7 +68,7 @@ public final class Ledger {
 
   /** Whether anything that a flush would write has been here since before {@code nanos}. */
   public synchronized boolean hasUnwrittenFromBefore(long nanos) {
-    if (!written.pieces()) {
+    if (!written.inheritance()) {
       return openedNanos - nanos < 0;
     }
     Backlog.Tail tail = unwritten();
@@ -77,7 +77,7 @@ public final class Ledger {
 
   /** Whether its bequests were gathered before {@code nanos}, and still keep a dead log. */
   public synchronized boolean hasUnwrittenBequestsFromBefore(long nanos) {
-    return hasBequests && !written.pieces() && gatheredNanos - nanos < 0;
+    return hasBequests && !written.inheritance() && gatheredNanos - nanos < 0;
   }
 
   /** Whether a command is waiting for a flush that has not been made. */
@@ -89,16 +89,16 @@ public final class Ledger {
   synchronized void inherited(long bytes, long edits, long runBytes) {
     gatheredNanos = environment.nanos();
     inheritedRunBytes = runBytes;
-    pieceBytes = bytes;
-    pieceEdits = edits;
+    replayBytes = bytes;
+    replayEdits = edits;
   }
 
-  synchronized long pieceBytes() {
-    return pieceBytes;
+  synchronized long replayBytes() {
+    return replayBytes;
   }
 
-  synchronized long pieceEdits() {
-    return pieceEdits;
+  synchronized long replayEdits() {
+    return replayEdits;
   }
 
   /** Must be called before the edit is added to the log, whose end was then {@code logEnd}. */
@@ -122,10 +122,12 @@ public final class Ledger {
     releaseWaits();
   }
 
-  /** Completes once every edit so far is recorded, and with them the pieces if those are wanted. */
-  CompletableFuture<Void> whenRecorded(boolean withPieces) {
+  /**
+   * Completes once every edit so far is recorded, and with them the inheritance if that is wanted.
+   */
+  CompletableFuture<Void> whenRecorded(boolean withInheritance) {
     var wait =
-        new Wait(new Watermark(backlog.lastCounter(), withPieces), new CompletableFuture<>());
+        new Wait(new Watermark(backlog.lastCounter(), withInheritance), new CompletableFuture<>());
     synchronized (this) {
       waits.add(wait);
     }
@@ -144,11 +146,12 @@ public final class Ledger {
 
   private long bytesAfter(Watermark mark) {
     Backlog.Tail tail = backlog.after(mark.counter());
-    return (tail == null ? 0 : tail.bytes()) + (mark.pieces() ? 0 : pieceBytes + inheritedRunBytes);
+    return (tail == null ? 0 : tail.bytes())
+        + (mark.inheritance() ? 0 : replayBytes + inheritedRunBytes);
   }
 
   private static Watermark watermarkOf(FileChange change) {
-    return new Watermark(change.flushedThrough(), change.piecesFlushed());
+    return new Watermark(change.flushedThrough(), change.inheritanceFlushed());
   }
 
   private record Wait(Watermark goal, CompletableFuture<Void> reached) {}

@@ -68,7 +68,7 @@ public final class Opener {
       return;
     }
     shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
-    Semaphore turns = shard.ledger().pieceBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
+    Semaphore turns = shard.ledger().replayBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
     turns.acquire();
     gathered.letGo(bequests);
     Lifetime.Work load =
@@ -79,7 +79,7 @@ public final class Opener {
             turns.release();
           }
         };
-    if (shard.ledger().pieceBytes() > BRIEF_REPLAY_BYTES) {
+    if (shard.ledger().replayBytes() > BRIEF_REPLAY_BYTES) {
       lifetime.startDedicated("open-shard", load);
     } else {
       load.run();
@@ -88,13 +88,13 @@ public final class Opener {
 
   private void loadWhenThereIsRoom(HostedShard shard, List<Inheritance> inheritances)
       throws InterruptedException {
-    long pieceBytes = shard.ledger().pieceBytes();
-    if (pieceBytes == 0) {
+    long replayBytes = shard.ledger().replayBytes();
+    if (replayBytes == 0) {
       load(shard, inheritances, 0);
       return;
     }
     while (!shard.isLeaving()) {
-      long promise = memory.promiseForReplay(pieceBytes);
+      long promise = memory.promiseForReplay(replayBytes);
       if (promise > 0) {
         load(shard, inheritances, promise);
         Shard loaded = shard.loaded();
@@ -123,7 +123,7 @@ public final class Opener {
       fail(shard, e);
       return;
     }
-    counters.editsReplayed().add(shard.ledger().pieceEdits());
+    counters.editsReplayed().add(shard.ledger().replayEdits());
     inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));
     long wait = given.serveFromNanos() - environment.nanos();
     if (wait > 0) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SplitStretch {
   // Guarded by this.
-  private final Map<Long, PieceBuffer> groups;
+  private final Map<Long, EditBuffer> groups;
   private final Set<Long> handedOver = new HashSet<>();
   private long bytes;
 
@@ -28,10 +28,10 @@ final class SplitStretch {
   static final class Builder {
     private static final int RECENT_BITS = 12;
 
-    private final Map<Long, PieceBuffer> groups = new HashMap<>();
+    private final Map<Long, EditBuffer> groups = new HashMap<>();
 
     /** By a hash of the epoch. Looking in the map would box a number for each edit. */
-    private final @Nullable PieceBuffer[] recent = new PieceBuffer[1 << RECENT_BITS];
+    private final @Nullable EditBuffer[] recent = new EditBuffer[1 << RECENT_BITS];
 
     /** Adds the next entry, checking each edit's checksum. */
     void add(byte[] entry) {
@@ -40,11 +40,11 @@ final class SplitStretch {
       }
     }
 
-    private PieceBuffer groupOf(long epoch) {
+    private EditBuffer groupOf(long epoch) {
       int slot = (int) ((epoch * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - RECENT_BITS));
-      PieceBuffer group = recent[slot];
+      EditBuffer group = recent[slot];
       if (group == null || group.epoch() != epoch) {
-        group = groups.computeIfAbsent(epoch, PieceBuffer::new);
+        group = groups.computeIfAbsent(epoch, EditBuffer::new);
         recent[slot] = group;
       }
       return group;
@@ -55,9 +55,9 @@ final class SplitStretch {
     }
   }
 
-  private SplitStretch(Map<Long, PieceBuffer> groups) {
+  private SplitStretch(Map<Long, EditBuffer> groups) {
     this.groups = groups;
-    bytes = groups.values().stream().mapToLong(PieceBuffer::bytes).sum();
+    bytes = groups.values().stream().mapToLong(EditBuffer::bytes).sum();
   }
 
   /** The memory that is still held. */
@@ -74,20 +74,20 @@ final class SplitStretch {
     if (!stillHas(wanted)) {
       return Optional.empty();
     }
-    var found = new ArrayList<PieceBuffer>();
+    var found = new ArrayList<EditBuffer>();
     wanted
         .flushedThrough()
         .forEach(
             (epoch, flushed) -> {
-              PieceBuffer group = groups.get(epoch);
+              EditBuffer group = groups.get(epoch);
               if (group != null && group.lastCounter() > flushed) {
                 found.add(group);
               }
             });
-    found.sort(Comparator.comparingLong(PieceBuffer::editBytes));
+    found.sort(Comparator.comparingLong(EditBuffer::editBytes));
     var taken = new ArrayList<EditGroup>();
     long allowance = wanted.allowanceBytes();
-    for (PieceBuffer group : found) {
+    for (EditBuffer group : found) {
       allowance -= group.editBytes();
       long flushed = requireNonNull(wanted.flushedThrough().get(group.epoch()));
       long edits = Math.min(group.edits(), group.lastCounter() - flushed);
@@ -100,7 +100,7 @@ final class SplitStretch {
   }
 
   /** Hands over the last {@code edits} of a group. */
-  private EditGroup handOver(PieceBuffer group, long edits) {
+  private EditGroup handOver(EditBuffer group, long edits) {
     groups.remove(group.epoch());
     handedOver.add(group.epoch());
     bytes -= group.bytes();

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The edits of one epoch that a splitter has found in a stretch of log. */
-final class PieceBuffer {
+final class EditBuffer {
   private static final int SMALLEST_CHUNK_BYTES = 512;
   private static final int LARGEST_CHUNK_BYTES = 256 << 10;
 
@@ -22,7 +22,7 @@ final class PieceBuffer {
   private long editBytes;
   private long lastCounter;
 
-  PieceBuffer(long epoch) {
+  EditBuffer(long epoch) {
     this.epoch = epoch;
   }
 
