@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** A coordinator that knows one table, "t", and servers that answer as a test tells them to. */
 final class ScriptedCluster {
@@ -54,8 +56,13 @@ final class ScriptedCluster {
   }
 
   RefloatClient connect(ClientOptions options) {
+    return connect(options, UnaryOperator.identity());
+  }
+
+  RefloatClient connect(ClientOptions options, UnaryOperator<Network> through) {
     SimulatedNode node = simulation.node("client");
-    return RefloatClient.connect(List.of(COORDINATOR), options, node.network(), node);
+    return RefloatClient.connect(
+        List.of(COORDINATOR), options, through.apply(node.network()), node);
   }
 
   Table table() {

@@ -199,11 +199,19 @@ public final class Router implements AutoCloseable {
     }
   }
 
+  /**
+   * A call to a server that is down fails before it returns. Hearing of that here would send the
+   * lane's next batch from deeper in the same stack, and so on through the whole backlog.
+   */
   private void send(Link link, Link.Call call, Kind.Batch batch) {
-    call.lane()
-        .kind
-        .send(network, batch)
-        .whenComplete((answers, failure) -> heardFrom(link, call, answers, failure));
+    CompletableFuture<List<Kind.Answer>> reply = call.lane().kind.send(network, batch);
+    Runnable listen =
+        () -> reply.whenComplete((answers, failure) -> heardFrom(link, call, answers, failure));
+    if (reply.isDone()) {
+      environment.after(Duration.ZERO, listen);
+    } else {
+      listen.run();
+    }
   }
 
   /** Going through the requests before the turn also brings them into this core's cache for it. */
