@@ -30,7 +30,7 @@ public final class DataService {
   /** So few are read one after another, unless they must wait anyway. */
   private static final int FEW_ROWS = 4;
 
-  private static final int PREFETCHES_PER_TURN = 8;
+  private static final int PREFETCHES_PER_TURN = 16;
 
   private final Supplier<@Nullable Desk> current;
   private final Environment environment;
@@ -108,13 +108,25 @@ public final class DataService {
     Function<Refusal, ReadReply> refuse = refusal -> Reads.refuse(request, refusal);
     Function<Desk, ReadReply> serve =
         desk -> {
-          if (request.getGetsCount() > FEW_ROWS || getTurns.availablePermits() == 0) {
-            readPrefetcher.fetch(desk.reads().fetchesFor(request));
-          }
+          int ready = prefetch(desk, request);
           return inTurn(
-              getTurns, () -> desk.reads().read(request, TimeLimit.fromNow(environment)), refuse);
+              getTurns,
+              () -> desk.reads().read(request, ready, TimeLimit.fromNow(environment)),
+              refuse);
         };
     return answer(request, reading, serve, refuse).thenApply(tally::count);
+  }
+
+  /**
+   * Returns how many of the gets to serve. Those left over would be read one at a time, and go
+   * faster by being asked again.
+   */
+  private int prefetch(Desk desk, ReadRequest request) {
+    int gets = request.getGetsCount();
+    if (gets <= FEW_ROWS && getTurns.availablePermits() > 0) {
+      return gets;
+    }
+    return Math.max(gets - readPrefetcher.fetch(desk.reads().fetchesFor(request)), 1);
   }
 
   private CompletableFuture<ScanReply> scan(ScanRequest request) {

@@ -20,8 +20,11 @@ final class Prefetcher {
     this.room = new Semaphore(atOnce, true);
   }
 
-  /** Runs as many of {@code fetches} as can begin in time, and waits for them. */
-  void fetch(List<Runnable> fetches) {
+  /**
+   * Runs as many of {@code fetches} as can begin in time, and waits for them. Returns how many
+   * could not.
+   */
+  int fetch(List<Runnable> fetches) {
     var limit = TimeLimit.fromNow(environment);
     var begun = new ArrayList<CompletableFuture<Void>>();
     for (Runnable fetch : fetches) {
@@ -33,6 +36,7 @@ final class Prefetcher {
       begun.add(begin(fetch));
     }
     begun.forEach(CompletableFuture::join);
+    return fetches.size() - begun.size();
   }
 
   /** Never waits for room, and so takes no longer than the slowest fetch would have alone. */

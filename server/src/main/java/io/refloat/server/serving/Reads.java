@@ -72,12 +72,14 @@ public final class Reads {
     }
   }
 
-  Unconfirmed<ReadReply> read(ReadRequest request, TimeLimit limit) {
+  /** Serves at most the first {@code most} gets. */
+  Unconfirmed<ReadReply> read(ReadRequest request, int most, TimeLimit limit) {
     var reply = ReadReply.newBuilder();
     long bytes = 0;
     boolean needsLease = false;
     for (int i = 0; i < request.getGetsCount(); i++) {
-      Got got = bytes >= REPLY_BYTES ? FULL : limit.allows(i) ? get(request.getGets(i)) : LATE;
+      boolean inTime = i < most && limit.allows(i);
+      Got got = bytes >= REPLY_BYTES ? FULL : inTime ? get(request.getGets(i)) : LATE;
       bytes += got.getRow().getSerializedSize();
       needsLease |= isFinal(got.getRefusal());
       reply.addResults(got);
