@@ -87,6 +87,33 @@ class ReadBacklogTest {
   }
 
   @Test
+  void getsThatCouldNotBeFetchedInTimeAreNotThenReadOneByOne() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          var batch = ReadRequest.newBuilder();
+          for (int i = 1_000; i < 1_800; i++) {
+            server.put(shard, "r" + i, "v");
+            server.put(shard, "r" + i + "-filler", "v".repeat(9_000));
+            batch.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r" + i));
+          }
+          bed.move(shard, server, server);
+          // With the indexes cached, a row is one read, and two waves of them begin in time.
+          for (int i = 1_000; i < 1_800; i += 50) {
+            server.readLater(shard, "r" + i).join();
+          }
+          var slowly = new Fate.Succeed(ofMillis(600), ofMillis(600));
+          server.storage().inject(Faults.on(Call.READ_FILE, "", slowly));
+          Duration sent = bed.simulation.elapsed();
+
+          ReadReply reply = server.send(DataGrpc.getReadMethod(), batch.build()).join();
+
+          assertThat(reply.getResultsList()).anyMatch(Got::hasRow).anyMatch(Got::hasRefusal);
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(2_300));
+        });
+  }
+
+  @Test
   void aBatchOfIncrementsWaitsForSlowStorageSideBySide() {
     Testbed.runWithShard(
         1,
