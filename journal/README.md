@@ -50,6 +50,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 ## Recovery as a whole
 
+- [Three designs of recovery, compared](recovery-designs-compared.md)
 - [The baseline](recovery-baseline.md)
 - [Straight to the heirs (design B)](recovery-heirs.md)
 - [A wholly unsplit log](recovery-unsplit.md)

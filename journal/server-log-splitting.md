@@ -1,5 +1,7 @@
 # Splitting a log by shard (design A)
 
+This design [lost, and has been removed](recovery-designs-compared.md).
+
 A task reads a stretch of a fenced log and writes one file, in which each epoch's unflushed edits lie together. The
 splitter checks each edit's checksum and that counters have no gap, and copies it without decoding it.
 
