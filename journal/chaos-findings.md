@@ -164,3 +164,35 @@ finding 10 had left that rule in place, and the closing check after it had not l
 
 **Fix.** A process that has not restarted checks its disk against [what it has promised](catalog-ratis.md#a-leader-that-stopped-on-a-full-disk)
 (`CatalogGroupTest`, for a leader and for a follower).
+
+## 12. A backlog overflowed a client's stack, and its channel to one server never worked again
+
+**Seen** at `b8e10b5`, seed 96863799: one server's shards gave the drill's client no answer for seven minutes, through a restart
+of every node. The coordinator had them open, no node logged anything, and a new client read them.
+
+**Cause.** A heap dump showed gRPC's lock for that channel held by a thread that was idle, and calls that had never ended. Only an overflow
+of the stack can leave it so. A call to a server that is down fails before it returns, and the router then sent the lane's next
+batch from deeper in the same stack. Scans go one to a call, so a backlog of them was enough. The overflow itself was not logged;
+a test showed the stack passing 1,000 frames. The simulated network never fails a call at once, so no seed could have found this.
+
+**Fix.** Such a failure is heard of on another thread (`RefusedConnectionTest`).
+
+## 13. Cold gets are served no faster than they come
+
+**This one is not cured.**
+
+**Seen** in three runs, at load averages of 160 to 225 on 32 cores. After some 30 to 40 s of faults there is a backlog.
+Writes and scans catch up, but gets are answered at 160 to 450 a second while 250 arrive, and a server says all along that its batches
+are taking too long. At `916d632`, seed 93138295, a shard took 65 s. At `fa70730`, seed 763931925, one took 69 s; and with seed 235428019, whose logs we
+did not study, 57 requests waited over 60 s. Nothing was lost, and no answer was wrong.
+
+**Two guesses that were true, and not enough.** A batch fetched its rows side by side for a second, and then read the rest one by one. And a full
+cache turned away blocks that were not yet popular, keeping 19 of 256 that had been fetched ahead (`BlockCacheTest`). `fa70730` mends both, and failed as before.
+
+**What thread dumps then showed.** Nine were taken of servers that were refusing reads, in the runs beside the one that had failed. The busiest servers used
+about 0.4 of a core, so they were waiting and not computing. In five dumps all 4 turns for gets were held, and nearly every holder was waiting for storage at its first
+seek. Behind them stood 7 to 41 calls, with only 8 to 29 reads in flight.
+
+**The best lead**, which is reasoned and not tested. With a heap of 256 MB the cache keeps about 580 arrivals of 16 KB. Two batches of 256 gets, with the scans and
+the writes' rows, fetch more than that, and a batch may then wait a second for its turn. So its blocks are gone again, and it reads them one by one. Working in
+slices within the turn (fetch 32 rows, read those, go on) would not depend on the cache. Batches of up to four gets are not fetched ahead at all, and may be some of the holders.

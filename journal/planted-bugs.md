@@ -1,7 +1,8 @@
 # Can the checks fail? Planted bugs
 
 A check that has never failed proves little. So we put 23 bugs into the system, one at a time, and ran the
-whole-system drills against each. All are caught now. Seven were not at first, and the work on those found a real bug.
+whole-system drills against each. All were caught in the end. Seven were not at first, and the work on those found a real bug.
+Five have been added since, and two went with design A; [the latest run](#again-after-recovery-was-made-fast) is at the end.
 
     ./dev plant                  lists the bugs
     ./dev plant no-fence         patches a scratch copy, runs that bug's check, and succeeds if the check fails
@@ -103,3 +104,27 @@ So use few, long processes. By extrapolation, this takes 16 cores about 7 minute
 `9abcc8e` raised nineteen patches' checks from 20 seeds to 300, stopping at the first failure; six of those bugs first fail
 at seed 20 or later. It also moved the check of `ack-before-sync` from `drill storage` to `drill chaos`. We have no record
 of whether the storage drill catches that bug. An independent review found that no bug was removed or made cruder.
+
+## Again, after recovery was made fast
+
+An independent review ran the 22 bugs that the simulation checks, at `b8e10b5`, each with its own check. It caught 21.
+
+| first seed that failed | bugs |
+|---|---|
+| 1 | `children-lose-bequests`, `no-fence`, `no-read-lease`, `shared-file-collected`, `takeover-without-fence` |
+| 2 | `ack-before-append`, `replies-before-durable`, `retries-forgotten-in-files`, `retries-forgotten-in-replay`, `retry-renumbered` |
+| 3 | `tail-noted-after-seal` |
+| 4 | `timestamp-forgotten` |
+| 5 | `silence-is-a-close` |
+| 6 | `trim-before-record` |
+| 8 | `heir-does-not-wait`, `lease-from-the-answer` |
+| 14 | `merge-loses-bequests` |
+| 18 | `manifest-before-record` |
+| 23 | `effects-before-durable` |
+| 71 | `split-does-not-wait` |
+| 222 | `manifest-of-the-dead` |
+
+- `lock-not-restored` has **no verdict**. It was stopped twice, after 12 and 15 minutes on a very busy machine. The bug had bitten: 125,000 threads
+  were waiting on commands. But the simulation had slowed so much that the watchdog's bound on records was not reached.
+- `manifest-of-the-dead` has become a rare catch. At `8696e14`, with design A still drawn, the first seed showed it.
+- The four bugs in the file service were not run again. Their patches still apply.

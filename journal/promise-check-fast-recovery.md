@@ -2,7 +2,7 @@
 
 Heirs, splitters, runs and manifests came to some 10,000 lines that had had little chaos and no review. A reviewer who wrote none
 of the product read them, and the changes that followed, and repeated [the first check](promise-check.md). Reading found no bug.
-Chaos found one, which was older than any of this.
+Chaos found three, all about time. Two are fixed. **The third is not, so [the closing check](#the-closing-check) failed.** No run showed a lost write or a wrong answer.
 
 ## Making the drills show that they reach the new paths
 
@@ -50,6 +50,38 @@ explained: a run that passes deletes its logs. Builds and tests shared the machi
 the minute of chaos (seed 1980736456): after a loss of the whole cluster a shard was away for 70 s. The logs show starvation. The coordinators
 needed 12 s to start, and the catalog 43 s to have a leader again, where both usually take a few seconds.
 
+## The closing check
+
+As before: five runs of `--minutes 24` side by side, three odd seeds and two even; 10,000 fresh seeds of the simulation beside them; and a run on
+[separate machines](promise-separate-machines.md#a-fourth-timetable-with-second-deaths). Each fix began it again, and no seed was run twice.
+
+| commit | mean load average | chaos | simulation, from seed B | separate machines |
+|---|---|---|---|---|
+| `b8e10b5` | 190 | **1 failed**, 4 stopped after 16 minutes | 264795935: 2,000 passed, the rest stopped | passed |
+| `916d632` | 208 | **1 failed**, 4 stopped after 16 minutes | 1068167809: 6,000 passed, the rest stopped | passed |
+| **`fa70730`** | 164 | **2 of 5 failed** | 48446860: 10,000 passed | passed |
+
+| commit | seed | faults | operations completed, rolled back | acknowledged writes | longest wait | result |
+|---|---|---|---|---|---|---|
+| `b8e10b5` | 96863799 | 113 | 469, 183 | 230,617 | over 70 s | **failed** at 411 s: finding 12, a channel that never worked again |
+| | 384121626, 250345141, 1585891841, 372310422 | 925 | | | 42.7 s | stopped |
+| `916d632` | 93138295 | 220 | 719, 274 | 500,957 | 65.2 s | **failed** at 846 s: finding 13, cold gets |
+| | 1705263872, 377420877, 346796733, 237103286 | 991 | | | 47.3 s | stopped |
+| **`fa70730`** | 763931925 | 152 | 951, 354 | 398,720 | 69.1 s | **failed** at 658 s: finding 13 |
+| | 235428019 | 411 | 2,422, 868 | 889,035 | 54.5 s | **failed**: 57 requests waited over 60 s, and those printed were gets |
+| | 1402765596 | 420 | 2,219, 880 | 878,209 | 30.1 s | passed |
+| | 1566473462 | 412 | 2,714, 1,049 | 877,159 | 44.5 s | passed |
+| | 778610779 | 443 | 2,714, 986 | 886,943 | 32.5 s | passed |
+
+The findings are in [chaos-findings.md](chaos-findings.md). A stopped run has no verdict, and its history was not checked.
+
+At `fa70730` chaos saw 696 recoveries, 167 of them of a wholly unsplit log. Heirs opened 4,866 runs and fetched 1,775 stretches from splitters. There were 88 deaths
+in a round and 68 in a load. The simulation had 241,927 faults and 47 million acknowledged writes: 34,421 recoveries from runs, 24,093 unsplit and
+18,606 through splitters, with 4,767 deaths in a round and 5,611 in a load.
+
+The machine was busier than at the last check that passed (127), and chaos now kills more servers. So we cannot say whether finding 13 is new, or was there
+before and is only met more often. The first two tries also had planted bugs running beside them, and the first had the project's tests.
+
 ## Fault tests that were changed
 
 | change | verdict |
@@ -65,4 +97,6 @@ needed 12 s to start, and the catalog 43 s to have a leader again, where both us
 | `41fc44f` and `e0d2c5f`, fewer reads of a file | As strict: each count is still exact |
 | `5ef8d00`, a flush that cannot read its file back | As strict: a flush no longer makes that call. The same fault, and a refused read, must now lose nothing |
 | the removal of design A | Each fault test that went with it has a twin for heirs. One had been loosened, from exactly 16 reads at once to more than one, and is exact again |
+| the sweep's test, ported from design A | As strict: a stray file of a round stands in for a stray output of a split |
+| `e7e326d`, an assertion dropped from `LayoutTest` | No fault test. It follows a change of setting that was meant |
 | `db2a3b7`, faster JVMs for the two servers that `twentieth` fills | No check changed, and both are lost in the fault |

@@ -1,6 +1,7 @@
 # The independent check of the promises
 
-**The last commit checked is `42d088a`, and [it passed](#the-closing-check)**, after three others had failed. The earlier checks come first.
+**The last commit checked is `fa70730`, and [it failed](promise-check-fast-recovery.md#the-closing-check)** on the promise of 60 s. This page has the checks before recovery
+was made fast. Their last commit was `42d088a`, and [it passed](#the-closing-check), after three others had failed.
 
 The first was made by a reviewer who wrote none of the product. **It failed.** All six runs broke a promise
 about time, from two bugs. None showed a lost write, a doubled one or a wrong answer. The aim was two hours of faults; a run

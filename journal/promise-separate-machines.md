@@ -56,3 +56,28 @@ drops unsynced writes, and after one of all machines they were started again wit
 
 These cost 20.3 core-hours. Again we did not work out which fault gave each longest outage. Chaos on one machine found four bugs
 in commits that passed here: a dozen faults in ten minutes, and no full disk, say less than its hundreds.
+
+## A fourth timetable, with second deaths
+
+For [the check after recovery was made fast](promise-check-fast-recovery.md#the-closing-check), with the same machines and load, `--for 630s`.
+Five servers split ahead as shipped, three with `--split-ahead-kb 64 --split-ahead-interval-ms 250`, and two not at all. The coordinators had
+`--short-tail-kb 256`. This drill does not count which ways of recovering were taken.
+
+| at | fault |
+|---|---|
+| 20 s | 0 goes silent and loses power, for 35 s; the servers of 3 and 2 are killed 4.5 and 6 s later |
+| 70 s | the clock of 1 ahead 27 h, and that of 3 back 40 h |
+| 80 s | 1 and 4 against 2 and 3, with 0 reaching all, for 75 s |
+| 170 s | 2 paused for 90 s; the servers of 4 killed 2.5 s later; from 205 s no other rack hears 1 for 25 s |
+| 275 s | 8% loss, reordering, doubling and delay on 0 for 30 s, in which the servers of 1 are killed |
+| 320 s | all lose power |
+| 375 s | 4 is destroyed, until an empty one starts at 480 s; the servers of 0 killed 3 s after it went |
+| 529 s | all lose power, 4 s after 3 did |
+
+| commit | seed | acknowledged writes | operations completed, rolled back | longest outage | violations |
+|---|---|---|---|---|---|
+| `b8e10b5` | 389796148 | 2,063,175 | 4,879, 1,427 | 19.6 s | none |
+| `916d632` | 1876530384 | 2,064,631 | 4,530, 1,493 | 21.7 s | none |
+| **`fa70730`** | 738435563 | 2,055,712 | 3,809, 1,282 | 31.5 s | none |
+
+The three cost 14.4 core-hours. Both earlier commits passed here, and failed chaos on one machine.
