@@ -31,9 +31,8 @@ only near the disk's limit; a Tidewell server writes 370 KB a second. B reads th
 and `--split-ahead-kb=0` is for those who would rather have the throughput.
 
 **A is removed**, in `c865652`; `d0c163b` is the last commit that has it. It was no better than B in any row, and four times slower with the whole log,
-since it writes that log again on three copies.
- Removing it took out 1,700 lines, a stage of
-recovery, a kind of file and a kind of reference in every shard. We removed it on the first, noisy comparison and made these runs afterwards.
+since it writes that log again on three copies. Removing it took out 1,700 lines, a stage of recovery,
+a kind of file and a kind of reference in every shard. We removed it on the first, noisy comparison and made these runs afterwards.
 
 ## Wrong guesses
 
