@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator implements AutoCloseable {
   private final CoordinatorSettings settings;
+  private final Environment environment;
   private final Runner<ClusterState, Change, Effect> runner;
   private final Network.Listener listener;
   private final Lookout lookout;
@@ -55,6 +56,7 @@ public final class Coordinator implements AutoCloseable {
       Network network,
       SharedStorage storage) {
     this.settings = settings;
+    this.environment = environment;
     // The port comes first. Holding it proves that an earlier process of this address is dead, and
     // a second one started by mistake fails here without having deposed the first.
     var started = new CompletableFuture<Runner<ClusterState, Change, Effect>>();
@@ -164,6 +166,7 @@ public final class Coordinator implements AutoCloseable {
         .setRack(settings.rack())
         .setActive(status.active())
         .setGeneration(status.generation())
+        .setWallMicros(environment.wallMicros())
         .setRecordsRead(status.recordsRead())
         .setRecordsWritten(status.recordsWritten())
         .build();

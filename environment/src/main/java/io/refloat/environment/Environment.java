@@ -27,6 +27,11 @@ public interface Environment {
   /** The wall clock, which may jump either way: for display and timestamps, never for safety. */
   long wallMicros();
 
+  /** The processor time that this process has used, or zero where that is unknown. For display. */
+  default Duration cpuTime() {
+    return Duration.ZERO;
+  }
+
   /** Randomness for the calling thread. Use it at once rather than keeping it. */
   RandomGenerator random();
 

@@ -33,6 +33,11 @@ final class SystemEnvironment implements Environment {
   }
 
   @Override
+  public Duration cpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  @Override
   public RandomGenerator random() {
     return ThreadLocalRandom.current();
   }

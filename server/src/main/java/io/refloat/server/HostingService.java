@@ -73,6 +73,8 @@ final class HostingService {
     var reply =
         InspectReply.newBuilder()
             .setName(process.settings().identity().name())
+            .setWallMicros(process.environment().wallMicros())
+            .setCpuMicros(process.environment().cpuTime().toNanos() / 1_000)
             .setFlushes(counters.flushes().sum())
             .setCompactions(counters.compactions().sum())
             .setLogBytesSplit(counters.logBytesSplit().sum())

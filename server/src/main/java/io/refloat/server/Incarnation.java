@@ -132,6 +132,7 @@ final class Incarnation {
     reply
         .setIncarnation(number)
         .setOpenShards(open)
+        .setAppends(log.end().entry())
         .setUnflushedBytes(unflushedBytes)
         .setUnflushedEdits(unflushedEdits)
         .setUnsplitBytes(rounds.unsplitBytes())
