@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,60 @@ class ReadBacklogTest {
   }
 
   @Test
+  void aBacklogOfGetsThatOutgrowsTheCacheFetchesEachRowOnce() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
+          ShardRecord shard = bed.newShardOn(server);
+          var batches = new ArrayList<ReadRequest.Builder>();
+          for (int i = 0; i < 1_024; i++) {
+            String row = "r" + (1_000 + i);
+            server.put(shard, row, "v" + i);
+            server.put(shard, row + "-filler", "v".repeat(17_000));
+            if (i % 128 == 0) {
+              batches.add(ReadRequest.newBuilder());
+            }
+            var key = ByteString.copyFromUtf8(row);
+            batches.getLast().addGetsBuilder().setShardId(shard.id).setRow(key);
+          }
+          bed.move(shard, server, server);
+          AtomicInteger fetches = slowFetchesOf(server, ofMillis(10));
+
+          var replies =
+              batches.stream()
+                  .map(it -> server.send(DataGrpc.getReadMethod(), it.build()))
+                  .toList();
+
+          assertThat(replies.stream().flatMap(reply -> reply.join().getResultsList().stream()))
+              .map(got -> got.hasRow() ? got.getRow().getCells(0).getValue().toStringUtf8() : "")
+              .isEqualTo(IntStream.range(0, 1_024).mapToObj(i -> "v" + i).toList());
+          assertThat(fetches).as("the rows, and a few indexes").hasValueLessThan(1_200);
+        });
+  }
+
+  @Test
+  void aBatchOfLargeAndSmallRowsIsAnsweredInItsOrder() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          List<Integer> sizes = List.of(1, 300_000, 2, 200_000, 3);
+          var batch = ReadRequest.newBuilder();
+          for (int size : sizes) {
+            server.put(shard, "r" + size, "v".repeat(size));
+            batch.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r" + size));
+          }
+          bed.move(shard, server, server);
+
+          ReadReply reply = server.send(DataGrpc.getReadMethod(), batch.build()).join();
+
+          assertThat(reply.getResultsList())
+              .map(got -> got.getRow().getCells(0).getValue().size())
+              .isEqualTo(sizes);
+        });
+  }
+
+  @Test
   void aBatchOfIncrementsWaitsForSlowStorageSideBySide() {
     Testbed.runWithShard(
         1,
@@ -165,20 +220,26 @@ class ReadBacklogTest {
         (bed, server, shard) -> {
           server.put(shard, "r", "v");
           bed.move(shard, server, server);
-          var fetches = new AtomicInteger();
-          var slowly = new Fate.Succeed(ofMillis(20), ofMillis(20));
-          server
-              .storage()
-              .inject(
-                  (call, _) -> {
-                    fetches.addAndGet(call == Call.READ_FILE ? 1 : 0);
-                    return call == Call.READ_FILE ? slowly : Fate.PROMPT;
-                  });
+          AtomicInteger fetches = slowFetchesOf(server, ofMillis(20));
 
           var reads = Stream.generate(() -> server.readLater(shard, "r")).limit(100).toList();
 
           assertThat(reads).allMatch(read -> read.join().getRow().getCellsCount() == 1);
           assertThat(fetches).as("the cells, as the indexes came with the footer").hasValue(1);
         });
+  }
+
+  /** Slows the server's reads of files, and counts them. */
+  private static AtomicInteger slowFetchesOf(TestServer server, Duration eachWay) {
+    var fetches = new AtomicInteger();
+    var slowly = new Fate.Succeed(eachWay, eachWay);
+    server
+        .storage()
+        .inject(
+            (call, _) -> {
+              fetches.addAndGet(call == Call.READ_FILE ? 1 : 0);
+              return call == Call.READ_FILE ? slowly : Fate.PROMPT;
+            });
+    return fetches;
   }
 }

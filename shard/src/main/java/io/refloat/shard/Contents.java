@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.SmallRead;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Row;
 import io.refloat.shard.read.ReadPlan;
@@ -37,11 +38,17 @@ final class Contents {
    * Runs a read over the edits up to a counter. That is asked for only after the sources are held:
    * with an earlier one, the read might need versions that a flush has since left out.
    */
-  <T> T read(LongSupplier through, ReadStart start, Function<List<CellCursor>, T> read) {
+  <T> T read(
+      LongSupplier through, ReadStart start, ReadSize size, Function<List<CellCursor>, T> read) {
     Sources held = hold();
     try {
       fetchSideBySide(held.stored(), start);
-      return read.apply(held.cursors(through.getAsLong(), start::mayNeed));
+      if (size == ReadSize.ANY) {
+        return read.apply(held.cursors(through.getAsLong(), start::mayNeed, SortedFile::cursor));
+      }
+      var cursors = held.cursors(through.getAsLong(), start::mayNeed, SortedFile::smallCursor);
+      cursors.replaceAll(new SmallRead()::meter);
+      return read.apply(cursors);
     } finally {
       held.readers().leave();
     }
@@ -83,8 +90,8 @@ final class Contents {
     return held;
   }
 
-  Row row(LongSupplier through, byte[] row, ReadPlan plan, long maxBytes) {
+  Row row(LongSupplier through, byte[] row, ReadPlan plan, long maxBytes, ReadSize size) {
     ReadStart start = ReadStart.ofRow(row);
-    return read(through, start, cursors -> Reads.row(cursors, start.key(), plan, maxBytes));
+    return read(through, start, size, cursors -> Reads.row(cursors, start.key(), plan, maxBytes));
   }
 }

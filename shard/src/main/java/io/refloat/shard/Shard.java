@@ -68,14 +68,22 @@ public final class Shard {
    * maxBytes}. A bad request is an {@code InvalidRequestException}.
    */
   public Row get(byte[] row, Selection selection, int maxBytes) {
+    return get(row, selection, maxBytes, ReadSize.ANY);
+  }
+
+  public Row get(byte[] row, Selection selection, int maxBytes, ReadSize size) {
     if (!range.contains(row)) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
-    return contents.row(inFlight::durableThrough, row, plan(selection), maxBytes);
+    return contents.row(inFlight::durableThrough, row, plan(selection), maxBytes, size);
   }
 
   /** One page of rows. A bad request is an {@code InvalidRequestException}. */
   public Page scan(Scan scan) {
+    return scan(scan, ReadSize.ANY);
+  }
+
+  public Page scan(Scan scan, ReadSize size) {
     if (!range.contains(scan.range().start())) {
       throw new InvalidRequestException("the scan starts outside the shard");
     }
@@ -83,17 +91,13 @@ public final class Shard {
     return contents.read(
         inFlight::durableThrough,
         ReadStart.ofScan(scan.range()),
+        size,
         cursors -> Reads.page(cursors, range, scan, plan, context.settings().pageWork()));
   }
 
   /** Caches the blocks with which a {@link #get} would begin. It takes little memory. */
   public void prefetchRow(byte[] row) {
     contents.prefetch(ReadStart.ofRow(row));
-  }
-
-  /** The same for a {@link #scan} from {@code row}. */
-  public void prefetchScan(byte[] row) {
-    contents.prefetch(ReadStart.ofScan(new KeyRange(row, range.end())));
   }
 
   /** Whether a read may have to wait for storage. */

@@ -7,6 +7,7 @@ import io.refloat.shard.memory.MemoryTable;
 import io.refloat.shard.run.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -60,7 +61,8 @@ record Sources(
   /**
    * Cursors over the memory tables, up to a counter, and over the runs and files that may matter.
    */
-  List<CellCursor> cursors(long through, Predicate<SortedFile> mayMatter) {
+  List<CellCursor> cursors(
+      long through, Predicate<SortedFile> mayMatter, Function<SortedFile, CellCursor> open) {
     List<CellCursor> cursors = new ArrayList<>();
     cursors.add(live.cursor(through));
     for (Unflushed.Frozen frozen : unflushed.frozen()) {
@@ -68,7 +70,7 @@ record Sources(
     }
     for (Run run : unflushed.runs()) {
       if (mayMatter.test(run.cells())) {
-        cursors.add(run.cells().cursor());
+        cursors.add(open.apply(run.cells()));
       }
     }
     for (MemoryTable table : inherited.tables()) {
@@ -76,7 +78,7 @@ record Sources(
     }
     for (SortedFile file : stored()) {
       if (mayMatter.test(file)) {
-        cursors.add(file.cursor());
+        cursors.add(open.apply(file));
       }
     }
     return cursors;

@@ -165,7 +165,7 @@ final class WritePath {
       return new Row(row, List.of(), false);
     }
     var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
-    return contents.row(() -> lastCounter, row, plan, MAX_BYTES_READ);
+    return contents.row(() -> lastCounter, row, plan, MAX_BYTES_READ, ReadSize.ANY);
   }
 
   /**

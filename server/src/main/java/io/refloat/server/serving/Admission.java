@@ -15,15 +15,23 @@ final class Admission {
   }
 
   boolean tryEnter(int requestBytes) {
-    // Judged by what came before, so that a stream of small requests cannot starve a large one.
-    if (inFlight.getAndAdd(requestBytes + OVERHEAD_BYTES) < limit) {
-      return true;
-    }
-    leave(requestBytes);
-    return false;
+    return tryTake(requestBytes + OVERHEAD_BYTES);
   }
 
   void leave(int requestBytes) {
-    inFlight.addAndGet(-(requestBytes + OVERHEAD_BYTES));
+    giveBack(requestBytes + OVERHEAD_BYTES);
+  }
+
+  boolean tryTake(long bytes) {
+    // Judged by what came before, so that a stream of small requests cannot starve a large one.
+    if (inFlight.getAndAdd(bytes) < limit) {
+      return true;
+    }
+    giveBack(bytes);
+    return false;
+  }
+
+  void giveBack(long bytes) {
+    inFlight.addAndGet(-bytes);
   }
 }

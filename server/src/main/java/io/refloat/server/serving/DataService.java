@@ -16,7 +16,6 @@ import io.refloat.server.life.Counters;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +24,10 @@ import org.jspecify.annotations.Nullable;
  * The door for clients: gives each request that there is room for a thread, and refuses the rest.
  */
 public final class DataService {
-  private static final int SMALL_REPLY_BYTES = 8 << 10;
-
-  /** So few are read one after another, unless they must wait anyway. */
+  /** So few are read one after another. */
   private static final int FEW_ROWS = 4;
 
-  private static final int PREFETCHES_PER_TURN = 16;
+  private static final int SMALL_READS_PER_TURN = 16;
 
   private final Supplier<@Nullable Desk> current;
   private final Environment environment;
@@ -41,12 +38,8 @@ public final class DataService {
   private final Admission writing;
   private final Admission reading;
 
-  // A read's size is not known beforehand, so its memory is bounded by taking turns. Gets have
-  // their own, or each batch of them would stand behind every waiting scan.
-  private final Semaphore getTurns;
-  private final Semaphore scanTurns;
-  private final Prefetcher readPrefetcher;
-  private final Prefetcher writePrefetcher;
+  private final ReadScheduler readScheduler;
+  private final SideBySide writePrefetcher;
 
   /** What one incarnation offers to clients. */
   public record Desk(Writes writes, Reads reads) {}
@@ -67,10 +60,9 @@ public final class DataService {
     writing = new Admission(requestBytes);
     reading = new Admission(requestBytes / 2);
     int turns = Math.clamp(requestBytes / Reads.REPLY_BYTES, 4, 128);
-    getTurns = new Semaphore(turns, true);
-    scanTurns = new Semaphore(turns, true);
-    readPrefetcher = new Prefetcher(environment, PREFETCHES_PER_TURN * turns);
-    writePrefetcher = new Prefetcher(environment, PREFETCHES_PER_TURN * turns);
+    int smallReads = SMALL_READS_PER_TURN * turns;
+    readScheduler = new ReadScheduler(environment, turns, new SideBySide(environment, smallReads));
+    writePrefetcher = new SideBySide(environment, smallReads);
   }
 
   public void addTo(Routes routes) {
@@ -98,7 +90,7 @@ public final class DataService {
   private WriteReply write(Desk desk, WriteRequest request, TimeLimit limit) {
     List<Runnable> fetches = desk.reads().fetchesFor(request);
     if (fetches.size() > FEW_ROWS) {
-      writePrefetcher.fetchWhatFits(fetches);
+      writePrefetcher.runWhatFits(fetches);
     }
     return desk.writes().write(request, limit);
   }
@@ -106,37 +98,12 @@ public final class DataService {
   private CompletableFuture<ReadReply> read(ReadRequest request) {
     checkBatch(request.getGetsCount());
     Function<Refusal, ReadReply> refuse = refusal -> Reads.refuse(request, refusal);
-    Function<Desk, ReadReply> serve =
-        desk -> {
-          int ready = prefetch(desk, request);
-          return inTurn(
-              getTurns,
-              () -> desk.reads().read(request, ready, TimeLimit.fromNow(environment)),
-              refuse);
-        };
+    Function<Desk, ReadReply> serve = desk -> readScheduler.read(desk.reads(), request);
     return answer(request, reading, serve, refuse).thenApply(tally::count);
   }
 
-  /**
-   * Returns how many of the gets to serve. Those left over would be read one at a time, and go
-   * faster by being asked again.
-   */
-  private int prefetch(Desk desk, ReadRequest request) {
-    int gets = request.getGetsCount();
-    if (gets <= FEW_ROWS && getTurns.availablePermits() > 0) {
-      return gets;
-    }
-    return Math.max(gets - readPrefetcher.fetch(desk.reads().fetchesFor(request)), 1);
-  }
-
   private CompletableFuture<ScanReply> scan(ScanRequest request) {
-    Function<Desk, ScanReply> serve =
-        desk -> {
-          if (scanTurns.availablePermits() == 0) {
-            readPrefetcher.fetch(desk.reads().fetchesFor(request));
-          }
-          return inTurn(scanTurns, () -> desk.reads().scan(request), Reads::refuse);
-        };
+    Function<Desk, ScanReply> serve = desk -> readScheduler.scan(desk.reads(), request);
     return answer(request, reading, serve, Reads::refuse).thenApply(tally::count);
   }
 
@@ -165,31 +132,5 @@ public final class DataService {
           }
         },
         work -> environment.start("request", work));
-  }
-
-  /**
-   * A read that has waited too long for its turn is refused. Were it served, the queue could grow
-   * until every caller had given up and asked again before its turn came, and never shrink.
-   *
-   * <p>A small reply gives its turn back before it waits for the lease. When appends are slower
-   * than the lease every read must wait for one, and this way they all share it.
-   */
-  private <R extends Message> R inTurn(
-      Semaphore turns, Supplier<Reads.Unconfirmed<R>> read, Function<Refusal, R> refuse) {
-    var wait = TimeLimit.fromNow(environment);
-    Reads.Unconfirmed<R> reply;
-    turns.acquireUninterruptibly();
-    try {
-      if (wait.hasPassed()) {
-        return refuse.apply(Refusals.WAITED_TOO_LONG);
-      }
-      reply = read.get();
-      if (reply.bytes() > SMALL_REPLY_BYTES) {
-        return reply.confirmOr(refuse);
-      }
-    } finally {
-      turns.release();
-    }
-    return reply.confirmOr(refuse);
   }
 }

@@ -16,7 +16,9 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.ShardId;
 import io.refloat.server.log.ReadLease;
+import io.refloat.shard.ReadSize;
 import io.refloat.shard.Shard;
+import io.refloat.shard.cells.SmallRead;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Scan;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Gets and scans. The lease is confirmed after the data has been read, never before: the server may
@@ -40,9 +43,6 @@ public final class Reads {
 
   /** A row is cut only between columns, so one column with many versions could outgrow a reply. */
   private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
-
-  private static final Got FULL = refused(Refusals.REPLY_FULL);
-  private static final Got LATE = refused(Refusals.OUT_OF_TIME);
 
   private final HostedShards shards;
   private final ReadLease lease;
@@ -72,37 +72,44 @@ public final class Reads {
     }
   }
 
-  /** Serves at most the first {@code most} gets. */
-  Unconfirmed<ReadReply> read(ReadRequest request, int most, TimeLimit limit) {
-    var reply = ReadReply.newBuilder();
-    long bytes = 0;
-    boolean needsLease = false;
-    for (int i = 0; i < request.getGetsCount(); i++) {
-      boolean inTime = i < most && limit.allows(i);
-      Got got = bytes >= REPLY_BYTES ? FULL : inTime ? get(request.getGets(i)) : LATE;
-      bytes += got.getRow().getSerializedSize();
-      needsLease |= isFinal(got.getRefusal());
-      reply.addResults(got);
-    }
-    return new Unconfirmed<>(reply.build(), needsLease);
+  Unconfirmed<ReadReply> replyOf(List<Got> answers) {
+    boolean needsLease = answers.stream().anyMatch(got -> isFinal(got.getRefusal()));
+    return new Unconfirmed<>(ReadReply.newBuilder().addAllResults(answers).build(), needsLease);
   }
 
   Unconfirmed<ScanReply> scan(ScanRequest request) {
-    ScanReply reply = page(request);
-    return new Unconfirmed<>(reply, isFinal(reply.getRefusal()));
+    return replyOf(page(request, ReadSize.ANY));
   }
 
-  /** What would bring the blocks for each get into the cache. */
-  List<Runnable> fetchesFor(ReadRequest request) {
-    var fetches = new ArrayList<Runnable>();
-    for (Get get : request.getGetsList()) {
-      withFiles(get.getShardId())
-          .ifPresent(shard -> fetches.add(() -> shard.prefetchRow(get.getRow().toByteArray())));
+  Optional<Unconfirmed<ScanReply>> scanIfSmall(ScanRequest request) {
+    return ifSmall(() -> replyOf(page(request, ReadSize.SMALL)));
+  }
+
+  Got get(Get get) {
+    return get(get, ReadSize.ANY);
+  }
+
+  Optional<Got> getIfSmall(Get get) {
+    return ifSmall(() -> get(get, ReadSize.SMALL));
+  }
+
+  boolean mayWaitForStorage(Get get) {
+    return withFiles(get.getShardId()).isPresent();
+  }
+
+  private static <T> Optional<T> ifSmall(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (SmallRead.TooLargeException _) {
+      return Optional.empty();
     }
-    return fetches;
   }
 
-  /** The same for each row that a change reads: for a condition or an increment. */
+  private Unconfirmed<ScanReply> replyOf(ScanReply page) {
+    return new Unconfirmed<>(page, isFinal(page.getRefusal()));
+  }
+
+  /** What would cache each row that a change reads: for a condition or an increment. */
   List<Runnable> fetchesFor(WriteRequest request) {
     var fetches = new ArrayList<Runnable>();
     var rows = new HashSet<ByteString>();
@@ -123,13 +130,6 @@ public final class Reads {
       reads |= change.getMutations(i).hasIncrement();
     }
     return reads;
-  }
-
-  List<Runnable> fetchesFor(ScanRequest request) {
-    byte[] start = request.getRange().getStart().toByteArray();
-    return withFiles(request.getShardId()).stream()
-        .<Runnable>map(shard -> () -> shard.prefetchScan(start))
-        .toList();
   }
 
   private Optional<Shard> withFiles(long shardId) {
@@ -154,14 +154,14 @@ public final class Reads {
     return ScanReply.newBuilder().setRefusal(refusal).build();
   }
 
-  private Got get(Get get) {
+  private Got get(Get get, ReadSize size) {
     try {
       byte[] key = RequestWire.row(get.getRow());
       Selection selection = RequestWire.selection(get.getSelection());
       return switch (Route.find(shards, get.getShardId(), key)) {
         case Route.Elsewhere(Refusal refusal) -> refused(refusal);
         case Route.Here here -> {
-          var row = ReplyWire.row(here.shard().get(key, selection, REPLY_BYTES));
+          var row = ReplyWire.row(here.shard().get(key, selection, REPLY_BYTES, size));
           checkFits(row.getSerializedSize());
           yield Got.newBuilder().setRow(row).build();
         }
@@ -171,13 +171,13 @@ public final class Reads {
     }
   }
 
-  private ScanReply page(ScanRequest request) {
+  private ScanReply page(ScanRequest request, ReadSize size) {
     try {
       Scan scan = RequestWire.scan(request, REPLY_BYTES);
       return switch (Route.find(shards, request.getShardId(), scan.range().start())) {
         case Route.Elsewhere(Refusal refusal) -> refuse(refusal);
         case Route.Here here -> {
-          ScanReply page = ReplyWire.page(here.shard().scan(scan));
+          ScanReply page = ReplyWire.page(here.shard().scan(scan, size));
           checkFits(page.getSerializedSize());
           yield page;
         }
@@ -207,7 +207,7 @@ public final class Reads {
     };
   }
 
-  private static Got refused(Refusal refusal) {
+  static Got refused(Refusal refusal) {
     return Got.newBuilder().setRefusal(refusal).build();
   }
 }

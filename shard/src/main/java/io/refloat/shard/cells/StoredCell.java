@@ -180,6 +180,11 @@ public final class StoredCell implements Comparable<StoredCell> {
     return new ByteReader(bytes, valueFrom, valueTo);
   }
 
+  /** Of its qualifier and its value. */
+  int columnBytes() {
+    return qualifierTo - qualifierFrom + valueTo - valueFrom;
+  }
+
   /** Writes the qualifier's length and then its bytes. */
   public void writeQualifier(ByteWriter out) {
     out.writeSized(bytes, qualifierFrom, qualifierTo);

@@ -1,6 +1,7 @@
 package io.refloat.shard.file;
 
 import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.SmallRead;
 import io.refloat.shard.model.CorruptDataException;
 import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Compressor;
@@ -25,13 +26,18 @@ final class BlockCodec {
     return buffer.putInt(0, ByteReader.checksum(stored, Integer.BYTES, end));
   }
 
-  static byte[] unpack(ByteReader stored) {
+  /** A block of over {@code mostBytes} is a {@link SmallRead.TooLargeException}. */
+  static byte[] unpack(ByteReader stored, int mostBytes) {
     int checksum = stored.readInt();
     int end = stored.position() + stored.remaining();
     if (ByteReader.checksum(stored.array(), stored.position(), end) != checksum) {
       throw new CorruptDataException("a block fails its checksum");
     }
-    var block = new byte[stored.readInt()];
+    int bytes = stored.readInt();
+    if (bytes > mostBytes) {
+      throw new SmallRead.TooLargeException();
+    }
+    var block = new byte[bytes];
     int length =
         DECOMPRESSOR.decompress(stored.array(), stored.position(), stored.remaining(), block, 0);
     if (length != block.length) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * cell of what it points to, so the first entry not before a key points to where that key is.
  */
 final class FileCursor implements CellCursor {
-  static final byte[] EMPTY_BLOCK = new BlockBuilder().finish();
+  private static final byte[] EMPTY_BLOCK = new BlockBuilder().finish();
 
   private final SortedFile file;
   private final Function<Extent, byte[]> indexes;

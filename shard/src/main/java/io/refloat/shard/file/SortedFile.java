@@ -3,6 +3,7 @@ package io.refloat.shard.file;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.SmallRead;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.FileRef;
@@ -12,13 +13,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import net.jpountz.lz4.LZ4Exception;
 import org.jspecify.annotations.Nullable;
 
 /** A sorted file, as far as a shard refers to it. Any number of threads may read. */
 public final class SortedFile {
-  private static final int LARGEST_PREFETCH_BYTES = 128 << 10;
-
   private final FileRef ref;
   private final FileBytes reader;
   private final BlockCache cache;
@@ -195,15 +195,36 @@ public final class SortedFile {
         this, index -> cached(index, new ReadAhead(reader)), block -> cached(block, cells));
   }
 
+  /** The same for a {@link SmallRead}: it does not read ahead, and gives up after a few blocks. */
+  public CellCursor smallCursor() {
+    return new FileCursor(this, index -> cached(index, new ReadAhead(reader)), new FewBlocks());
+  }
+
+  private final class FewBlocks implements Function<Extent, byte[]> {
+    private int bytesLeft = SmallRead.MOST_BYTES;
+
+    @Override
+    public byte[] apply(Extent extent) {
+      if (extent.length() > bytesLeft) {
+        throw new SmallRead.TooLargeException();
+      }
+      byte[] block = ifHeld(extent);
+      if (block == null) {
+        Supplier<byte[]> alone = () -> load(extent, new ReadAhead(reader.uncached()), bytesLeft);
+        block = cache.get(ref.path(), extent.offset(), alone);
+      }
+      bytesLeft -= block.length;
+      return block;
+    }
+  }
+
   /** Brings the block at {@code key} into the cache, unless a large value makes it too costly. */
   public void prefetch(StoredCell key) {
-    Function<Extent, byte[]> alone = extent -> cached(extent, new ReadAhead(reader));
-    Function<Extent, byte[]> ifSmall =
-        block ->
-            block.length() <= LARGEST_PREFETCH_BYTES
-                ? cached(block, new ReadAhead(reader.uncached()))
-                : FileCursor.EMPTY_BLOCK;
-    new FileCursor(this, alone, ifSmall).seek(key);
+    try {
+      smallCursor().seek(key);
+    } catch (SmallRead.TooLargeException _) {
+      // It is left to the read itself.
+    }
   }
 
   /** A cursor for reading everything once, which leaves the cache to others. */
@@ -239,8 +260,12 @@ public final class SortedFile {
   }
 
   private byte[] load(Extent extent, ReadAhead source) {
+    return load(extent, source, Integer.MAX_VALUE);
+  }
+
+  private byte[] load(Extent extent, ReadAhead source, int mostBytes) {
     try {
-      return BlockCodec.unpack(source.read(extent));
+      return BlockCodec.unpack(source.read(extent), mostBytes);
     } catch (CorruptDataException | LZ4Exception e) {
       throw new CorruptDataException("sorted file " + ref.path() + " at " + extent.offset(), e);
     }
