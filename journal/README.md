@@ -35,6 +35,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Servers, shards and the client
 
 - [A backlog that never drained](server-backlog-collapse.md)
+- [Reads that wait for storage without holding memory](server-small-reads.md)
 - [A server gives up rather than repairs](server-incarnations.md)
 - [Splitting a log by shard (design A)](server-log-splitting.md)
 - [The read lease: when it starts, and when it is checked](server-read-lease.md)

@@ -179,8 +179,6 @@ a test showed the stack passing 1,000 frames. The simulated network never fails 
 
 ## 13. Cold gets are served no faster than they come
 
-**This one is not cured.**
-
 **Seen** in three runs, at load averages of 160 to 225 on 32 cores. After some 30 to 40 s of faults there is a backlog.
 Writes and scans catch up, but gets are answered at 160 to 450 a second while 250 arrive, and a server says all along that its batches
 are taking too long. At `916d632`, seed 93138295, a shard took 65 s. At `fa70730`, seed 763931925, one took 69 s; and with seed 235428019, whose logs we
@@ -193,6 +191,7 @@ cache turned away blocks that were not yet popular, keeping 19 of 256 that had b
 about 0.4 of a core, so they were waiting and not computing. In five dumps all 4 turns for gets were held, and nearly every holder was waiting for storage at its first
 seek. Behind them stood 7 to 41 calls, with only 8 to 29 reads in flight.
 
-**The best lead**, which is reasoned and not tested. With a heap of 256 MB the cache keeps about 580 arrivals of 16 KB. Two batches of 256 gets, with the scans and
-the writes' rows, fetch more than that, and a batch may then wait a second for its turn. So its blocks are gone again, and it reads them one by one. Working in
-slices within the turn (fetch 32 rows, read those, go on) would not depend on the cache. Batches of up to four gets are not fetched ahead at all, and may be some of the holders.
+**The cause.** With a heap of 256 MB the cache keeps about 580 arrivals of 16 KB. Two batches of 256 gets, with the scans and the writes' rows, fetch more
+than that, and a batch may then wait a second for its turn. So its blocks were gone again, and it read them one by one. `ReadBacklogTest` repeats it.
+
+**The cure.** Gets no longer fetch ahead and read later: they are [made side by side, without a turn](server-small-reads.md).
