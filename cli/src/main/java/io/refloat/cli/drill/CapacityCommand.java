@@ -4,6 +4,7 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.capacity.CapacityDrill;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -14,11 +15,13 @@ import picocli.CommandLine.Option;
     },
     footer = "refloat drill capacity --json")
 final class CapacityCommand extends MeasuringSubcommand {
+  @Mixin private final ClientsOption clients = new ClientsOption();
+
   @Option(names = "--step", paramLabel = "TIME", description = "For each rate. Default: 10s.")
   private Duration step = Duration.ofSeconds(10);
 
   @Override
   protected Drill drill() {
-    return new CapacityDrill(shape(), step, nodeOptions());
+    return new CapacityDrill(shape(), clients.get(), step, nodeOptions());
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -33,6 +34,8 @@ import picocli.CommandLine.Option;
       "refloat drill rack-loss --load-percent 70 --repair --observe 30s"
     })
 final class RackLossCommand extends MeasuringSubcommand {
+  @Mixin private final ClientsOption clients = new ClientsOption();
+
   @Option(
       names = "--log-mb",
       paramLabel = "N",
@@ -102,7 +105,8 @@ final class RackLossCommand extends MeasuringSubcommand {
   protected Drill drill() {
     var loss = new Loss(extent, fault, coordinatorFate());
     return new RackLossDrill(
-        new RackLossPlan(shape(), log(), loss, rate(), timing(), options()), _ -> {});
+        new RackLossPlan(shape(), log(), loss, rate(), clients.get(), timing(), options()),
+        _ -> {});
   }
 
   private Log log() {

@@ -22,20 +22,23 @@ import java.util.List;
  */
 public final class CapacityDrill implements Drill {
   private final Shape shape;
+  private final int clients;
   private final Duration stepLength;
   private final NodeOptions options;
 
   /** The highest rate that was held, and every one that was tried, in order. */
-  public record Figures(int highestWritesPerS, List<String> options, List<Step> steps) {}
+  public record Figures(
+      int highestWritesPerS, int clients, List<String> options, List<Step> steps) {}
 
   /** One rate, and the latency of its requests from when they were due. */
   public record Step(int writesPerS, boolean held, double p50Ms, double p99Ms, long failed) {}
 
-  public CapacityDrill(Shape shape, Duration stepLength, NodeOptions options) {
+  public CapacityDrill(Shape shape, int clients, Duration stepLength, NodeOptions options) {
     if (stepLength.toSeconds() < 1) {
       throw new IllegalArgumentException("a step takes at least a second");
     }
     this.shape = shape;
+    this.clients = clients;
     this.stepLength = stepLength;
     this.options = options;
   }
@@ -59,7 +62,7 @@ public final class CapacityDrill implements Drill {
 
   private Findings searchOn(DrillRun run, LocalCluster cluster)
       throws IOException, InterruptedException {
-    LoadPlan plan = shape.load(run.seed());
+    LoadPlan plan = shape.load(run.seed()).withClients(clients);
     int first = plan.writesPerSecond() / 2;
     try (var stage = new Stage(run, cluster, plan)) {
       run.step("warming up");
@@ -74,7 +77,8 @@ public final class CapacityDrill implements Drill {
                 return steps.getLast().held();
               });
       return new Findings(
-          stage.verify().acknowledgedWrites(), new Figures(highest, options.lines(), steps));
+          stage.verify().acknowledgedWrites(),
+          new Figures(highest, clients, options.lines(), steps));
     }
   }
 

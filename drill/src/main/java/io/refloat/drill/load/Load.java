@@ -2,6 +2,7 @@ package io.refloat.drill.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
@@ -74,9 +75,9 @@ public final class Load implements AutoCloseable {
   private final List<Window> fullScans = new ArrayList<>();
   private final List<RowRange> firstShards;
 
-  private Load(Environment environment, RefloatClient client, LoadPlan plan) {
+  private Load(Environment environment, List<RefloatClient> clients, LoadPlan plan) {
     this.environment = environment;
-    this.client = client;
+    this.client = clients.getFirst();
     this.plan = plan;
     firstShards = shards().stream().map(Load::rowsOf).toList();
     random = new SplittableRandom(plan.seed());
@@ -87,20 +88,29 @@ public final class Load implements AutoCloseable {
         file == null ? Recorder.inMemory(environment) : Recorder.onDisk(environment, file);
     ledger = new Ledger(recorder, format);
     crew = new Crew(environment, ledger);
-    Table table = client.table(plan.table());
-    bulk = new BulkRows(environment, table, ledger, random.split());
-    requests = new Requests(table, ledger, bulk);
+    List<Table> tables = clients.stream().map(each -> each.table(plan.table())).toList();
+    bulk = new BulkRows(environment, tables.getFirst(), ledger, random.split());
+    requests = new Requests(tables, ledger, bulk);
     traffic = new Traffic(plan, requests, ledger, spread);
   }
 
   /** Creates the plan's table, which must not exist. The client stays the caller's to close. */
   public static Load create(Environment environment, RefloatClient client, LoadPlan plan) {
-    client
+    return create(environment, List.of(client), plan);
+  }
+
+  /**
+   * The same for a plan with several clients. The first of them also fills, and runs operations.
+   */
+  public static Load create(Environment environment, List<RefloatClient> clients, LoadPlan plan) {
+    Preconditions.checkArgument(clients.size() == plan.clients(), "the plan has other clients");
+    clients
+        .getFirst()
         .admin()
         .run(
             OperationRequest.createTable(
                 plan.table(), RowFormat.FAMILIES, OperationRequest.evenHexSplits(plan.shards())));
-    return new Load(environment, client, plan);
+    return new Load(environment, clients, plan);
   }
 
   public static RowRange rowsOf(ShardInfo shard) {

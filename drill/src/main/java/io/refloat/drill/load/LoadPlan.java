@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The table that a {@link Load} creates, and its traffic.
  *
  * @param rowBytes key and value of a row with one cell
+ * @param clients how many take the live requests in turn, each with connections of its own
  * @param historyFile where calls are recorded, at 50 bytes each; null keeps them in the heap
  */
 public record LoadPlan(
@@ -17,19 +18,22 @@ public record LoadPlan(
     int writesPerSecond,
     int writesPerRead,
     int rowBytes,
+    int clients,
     @Nullable Path historyFile) {
   public LoadPlan {
     Preconditions.checkArgument(
-        shards > 0 && writesPerSecond > 0 && writesPerRead > 0, "counts must be positive");
+        shards > 0 && writesPerSecond > 0 && writesPerRead > 0 && clients > 0,
+        "counts must be positive");
   }
 
-  /** Rows of 200 bytes, one read to twenty writes, and a history in the heap. */
+  /** Rows of 200 bytes, one read to twenty writes, one client, and a history in the heap. */
   public static LoadPlan of(long seed, int shards, int writesPerSecond) {
-    return new LoadPlan(seed, "load", shards, writesPerSecond, 20, 200, null);
+    return new LoadPlan(seed, "load", shards, writesPerSecond, 20, 200, 1, null);
   }
 
   public LoadPlan withTable(String name) {
-    return new LoadPlan(seed, name, shards, writesPerSecond, writesPerRead, rowBytes, historyFile);
+    return new LoadPlan(
+        seed, name, shards, writesPerSecond, writesPerRead, rowBytes, clients, historyFile);
   }
 
   /** For a cluster that may have seen this plan before. */
@@ -39,18 +43,26 @@ public record LoadPlan(
 
   /** More reads catch more stale answers, so a drill that hunts bugs wants 2 or 3. */
   public LoadPlan withWritesPerRead(int writes) {
-    return new LoadPlan(seed, table, shards, writesPerSecond, writes, rowBytes, historyFile);
+    return new LoadPlan(
+        seed, table, shards, writesPerSecond, writes, rowBytes, clients, historyFile);
   }
 
   public LoadPlan withWritesPerSecond(int rate) {
-    return new LoadPlan(seed, table, shards, rate, writesPerRead, rowBytes, historyFile);
+    return new LoadPlan(seed, table, shards, rate, writesPerRead, rowBytes, clients, historyFile);
   }
 
   public LoadPlan withRowBytes(int bytes) {
-    return new LoadPlan(seed, table, shards, writesPerSecond, writesPerRead, bytes, historyFile);
+    return new LoadPlan(
+        seed, table, shards, writesPerSecond, writesPerRead, bytes, clients, historyFile);
+  }
+
+  public LoadPlan withClients(int count) {
+    return new LoadPlan(
+        seed, table, shards, writesPerSecond, writesPerRead, rowBytes, count, historyFile);
   }
 
   public LoadPlan withHistoryFile(Path file) {
-    return new LoadPlan(seed, table, shards, writesPerSecond, writesPerRead, rowBytes, file);
+    return new LoadPlan(
+        seed, table, shards, writesPerSecond, writesPerRead, rowBytes, clients, file);
   }
 }

@@ -13,21 +13,23 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.RowFormat.Shape;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Sends single requests through the client, and records each. Nothing here blocks, and each future
- * gives the recorded call however the request ended.
+ * Sends single requests through each client in turn, and records each. Nothing here blocks, and
+ * each future gives the recorded call however the request ended.
  */
 final class Requests {
   static final int SHORT_SCAN_ROWS = 10;
 
-  private final Table table;
+  private final List<Table> tables;
+  private final AtomicInteger turn = new AtomicInteger();
   private final RowFormat format;
   private final Ledger ledger;
   private final BulkRows bulk;
 
-  Requests(Table table, Ledger ledger, BulkRows bulk) {
-    this.table = table;
+  Requests(List<Table> tables, Ledger ledger, BulkRows bulk) {
+    this.tables = tables;
     this.format = ledger.format;
     this.ledger = ledger;
     this.bulk = bulk;
@@ -59,7 +61,7 @@ final class Requests {
       Kind kind, long row, long number, long expected, RowChange change, long due) {
     long invoked = ledger.now();
     return ledger.record(
-        table.writeAsync(change),
+        nextTable().writeAsync(change),
         (result, failure) -> {
           Outcome outcome =
               result == null || result.applied() ? ledger.outcomeOf(failure) : Outcome.NOT_MET;
@@ -72,7 +74,7 @@ final class Requests {
   CompletableFuture<Call> get(long row, long due) {
     long invoked = ledger.now();
     return ledger.record(
-        table
+        nextTable()
             .getAsync(RowFormat.key(row), RowFormat.EVERYTHING)
             .thenApply(it -> it.map(Row::cells).orElse(List.of())),
         (cells, failure) -> {
@@ -106,7 +108,11 @@ final class Requests {
     // From the very start, so that a key below every recorded one is seen too.
     ByteString start = range.first() == 0 ? ByteString.EMPTY : RowFormat.key(range.first());
     Scan scan = Scan.range(start, ByteString.copyFrom(range.endKey()));
-    return table.scan(scan.select(RowFormat.EVERYTHING).limit(limit));
+    return nextTable().scan(scan.select(RowFormat.EVERYTHING).limit(limit));
+  }
+
+  private Table nextTable() {
+    return tables.get(Math.floorMod(turn.getAndIncrement(), tables.size()));
   }
 
   private static CompletableFuture<Void> pages(Scanner scanner, ScanAudit audit) {

@@ -59,7 +59,11 @@ public final class RackLossDrill implements Drill {
     var backlog = new Backlog(plan, lost);
     cluster.tune(plan.options().after(backlog.tuning()));
     cluster.up(run::progress);
-    LoadPlan load = plan.shape().load(run.seed()).withWritesPerSecond(setup.writesPerS());
+    LoadPlan load =
+        plan.shape()
+            .load(run.seed())
+            .withWritesPerSecond(setup.writesPerS())
+            .withClients(plan.clients());
     try (var stage = new Stage(run, cluster, load)) {
       placeActiveCoordinator(stage, lost, takesTheCoordinator());
       List<ServerStatus> before = stage.admin().status().getServersList();
@@ -94,7 +98,8 @@ public final class RackLossDrill implements Drill {
       case Rate.Fixed(int writesPerSecond) -> Setup.of(plan, writesPerSecond, null);
       case Rate.OfCapacity(int percent) -> {
         Duration step = Timing.of(plan.shape()).warmUp();
-        var capacity = new CapacityDrill(plan.shape(), step, plan.options()).measureApart(run);
+        var capacity =
+            new CapacityDrill(plan.shape(), plan.clients(), step, plan.options()).measureApart(run);
         yield Setup.of(plan, (int) (capacity.highestWritesPerS() / 100.0 * percent), capacity);
       }
     };

@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /** What a rack-loss drill does. */
 public record RackLossPlan(
-    Shape shape, Log log, Loss loss, Rate rate, Timing timing, NodeOptions options) {
+    Shape shape, Log log, Loss loss, Rate rate, int clients, Timing timing, NodeOptions options) {
 
   /**
    * The unflushed log of each lost server.
@@ -113,6 +113,7 @@ public record RackLossPlan(
         Log.of(shape),
         new Loss(Extent.RACK, Fault.SILENT, coordinator),
         new Rate.OfTheShape(),
+        1,
         Timing.of(shape),
         NodeOptions.NONE);
   }

@@ -27,8 +27,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** A running cluster with a client, and a table of recorded load that is new to it. */
+/** A running cluster with its clients, and a table of recorded load that is new to it. */
 public final class Stage implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration POLL = Duration.ofMillis(5);
@@ -41,7 +42,7 @@ public final class Stage implements AutoCloseable {
   private final DrillRun run;
   private final LocalCluster cluster;
   private final Network network = new GrpcNetwork();
-  private final RefloatClient client;
+  private final List<RefloatClient> clients;
   private final Path history;
   private final String table;
   private final Load load;
@@ -49,12 +50,15 @@ public final class Stage implements AutoCloseable {
   public Stage(DrillRun run, LocalCluster cluster, LoadPlan plan) throws IOException {
     this.run = run;
     this.cluster = cluster;
-    client = RefloatClient.connect(cluster.layout().coordinators(), CLIENT);
+    clients =
+        Stream.generate(() -> RefloatClient.connect(cluster.layout().coordinators(), CLIENT))
+            .limit(plan.clients())
+            .toList();
     history = Files.createTempFile(cluster.folder(), "history", ".bin");
     run.step("creating a table of %,d shards".formatted(plan.shards()));
     LoadPlan named = plan.withNewTableName();
     table = named.table();
-    load = Load.create(Environment.system(), client, named.withHistoryFile(history));
+    load = Load.create(Environment.system(), clients, named.withHistoryFile(history));
   }
 
   public LocalCluster cluster() {
@@ -71,7 +75,7 @@ public final class Stage implements AutoCloseable {
   }
 
   public Admin admin() {
-    return client.admin();
+    return clients.getFirst().admin();
   }
 
   /** For calls that go round the client. */
@@ -130,7 +134,7 @@ public final class Stage implements AutoCloseable {
   @Override
   public void close() throws IOException {
     load.close();
-    client.close();
+    clients.forEach(RefloatClient::close);
     network.close();
     Files.deleteIfExists(history);
   }
