@@ -37,7 +37,6 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final Vigil vigil;
   private final Assignments assignments;
   private final DeadLogs deadLogs;
-  private final TailPlans tails;
   private final Set<Incarnation> changedServers = new LinkedHashSet<>();
 
   final MembershipService membership;
@@ -51,7 +50,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     var muster = new Muster(detector);
     var leases = new Leases(term.environment());
     vigil = new Vigil(term, detector);
-    tails = new TailPlans(muster, settings.shortTailBytes());
+    var tails = new TailPlans(detector, settings.shortTailBytes());
     assignments = new Assignments(term, detector, muster, loads, leases, tails);
     deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, loads);
@@ -77,7 +76,6 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     ClusterState state = transaction.state();
     for (Incarnation server : changedServers) {
       vigil.follow(state, server);
-      tails.follow(state, server);
       // A dead server's last report is what tells how busy its orphans will be.
       if (!state.servers().isLiving(server) && state.servers().recoveryOf(server).isEmpty()) {
         loads.forget(server);

@@ -46,7 +46,10 @@ final class HostingService {
   private CommandReply command(CommandRequest request)
       throws InterruptedException, ExecutionException {
     Incarnation incarnation = addressed(request.getTo());
-    CommandReply reply = incarnation.commands().obey(request, bounded(request.getWaitMillis()));
+    CommandReply reply =
+        incarnation
+            .commands()
+            .obey(request, bounded(request.getWaitMillis()), bounded(request.getIdleWaitMillis()));
     if (incarnation.lifetime().isOver()) {
       throw notAlive(incarnation.number());
     }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.Status;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.Inquiry;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.data.Outcome;
@@ -111,6 +112,62 @@ class CommandTest {
           heir.obey(open);
           assertThat(heir.valueOf(shard, "r")).isEqualTo("v");
         });
+  }
+
+  @Test
+  void anInquiryIsAnsweredAsItsOpenWouldBeAndOpensNothing() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardRecord shard = bed.assign(bed.newShard(), server);
+          ShardCommand inquiry = inquiryAfter(shard.open());
+          assertThat(server.command(inquiry)).isEqualTo(FAILED);
+          assertThat(server.inspect().getOpenShards()).isZero();
+
+          server.begin(shard.open(ofSeconds(3)));
+          assertThat(server.begin(inquiry)).isEqualTo(WORKING);
+          server.obey(inquiry);
+          server.obey(shard.close());
+          assertThat(server.command(inquiry)).isEqualTo(FAILED);
+        });
+  }
+
+  @Test
+  void anOpenWhoseFailureAnInquiryWasToldStartsAfreshWhenSentAgain() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "v");
+          server.node().kill();
+          bed.orphan(server.incarnation());
+          heir.storage().inject(Faults.on(Call.READ_LOG, "", new Fate.Refuse()));
+          ShardCommand open = bed.assign(shard, heir).open();
+          heir.begin(open);
+          bed.await("the failure is reported", () -> heir.begin(inquiryAfter(open)) == FAILED);
+
+          heir.storage().inject(Faults.NONE);
+
+          heir.obey(open);
+          assertThat(heir.valueOf(shard, "r")).isEqualTo("v");
+        });
+  }
+
+  @Test
+  void aReplyWithNoNewsWaitsOnlyForTheFirstCommandThatEnds() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          ShardCommand soon = bed.assign(bed.newShard(), server).open(ofSeconds(2));
+          ShardCommand later = bed.assign(bed.newShard(), server).open(ofSeconds(4));
+
+          var request = server.request(soon, later).setWaitMillis(50).setIdleWaitMillis(10_000);
+
+          assertThat(server.command(request)).containsExactly(DONE, WORKING);
+        });
+  }
+
+  private static ShardCommand inquiryAfter(ShardCommand open) {
+    return open.toBuilder().setInquiry(Inquiry.getDefaultInstance()).build();
   }
 
   @Test

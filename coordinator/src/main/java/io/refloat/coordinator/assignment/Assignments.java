@@ -40,6 +40,7 @@ public final class Assignments {
   private final Loads loads;
   private final Leases leases;
   private final OrderBook book;
+  private final Patience patience;
   private final Commands commands;
   private final Set<ShardId> resting = new HashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
@@ -58,7 +59,8 @@ public final class Assignments {
     this.loads = loads;
     this.leases = leases;
     this.book = new OrderBook(loads);
-    this.commands = new Commands(term, book, leases, detector, tails);
+    this.patience = new Patience(term.environment(), book, detector);
+    this.commands = new Commands(term, book, leases, patience, tails);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */
@@ -108,7 +110,7 @@ public final class Assignments {
     book.follow(shard, term.nanos());
     unplaced.remove(shard.id());
     if (shard.phase() == Phase.OPEN) {
-      commands.forget(shard.id());
+      patience.forget(shard.id());
     }
     if (shard.phase() == Phase.RECOVERING || shard.assignment().formerLease().isZero()) {
       leases.forget(shard.id());
@@ -121,7 +123,7 @@ public final class Assignments {
       outwaitLease(transaction, shard);
       return false;
     }
-    int abandoned = commands.abandonedOpens(shard.id());
+    int abandoned = patience.abandonedOpens(shard.id());
     if (abandoned > 0 && resting.add(shard.id())) {
       lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
       return false;
@@ -171,13 +173,13 @@ public final class Assignments {
     List<Shard> shards = unplaced.stream().map(state::shard).toList();
     unplaced = new LinkedHashSet<>();
     new Placement(state, loads, servers)
-        .place(shards, shard -> commands.abandonedOpens(shard.id()) > 0)
+        .place(shards, shard -> patience.abandonedOpens(shard.id()) > 0)
         .forEach((server, ids) -> transaction.change(new Change.ShardsAssigned(server, ids)));
   }
 
   private void forget(ShardId shard) {
     book.withdraw(shard);
-    commands.forget(shard);
+    patience.forget(shard);
     leases.forget(shard);
     resting.remove(shard);
     unplaced.remove(shard);

@@ -5,7 +5,6 @@ import io.refloat.coordinator.core.Answer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.core.Wire;
-import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.Change;
@@ -22,15 +21,17 @@ import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.Flush;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.Inquiry;
 import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,43 +45,36 @@ final class Commands {
   /** Short, so that one slow command does not keep back the news of the others. */
   private static final Backoff HOLD = new Backoff(Duration.ofMillis(50), Duration.ofMillis(100));
 
+  /** Longer, while there is no news at all. */
+  private static final Duration IDLE_HOLD = Duration.ofSeconds(1);
+
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
   private static final Duration BREATH = Duration.ofMillis(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int OPEN_FAILURES = 3;
-  private static final Duration OPEN_LIMIT = Duration.ofSeconds(30);
-  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(15);
 
   private final Term term;
   private final OrderBook book;
   private final Leases leases;
-  private final FailureDetector detector;
+  private final Patience patience;
   private final TailPlans tails;
-  private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
 
-  Commands(Term term, OrderBook book, Leases leases, FailureDetector detector, TailPlans tails) {
+  Commands(Term term, OrderBook book, Leases leases, Patience patience, TailPlans tails) {
     this.term = term;
     this.book = book;
     this.leases = leases;
-    this.detector = detector;
+    this.patience = patience;
     this.tails = tails;
-  }
-
-  /** How many servers in a row have failed to open the shard. */
-  int abandonedOpens(ShardId shard) {
-    return abandonedOpens.getOrDefault(shard, 0);
-  }
-
-  void forget(ShardId shard) {
-    abandonedOpens.remove(shard);
   }
 
   /** Sends what is due, once the records that call for it are durable. */
   void sendDue(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
+    var described = new HashMap<Incarnation, DeadLog>();
+    Function<Incarnation, DeadLog> deadLogs =
+        dead -> described.computeIfAbsent(dead, _ -> tails.describe(state, dead));
     for (List<Order> batch : book.takeDue()) {
       Server server = state.servers().get(batch.getFirst().need.server());
-      CommandRequest request = requestFor(state, server.incarnation(), batch);
+      CommandRequest request = requestFor(state, server.incarnation(), batch, deadLogs);
       Answer.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
       transaction.send(
           new Effect.Start(
@@ -88,13 +82,18 @@ final class Commands {
     }
   }
 
-  private CommandRequest requestFor(ClusterState state, Incarnation server, List<Order> batch) {
+  private CommandRequest requestFor(
+      ClusterState state,
+      Incarnation server,
+      List<Order> batch,
+      Function<Incarnation, DeadLog> deadLogs) {
     var request =
         CommandRequest.newBuilder()
             .setTo(term.addressee(server))
             .setOpensSettledBelow(
                 book.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
-            .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis());
+            .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis())
+            .setIdleWaitMillis((int) IDLE_HOLD.toMillis());
     var tables = new LinkedHashSet<TableId>();
     for (Order order : batch) {
       order.calls++;
@@ -104,7 +103,10 @@ final class Commands {
           ShardCommand.newBuilder().setShardId(shard.id().value()).setEpoch(shard.epoch().value());
       request.addCommands(
           switch (order.need.kind()) {
-            case OPEN -> command.setOpen(Wire.open(shard, leases.remaining(shard)));
+            case OPEN ->
+                order.isNewOpen()
+                    ? command.setOpen(Wire.open(shard, leases.remaining(shard)))
+                    : command.setInquiry(Inquiry.getDefaultInstance());
             case FLUSH ->
                 command.setFlush(Flush.newBuilder().setRequest(order.need.flushRequest()));
             case CLOSE -> command.setClose(Close.getDefaultInstance());
@@ -112,14 +114,14 @@ final class Commands {
           });
     }
     tables.forEach(table -> request.addSchemas(Wire.schema(state.table(table).schema())));
-    deadServersOf(state, batch).forEach(dead -> tails.describe(state, dead, request));
+    deadServersOf(state, batch).forEach(dead -> request.addDeadLogs(deadLogs.apply(dead)));
     return request.build();
   }
 
   /** Those in whose logs the shards that are to be opened have bequests. */
   private static List<Incarnation> deadServersOf(ClusterState state, List<Order> batch) {
     return batch.stream()
-        .filter(order -> order.need.kind() == Kind.OPEN)
+        .filter(Order::isNewOpen)
         .flatMap(order -> state.shard(order.need.shard()).contents().bequests().stream())
         .map(Bequest::server)
         .distinct()
@@ -130,8 +132,9 @@ final class Commands {
       Transaction<ClusterState, Change, Effect> transaction,
       List<Order> batch,
       Answer<CommandReply> answer) {
-    List<CommandResult> results =
-        answer instanceof Answer.Replied(CommandReply reply) ? reply.getResultsList() : List.of();
+    CommandReply reply =
+        answer instanceof Answer.Replied(CommandReply it) ? it : CommandReply.getDefaultInstance();
+    List<CommandResult> results = reply.getResultsList();
     var done = new ArrayList<ShardId>();
     var working = new ArrayList<Order>();
     var failed = new ArrayList<Order>();
@@ -146,8 +149,13 @@ final class Commands {
       }
       switch (results.get(i).getState()) {
         case DONE -> done.add(order.need.shard());
-        case WORKING -> working.add(order);
+        case WORKING -> {
+          order.begun = true;
+          patience.stillWorking(order, reply.getProgress());
+          working.add(order);
+        }
         case FAILED, UNRECOGNIZED -> {
+          order.begun = false;
           order.failures++;
           failed.add(order);
           log.warn("{} failed: {}", order.need, results.get(i).getMessage());
@@ -181,11 +189,11 @@ final class Commands {
     var again = new ArrayList<Order>();
     var abandoned = new ArrayList<ShardId>();
     for (Order order : orders.stream().filter(book::isCurrent).toList()) {
-      if (!isHopeless(order)) {
+      if (!patience.isHopeless(order)) {
         again.add(order);
       } else if (order.need.kind() == Kind.OPEN) {
         abandoned.add(order.need.shard());
-        abandonedOpens.merge(order.need.shard(), 1, Integer::sum);
+        patience.abandonOpen(order.need.shard());
       } else {
         // Only a fence can take the place of a confirmed close.
         String cause = "could not close " + order.need.shard();
@@ -198,22 +206,5 @@ final class Commands {
     if (!abandoned.isEmpty()) {
       transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, abandoned));
     }
-  }
-
-  private boolean isHopeless(Order order) {
-    if (!detector.canBlameServers()) {
-      order.sinceNanos = term.nanos();
-      return false;
-    }
-    Duration waited = term.environment().since(order.sinceNanos);
-    return switch (order.need.kind()) {
-      // Each server gets longer than the last, in case the shard simply takes that long.
-      case OPEN ->
-          order.failures >= OPEN_FAILURES
-              || waited.compareTo(OPEN_LIMIT.multipliedBy(abandonedOpens(order.need.shard()) + 1L))
-                  > 0;
-      case FLUSH -> false;
-      case CLOSE, DISCARD -> order.calls > 3 && waited.compareTo(CLOSE_LIMIT) > 0;
-    };
   }
 }

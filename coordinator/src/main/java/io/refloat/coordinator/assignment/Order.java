@@ -53,6 +53,14 @@ final class Order {
   /** Since when the server has been to blame for not having finished. */
   long sinceNanos;
 
+  /** When the server last had a good reason to take long, and the progress that it last told. */
+  long excusedNanos;
+
+  long progress;
+
+  /** Whether the server's last word was that it is working on it. */
+  boolean begun;
+
   int calls;
   int failures;
 
@@ -61,6 +69,12 @@ final class Order {
     this.bytesToReplay = shard.contents().bytesToReplay();
     this.bytes = need.kind() == Kind.OPEN ? bytesOfOpen(shard) : 0;
     this.sinceNanos = nowNanos;
+    this.excusedNanos = nowNanos;
+  }
+
+  /** Whether the server must be sent all that it takes to open the shard. */
+  boolean isNewOpen() {
+    return need.kind() == Kind.OPEN && !begun;
   }
 
   private static long bytesOfOpen(Shard shard) {

@@ -73,6 +73,11 @@ final class OrderBook {
     due.addAll(orders);
   }
 
+  /** How many servers have a shard to open. */
+  int serversOpening() {
+    return epochsOpening.size();
+  }
+
   /** The lowest epoch that the server is still to open, if any. */
   OptionalLong firstEpochOpening(Incarnation server) {
     TreeSet<Long> epochs = epochsOpening.get(server);

@@ -1,81 +1,94 @@
 package io.refloat.coordinator.assignment;
 
 import io.refloat.coordinator.core.Wire;
-import io.refloat.coordinator.placement.Muster;
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
-import io.refloat.protocol.control.CommandRequest;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * Tells heirs how to read each dead log. Every heir reads a short tail itself. The survivors take
+ * Tells heirs how to read each dead log. Every heir reads a short tail itself. A few survivors take
  * the stretches of a long one in turn, so that each is read once however many heirs there are.
- * Heirs are told the same for as long as the splitters live. Nothing depends on that but the work
- * saved, so a successor need not know of it.
+ *
+ * <p>The servers of a rack share out the servers of the other racks, so a lost rack's splitting
+ * falls evenly on all survivors. The shares follow from names and racks alone: a successor tells
+ * heirs the same, even before it has heard from anyone. Only the work saved depends on that.
  */
 public final class TailPlans {
+  /** With fewer, the loss of a single server would wait for them. */
+  private static final int FEWEST_SPLITTERS = 12;
+
   /** Each is one more connection for every heir. */
-  private static final int MOST_SPLITTERS = 64;
+  private static final int MOST_SPLITTERS = 32;
 
-  private final Muster muster;
+  /** Servers with like names tend to share a machine, so a log's splitters should not have such. */
+  private static final Comparator<Server> SCATTERED =
+      Comparator.comparingInt(server -> server.name().hashCode() * 0x9E3779B9);
+
+  private final FailureDetector detector;
   private final long shortTailBytes;
-  private final Map<Incarnation, List<Server>> splitters = new HashMap<>();
-  private long turn;
 
-  public TailPlans(Muster muster, long shortTailBytes) {
-    this.muster = muster;
+  public TailPlans(FailureDetector detector, long shortTailBytes) {
+    this.detector = detector;
     this.shortTailBytes = shortTailBytes;
   }
 
-  /** Forgets who splits a server's log, unless some shard still has a bequest in it. */
-  public void follow(ClusterState state, Incarnation server) {
-    if (state.deadLog(server).isEmpty()) {
-      splitters.remove(server);
-    }
-  }
-
-  /** Adds all that an heir needs in order to find its edits in the log of {@code dead}. */
-  void describe(ClusterState state, Incarnation dead, CommandRequest.Builder request) {
+  /** All that an heir needs in order to find its edits in the log of {@code dead}. */
+  io.refloat.protocol.control.DeadLog describe(ClusterState state, Incarnation dead) {
     DeadLog log = state.deadLog(dead).orElseThrow();
-    var message = Wire.deadLog(log, splittersOf(state, log)).toBuilder();
+    List<Server> splitters =
+        log.tailBytes() <= shortTailBytes ? List.of() : splittersOf(state, log);
+    var message = Wire.deadLog(log, splitters).toBuilder();
     state
         .manifests()
         .of(dead)
         .map(last -> Wire.place(last.place()))
         .ifPresent(message::setManifest);
-    request.addDeadLogs(message);
+    return message.build();
   }
 
   private List<Server> splittersOf(ClusterState state, DeadLog log) {
-    if (log.tailBytes() <= shortTailBytes) {
+    Collection<Server> all = state.servers().latest();
+    // A log may outlast the record of its server, whose rack is then of no account.
+    String rack = state.servers().find(log.server()).map(Server::rack).orElse("");
+    String name = state.servers().find(log.server()).map(Server::name).orElse("");
+    List<Server> ring = ringOutside(rack, all);
+    if (ring.stream().noneMatch(this::isFit)) {
       return List.of();
     }
-    List<Server> chosen =
-        splitters.computeIfAbsent(log.server(), _ -> takeTurns(state, log.tail().size()));
-    chosen.replaceAll(splitter -> livingInPlaceOf(state, splitter));
-    return chosen;
+    List<Server> mates = all.stream().filter(server -> server.rack().equals(rack)).toList();
+    long place = mates.stream().filter(mate -> mate.name().compareTo(name) < 0).count();
+    int shares = Math.max(mates.size(), 1);
+    int first = (int) (place * ring.size() / shares);
+    int share = Math.ceilDiv(ring.size(), shares);
+    // Whole shares, or some survivors would split for more logs than others.
+    int wanted = Math.min(share * Math.ceilDiv(FEWEST_SPLITTERS, share), MOST_SPLITTERS);
+    int count = Math.min(wanted, Math.min(ring.size(), log.tail().size()));
+    return IntStream.range(first, first + count).mapToObj(i -> firstFit(ring, i)).toList();
   }
 
-  private Server livingInPlaceOf(ClusterState state, Server splitter) {
-    return state.servers().isLiving(splitter.incarnation())
-        ? splitter
-        : takeTurns(state, 1).stream().findAny().orElse(splitter);
+  /** With the dead too, so that one more death changes nobody else's place. */
+  private List<Server> ringOutside(String rack, Collection<Server> all) {
+    List<Server> others = all.stream().filter(server -> !server.rack().equals(rack)).toList();
+    return (others.stream().anyMatch(this::isFit) ? others : all)
+        .stream().sorted(SCATTERED).toList();
   }
 
-  /** The next log begins where this one ends, so that all survivors get the same share. */
-  private List<Server> takeTurns(ClusterState state, int stretches) {
-    List<Server> present = muster.present(state);
-    int count = Math.min(stretches, Math.min(present.size(), MOST_SPLITTERS));
-    var chosen = new ArrayList<Server>();
-    for (int i = 0; i < count; i++) {
-      chosen.add(present.get(Math.floorMod(turn + i, present.size())));
+  /** The next takes the place of one that is lost, as it does for heirs that were told earlier. */
+  private Server firstFit(List<Server> ring, int from) {
+    int index = from;
+    while (!isFit(ring.get(index % ring.size()))) {
+      index++;
     }
-    turn += count == present.size() ? stretches : count;
-    return chosen;
+    return ring.get(index % ring.size());
+  }
+
+  private boolean isFit(Server server) {
+    return !server.isDead() && !detector.isSuspect(server.incarnation());
   }
 }

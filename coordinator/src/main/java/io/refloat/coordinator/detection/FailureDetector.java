@@ -153,6 +153,10 @@ public final class FailureDetector {
         || watch.catalog.callsForAvoiding();
   }
 
+  public int liveServers() {
+    return live.size();
+  }
+
   /** False while any server's failure to do its work is more likely not its own fault. */
   public boolean canBlameServers() {
     return !inDoubt && !storageStalled;

@@ -27,16 +27,12 @@ public final class Muster {
     this.detector = detector;
   }
 
-  /** The servers that can take work at once, even while others are still gathering. */
-  public List<Server> present(ClusterState state) {
-    return state.servers().latest().stream()
-        .filter(server -> detector.isResponsive(server.incarnation()))
-        .toList();
-  }
-
   /** The servers among which to place shards, or none if it is better to wait. */
   public List<Server> candidates(ClusterState state, long nowNanos) {
-    List<Server> present = present(state);
+    List<Server> present =
+        state.servers().latest().stream()
+            .filter(server -> detector.isResponsive(server.incarnation()))
+            .toList();
     if (present.isEmpty()) {
       beginGathering(state);
     } else if (gathering) {

@@ -1,66 +1,94 @@
 package io.refloat.coordinator.assignment;
 
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.detection.FailureDetector;
-import io.refloat.coordinator.placement.Muster;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.Splitter;
 import io.refloat.storage.FencedLog.Span;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TailPlansTest {
-  private static final int SERVERS = 6;
   private static final long SHORT_TAIL_BYTES = 100;
+  private static final int LONG_TAIL = 128;
 
   private final ClusterState state = new ClusterState();
-  private final FailureDetector detector = new FailureDetector(Duration.ofSeconds(2), 0);
-  private final TailPlans plans = new TailPlans(new Muster(detector), SHORT_TAIL_BYTES);
 
-  /** Server i has shard i. */
-  TailPlansTest() {
-    var keys =
-        IntStream.range(1, SERVERS).mapToObj(i -> new RowKey(new byte[] {(byte) i})).toList();
-    apply(new Change.TableAdded("t", List.of(), keys));
-    for (int i = 1; i <= SERVERS; i++) {
-      var server = new Incarnation(i);
-      apply(new Change.ServerJoined("s" + i, "r", new Address("s" + i, 1), i, Duration.ZERO));
-      apply(new Change.ServerReady(server));
-      apply(new Change.ShardsAssigned(server, List.of(new ShardId(i))));
-      detector.watch(server, "r");
-      detector.heard(server);
-    }
-  }
+  /** It hears from nobody, like that of a coordinator which has just taken over. */
+  private final FailureDetector detector = new FailureDetector(Duration.ofSeconds(2), 0);
 
   @Test
   void aShortTailHasNoSplitters() {
+    found(3, 2);
     lose(1, 1);
     assertThat(splittersOf(1)).isEmpty();
   }
 
-  @Test
-  void eachLogBeginsItsTurnsWhereTheLastEnded() {
-    lose(1, 6);
-    lose(2, 6);
-    assertThat(splittersOf(1)).containsExactly(3L, 4L, 5L, 6L);
-    assertThat(splittersOf(2)).containsExactly(5L, 6L, 3L, 4L);
+  @ParameterizedTest
+  @CsvSource({"15, 40, 14", "15, 2, 14", "5, 24, 12", "4, 3, 9"})
+  void aLostRacksLogsFallEvenlyOnAllSurvivors(int racks, int perRack, int splitters) {
+    found(racks, perRack);
+    IntStream.rangeClosed(1, perRack).forEach(i -> lose(i, LONG_TAIL));
+
+    List<List<Long>> plans = IntStream.rangeClosed(1, perRack).mapToObj(this::splittersOf).toList();
+    Map<Long, Long> logsEach =
+        plans.stream().flatMap(List::stream).collect(groupingBy(identity(), counting()));
+
+    assertThat(plans).allMatch(plan -> plan.size() == splitters);
+    assertThat(logsEach).hasSize((racks - 1) * perRack);
+    assertThat(logsEach.values().stream().distinct()).hasSize(1);
   }
 
   @Test
-  void heirsAreToldTheSameExceptForASplitterThatHasDied() {
-    lose(1, 2);
-    assertThat(splittersOf(1)).containsExactly(2L, 3L).isEqualTo(splittersOf(1));
-    lose(2, 1);
-    assertThat(splittersOf(1)).hasSize(2).doesNotContain(2L).endsWith(3L);
+  void heirsAreToldTheSameExceptThatTheNextReplacesASplitterThatHasDied() {
+    found(15, 4);
+    lose(1, LONG_TAIL);
+    List<Long> first = splittersOf(1);
+    lose(2, LONG_TAIL);
+    assertThat(splittersOf(1)).isEqualTo(first);
+
+    lose(first.get(3).intValue(), 1);
+
+    assertThat(splittersOf(1))
+        .isEqualTo(first.stream().map(it -> it.equals(first.get(3)) ? first.get(4) : it).toList());
+  }
+
+  @Test
+  void withNoOtherRackTheDeadServersNeighboursSplitItsLog() {
+    found(1, 4);
+    lose(1, LONG_TAIL);
+    assertThat(splittersOf(1)).containsOnly(2L, 3L, 4L);
+  }
+
+  /** Server i has shard i, and the first rack has the first servers. */
+  private void found(int racks, int perRack) {
+    List<RowKey> keys =
+        IntStream.range(1, racks * perRack)
+            .mapToObj(i -> new RowKey(new byte[] {(byte) (i >> 8), (byte) i}))
+            .toList();
+    apply(new Change.TableAdded("t", List.of(), keys));
+    for (int i = 1; i <= racks * perRack; i++) {
+      var server = new Incarnation(i);
+      String rack = "r" + (i - 1) / perRack;
+      apply(new Change.ServerJoined("s" + i, rack, new Address("s" + i, 1), i, Duration.ZERO));
+      apply(new Change.ServerReady(server));
+      apply(new Change.ShardsAssigned(server, List.of(new ShardId(i))));
+      detector.watch(server, rack);
+    }
   }
 
   private void lose(int number, int stretches) {
@@ -73,11 +101,10 @@ class TailPlansTest {
   }
 
   private List<Long> splittersOf(int dead) {
-    var request = CommandRequest.newBuilder();
-    plans.describe(state, new Incarnation(dead), request);
-    return request.getDeadLogs(0).getSplittersList().stream()
-        .map(Splitter::getIncarnation)
-        .toList();
+    return new TailPlans(detector, SHORT_TAIL_BYTES)
+        .describe(state, new Incarnation(dead)).getSplittersList().stream()
+            .map(Splitter::getIncarnation)
+            .toList();
   }
 
   private void apply(Change change) {

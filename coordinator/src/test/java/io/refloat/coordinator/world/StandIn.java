@@ -35,6 +35,12 @@ public final class StandIn {
   /** Commands that fail here. */
   public Predicate<ShardCommand> failing = _ -> false;
 
+  /** Until when, on the world's clock, its opens are held up. */
+  public Duration opensHeldUntil = Duration.ZERO;
+
+  /** Whether it says that it is getting on meanwhile. */
+  public boolean showsProgress;
+
   /** Every dead log that it has been told of. */
   public final List<DeadLog> deadLogs = new ArrayList<>();
 
@@ -72,7 +78,7 @@ public final class StandIn {
         .forEach(schema -> schemaVersions.merge(schema.getId(), schema.getVersion(), Math::max));
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     deadLogs.addAll(request.getDeadLogsList());
-    var reply = CommandReply.newBuilder();
+    var reply = CommandReply.newBuilder().setProgress(showsProgress ? world.now() : 0);
     request
         .getCommandsList()
         .forEach(each -> reply.addResultsBuilder().setState(obey(each, request)));
@@ -123,12 +129,14 @@ public final class StandIn {
         command.hasOpen()
             && (closedEpochs.contains(epoch)
                 || (epoch < opensSettledBelow && !byEpoch.containsKey(epoch)));
-    if (refusedOpen || failing.test(command) || !canLog()) {
+    boolean unknown =
+        command.hasInquiry() && (closedEpochs.contains(epoch) || !byEpoch.containsKey(epoch));
+    if (refusedOpen || unknown || failing.test(command) || !canLog()) {
       return CommandResult.State.FAILED;
     }
     boolean done =
         switch (command.getKindCase()) {
-          case OPEN -> open(command, request.getDeadLogsList());
+          case OPEN, INQUIRY -> open(command, request.getDeadLogsList());
           case FLUSH -> flush(command);
           case CLOSE -> close(command);
           case KIND_NOT_SET -> throw new IllegalArgumentException("no command");
@@ -140,7 +148,7 @@ public final class StandIn {
     HostedShard shard =
         byEpoch.computeIfAbsent(
             command.getEpoch(), _ -> new HostedShard(world, this, command, logs));
-    boolean serves = shard.serve();
+    boolean serves = world.now() >= opensHeldUntil.toNanos() && shard.serve();
     IntStream.range(0, 4).forEach(_ -> shard.write());
     return serves;
   }

@@ -46,18 +46,18 @@ public final class Commands {
     this.environment = host.lifetime().environment();
   }
 
-  /** Begins the commands, and waits for them at most {@code wait}. */
-  public CommandReply obey(CommandRequest request, Duration wait)
+  /**
+   * Begins the commands, and waits {@code wait} for all of them and then {@code idleWait} for any.
+   */
+  public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
       throws InterruptedException, ExecutionException {
     request.getSchemasList().forEach(schemas::adopt);
     List<CompletableFuture<Result>> results = begin(request);
-    try {
-      environment.await(
-          CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)), wait);
-    } catch (TimeoutException _) {
-      // Those that have not ended are reported as still working.
+    CompletableFuture<?>[] ends = results.toArray(CompletableFuture<?>[]::new);
+    if (!endsWithin(CompletableFuture.allOf(ends), wait) && idleWait.isPositive()) {
+      endsWithin(CompletableFuture.anyOf(ends), idleWait);
     }
-    var reply = CommandReply.newBuilder();
+    var reply = CommandReply.newBuilder().setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
       CommandResult result = ControlWire.encode(results.get(i));
       if (result.getState() == CommandResult.State.FAILED) {
@@ -68,6 +68,16 @@ public final class Commands {
     return reply.build();
   }
 
+  private boolean endsWithin(CompletableFuture<?> work, Duration wait)
+      throws InterruptedException, ExecutionException {
+    try {
+      environment.await(work, wait);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
+  }
+
   private synchronized List<CompletableFuture<Result>> begin(CommandRequest request) {
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     var results = new ArrayList<CompletableFuture<Result>>();
@@ -76,6 +86,7 @@ public final class Commands {
       results.add(
           switch (command.getKindCase()) {
             case OPEN -> open(command, openings);
+            case INQUIRY -> inquire(command);
             case FLUSH -> flush(command);
             case CLOSE -> command.getClose().getDiscard() ? discard(command) : close(command);
             case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
@@ -91,9 +102,7 @@ public final class Commands {
     long epoch = command.getEpoch();
     HostedShard present = shards.find(new ShardId(command.getShardId()));
     if (present != null && present.epoch().value() == epoch) {
-      return present.hasServed() && present.isLeaving()
-          ? failed("the epoch has been closed")
-          : present.opened();
+      return outcomeOfOpen(present);
     }
     if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
       return failed("the epoch has been closed, or is no longer wanted");
@@ -115,6 +124,17 @@ public final class Commands {
     shards.add(shard);
     openings.shards.add(shard);
     return shard.opened();
+  }
+
+  private CompletableFuture<Result> inquire(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    return shard == null ? failed("the epoch is not being opened here") : outcomeOfOpen(shard);
+  }
+
+  private static CompletableFuture<Result> outcomeOfOpen(HostedShard shard) {
+    return shard.hasServed() && shard.isLeaving()
+        ? failed("the epoch has been closed")
+        : shard.opened();
   }
 
   /** An epoch that has served may hold edits that a later one's files lack, so it must close. */
@@ -164,7 +184,8 @@ public final class Commands {
   /** A failed open is kept until it has been reported. Sent again after that, it starts afresh. */
   private synchronized void forgetIfOpenFailed(ShardCommand command) {
     HostedShard shard = addressedBy(command);
-    if (command.hasOpen() && shard != null && shard.isLeaving() && !shard.hasServed()) {
+    boolean isOpen = command.hasOpen() || command.hasInquiry();
+    if (isOpen && shard != null && shard.isLeaving() && !shard.hasServed()) {
       shards.remove(shard);
     }
   }

@@ -57,6 +57,13 @@ public final class Opener {
     shards.forEach(shard -> lifetime.start("queue-to-open", () -> loadInTurn(shard, gathered)));
   }
 
+  /** A count that grows for as long as any shard's edits are being gathered or replayed. */
+  long progress() {
+    return counters.stretchesFetched().sum()
+        + counters.logBytesSplit().sum()
+        + counters.editsReplayed().sum();
+  }
+
   private void loadInTurn(HostedShard shard, Inheritances gathered) throws InterruptedException {
     List<Bequest> bequests = shard.assignment().bequests();
     Inheritances.Share share;
