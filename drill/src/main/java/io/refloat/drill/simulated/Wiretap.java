@@ -21,6 +21,7 @@ import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class Wiretap {
   private final Set<Long> recoveredUnsplit = new HashSet<>();
   private final Set<Long> recoveredThroughSplitters = new HashSet<>();
   private final Map<String, Order> lastOrderToInherit = new HashMap<>();
+  private final Map<Long, CommandRequest> opensByEpoch = new HashMap<>();
   private String table = "";
   private Consumer<String> listener = _ -> {};
   private Consumer<List<String>> recoveryListener = _ -> {};
@@ -83,11 +85,12 @@ final class Wiretap {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-        if (request instanceof CommandRequest order) {
+        Object meant = request instanceof CommandRequest order ? spelledOut(order) : request;
+        if (meant instanceof CommandRequest order) {
           overhear(to, order);
         }
         CompletableFuture<R> reply = network.call(to, method, request, timeout);
-        noteSent(node.host(), to, request, reply);
+        noteSent(node.host(), to, meant, reply);
         return reply;
       }
 
@@ -103,10 +106,24 @@ final class Wiretap {
     };
   }
 
+  /** An inquiry counts as the open that it stands for, with that one's dead logs. */
+  private CommandRequest spelledOut(CommandRequest order) {
+    var logs = new LinkedHashSet<>(order.getDeadLogsList());
+    for (ShardCommand command : order.getCommandsList()) {
+      if (command.hasOpen()) {
+        opensByEpoch.put(command.getEpoch(), order);
+      } else if (command.hasInquiry()) {
+        logs.addAll(opensByEpoch.getOrDefault(command.getEpoch(), order).getDeadLogsList());
+      }
+    }
+    return order.toBuilder().clearDeadLogs().addAllDeadLogs(logs).build();
+  }
+
   private void noteSent(String from, Address to, Object request, CompletableFuture<?> reply) {
     switch (request) {
       case CommandRequest order when order.getDeadLogsCount() > 0 -> {
-        long dueNanos = clock.nanos() + Duration.ofMillis(order.getWaitMillis()).toNanos();
+        int heldMillis = order.getWaitMillis() + order.getIdleWaitMillis();
+        long dueNanos = clock.nanos() + Duration.ofMillis(heldMillis).toNanos();
         lastOrderToInherit.put(to.host(), new Order(reply, dueNanos));
       }
       case FetchEditsRequest fetch -> reply.thenAccept(answer -> noteFetched(fetch, answer));
