@@ -5,17 +5,19 @@ import io.refloat.client.RefloatClient;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Violations;
 import io.refloat.drill.stage.Stage;
+import io.refloat.drill.standin.Churn;
 import io.refloat.drill.standin.StandIns;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.admin.ServerStatus;
-import io.refloat.protocol.admin.ShardLocation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** All that a coordinator must remember: the stand-ins, a busy table and a held one. */
 final class Estate implements AutoCloseable {
+  /** So that about half of the entries come from operations, and half from reports of files. */
+  private static final int REPORTS_PER_ROUND = 16;
+
   final Shortcut network = new Shortcut();
   final Churn churn;
   final HeldTable held;
@@ -30,8 +32,14 @@ final class Estate implements AutoCloseable {
     violations = run.violations();
     client =
         RefloatClient.connect(coordinators, ClientOptions.DEFAULT, network, Environment.system());
-    servers = new StandIns(plan.servers(), coordinators, network);
-    churn = new Churn(client.admin(), servers, plan.shards() - HeldTable.SHARDS, run.seed());
+    servers = StandIns.sharing(plan.servers(), coordinators, network);
+    churn =
+        new Churn(
+            client.admin(),
+            servers,
+            plan.shards() - HeldTable.SHARDS,
+            REPORTS_PER_ROUND,
+            run.seed());
     held = new HeldTable(client.admin(), servers, run.seed());
   }
 
@@ -56,15 +64,9 @@ final class Estate implements AutoCloseable {
     }
     var shards = new ArrayList<>(client.admin().shards(Churn.TABLE));
     shards.addAll(held.shards());
-    int due = churn.shards() + HeldTable.SHARDS;
-    long served =
-        shards.stream()
-            .filter(it -> it.state() == ShardLocation.State.OPEN && servers.host(it))
-            .count();
-    if (shards.size() != due || served != due || servers.openShards() != due) {
-      wrong.accept(
-          "of %d shards the map has %d, servers have %d, and the two agree on %d"
-              .formatted(due, shards.size(), servers.openShards(), served));
+    servers.disagreementWith(shards, churn.shards() + HeldTable.SHARDS).ifPresent(wrong);
+    if (servers.evictions() > 0) {
+      wrong.accept("%d servers have been evicted".formatted(servers.evictions()));
     }
   }
 
@@ -85,8 +87,6 @@ final class Estate implements AutoCloseable {
   }
 
   private long liveServers() {
-    return client.admin().status().getServersList().stream()
-        .filter(server -> server.getState() == ServerStatus.State.LIVE)
-        .count();
+    return servers.liveIn(client.admin().status());
   }
 }

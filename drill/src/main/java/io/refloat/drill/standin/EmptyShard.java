@@ -3,13 +3,14 @@ package io.refloat.drill.standin;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.ShardLoad;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** One epoch of a shard on a stand-in, whose files are only names. Its stand-in guards it. */
+/** One epoch of a shard on a stand-in, whose files are only names. Its holder guards it. */
 final class EmptyShard {
   private static final int MOST_FILES = 8;
   private static final long FLUSH_BYTES = 64 << 20;
@@ -30,6 +31,16 @@ final class EmptyShard {
 
   long id() {
     return id;
+  }
+
+  /** About what a shard has at Tidewell, give or take. */
+  ShardLoad load() {
+    int share = 1 + (int) (id % 3);
+    return ShardLoad.newBuilder()
+        .setShardId(id)
+        .setRequestsPerSecond(4 * share)
+        .setUnflushedBytes(share * (5L << 19))
+        .build();
   }
 
   /** A flush, or a compaction if it has many files. Empty while its last report is unanswered. */

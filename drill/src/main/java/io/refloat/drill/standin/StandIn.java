@@ -1,12 +1,11 @@
 package io.refloat.drill.standin;
 
-import io.grpc.Status;
+import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
-import io.refloat.protocol.control.Addressee;
 import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.CommandReply;
@@ -16,54 +15,82 @@ import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.JoinRequest;
+import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesRequest;
-import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.server.ServerSettings;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** One incarnation of a server that holds no data and writes no log. For any thread. */
-final class StandIn implements AutoCloseable {
+/** A server that holds no data and writes no log. For any thread. */
+public final class StandIn implements AutoCloseable {
   private static final Duration HEARTBEAT_EVERY = Duration.ofMillis(250);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int BEATS_PER_REPORT = 20;
   private static final CommandResult DONE =
       CommandResult.newBuilder().setState(CommandResult.State.DONE).build();
 
   private final Environment environment = Environment.system();
   private final String name;
+  private final String rack;
+  private final Manner manner;
   private final ActiveCoordinator coordinator;
   private final Network.Listener listener;
+  private final AtomicInteger evictions = new AtomicInteger();
+  private volatile Holdings holdings = new Holdings(0);
+  private volatile boolean silent;
 
-  /** By epoch, and the one that has gone longest without a report first. Guarded by this. */
-  private final LinkedHashMap<Long, EmptyShard> shards = new LinkedHashMap<>();
+  /** How much a stand-in has to say for itself. */
+  public enum Manner {
+    /** It sends bare heartbeats, and reports files only when told to. */
+    QUIET,
+    /**
+     * Like a server whose shards all take writes, it reports loads and a manifest every 5 s, and a
+     * file before each flush or close is done.
+     */
+    BUSY
+  }
 
-  private long generation;
-  private volatile long incarnation;
-  private volatile boolean closed;
-
-  StandIn(String name, Network network, ActiveCoordinator coordinator) {
+  /** It listens at once, and does nothing more until it {@linkplain #join joins}. */
+  StandIn(String name, String rack, Manner manner, Network network, ActiveCoordinator coordinator) {
     this.name = name;
+    this.rack = rack;
+    this.manner = manner;
     this.coordinator = coordinator;
     var routes =
         new Routes()
-            .add(
-                HostingGrpc.getCommandMethod(), ask -> CompletableFuture.completedFuture(obey(ask)))
-            .add(HostingGrpc.getAttendMethod(), this::attend);
+            .add(HostingGrpc.getCommandMethod(), ask -> silent ? never() : obey(ask))
+            .add(HostingGrpc.getAttendMethod(), ask -> silent ? never() : attend(ask));
     listener = network.listen(new Address("127.0.0.1", 0), routes);
   }
 
-  String name() {
+  public String name() {
     return name;
   }
 
-  /** Joins, and then sends heartbeats until it is closed. */
-  CompletableFuture<Void> join(String rack) {
+  public String rack() {
+    return rack;
+  }
+
+  /** What its present incarnation has. */
+  public Holdings holdings() {
+    return holdings;
+  }
+
+  /** How often it was told that it had been declared dead. It joins again each time. */
+  int evictions() {
+    return evictions.get();
+  }
+
+  /** Begins a new incarnation with nothing, as a process does that has just started. */
+  public CompletableFuture<Void> join() {
+    holdings = new Holdings(0);
+    silent = false;
     var request =
         JoinRequest.newBuilder()
             .setName(name)
@@ -72,100 +99,110 @@ final class StandIn implements AutoCloseable {
             .setToken(environment.random().nextLong())
             .setLeaseMillis((int) ServerSettings.DEFAULT_LEASE.toMillis())
             .build();
-    return coordinator
-        .call(MembershipGrpc.getJoinMethod(), request, PATIENCE)
+    return ask(MembershipGrpc.getJoinMethod(), request)
         .thenAccept(
             reply -> {
-              incarnation = reply.getIncarnation();
-              beat();
+              var fresh = new Holdings(reply.getIncarnation());
+              holdings = fresh;
+              beat(fresh, 1);
             });
   }
 
-  synchronized boolean hosts(long shard, long epoch) {
-    EmptyShard hosted = shards.get(epoch);
-    return hosted != null && hosted.id() == shard;
-  }
-
-  synchronized int shardCount() {
-    return shards.size();
+  /** Sends nothing and answers nothing until it joins again, though its connections stay open. */
+  public void fallSilent() {
+    silent = true;
   }
 
   /** Reports a new file for up to {@code most} shards in one call, and counts those recorded. */
   CompletableFuture<Long> report(int most) {
-    List<FileChange> changes = nextReports(most);
-    var request =
-        RecordFilesRequest.newBuilder().setIncarnation(incarnation).addAllChanges(changes).build();
-    return coordinator
-        .call(MembershipGrpc.getRecordFilesMethod(), request, PATIENCE)
-        .thenApply(
-            reply -> {
-              reported(changes);
-              return reply.getRecordedList().stream().filter(recorded -> recorded).count();
-            });
+    Holdings now = holdings;
+    return report(now, now.nextReports(most));
   }
 
   @Override
   public void close() {
-    closed = true;
+    silent = true;
     listener.close();
   }
 
-  private synchronized List<FileChange> nextReports(int most) {
-    var changes = new ArrayList<FileChange>();
-    for (int left = Math.min(most, shards.size()); left > 0; left--) {
-      Map.Entry<Long, EmptyShard> next = shards.firstEntry();
-      shards.putLast(next.getKey(), next.getValue());
-      next.getValue().nextReport().ifPresent(changes::add);
-    }
-    return changes;
+  private CompletableFuture<Long> report(Holdings of, List<FileChange> changes) {
+    var request = RecordFilesRequest.newBuilder().setIncarnation(of.incarnation());
+    return ask(MembershipGrpc.getRecordFilesMethod(), request.addAllChanges(changes).build())
+        .thenApply(
+            reply -> {
+              of.reported(changes);
+              return reply.getRecordedList().stream().filter(recorded -> recorded).count();
+            });
   }
 
-  private synchronized void reported(List<FileChange> changes) {
-    for (FileChange change : changes) {
-      EmptyShard shard = shards.get(change.getEpoch());
-      if (shard != null) {
-        shard.reported();
-      }
-    }
-  }
-
-  private void beat() {
-    if (closed) {
+  private void beat(Holdings of, long number) {
+    if (!speaksFor(of)) {
       return;
     }
-    var request = HeartbeatRequest.newBuilder().setIncarnation(incarnation).build();
+    var request = HeartbeatRequest.newBuilder().setIncarnation(of.incarnation());
+    if (manner == Manner.BUSY && number % BEATS_PER_REPORT == 0) {
+      request.addAllLoads(of.loads());
+      reportManifest(of, number / BEATS_PER_REPORT);
+    }
     coordinator
-        .call(MembershipGrpc.getHeartbeatMethod(), request, HEARTBEAT_TIMEOUT)
-        .whenComplete((_, _) -> environment.after(HEARTBEAT_EVERY, this::beat));
+        .call(MembershipGrpc.getHeartbeatMethod(), request.build(), HEARTBEAT_TIMEOUT)
+        .whenComplete(
+            (reply, _) -> {
+              if (reply != null && reply.getDismissed() && speaksFor(of)) {
+                evictions.incrementAndGet();
+                join();
+              } else {
+                environment.after(HEARTBEAT_EVERY, () -> beat(of, number + 1));
+              }
+            });
+  }
+
+  private boolean speaksFor(Holdings incarnation) {
+    return !silent && incarnation.equals(holdings);
+  }
+
+  private void reportManifest(Holdings of, long file) {
+    var request =
+        RecordManifestRequest.newBuilder()
+            .setIncarnation(of.incarnation())
+            .setManifest(ManifestPlace.newBuilder().setFile(file));
+    ask(MembershipGrpc.getRecordManifestMethod(), request.build());
   }
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {
-    admit(request.getTo());
+    holdings.admit(request.getTo());
     var reply = new CompletableFuture<AttendReply>();
     environment.after(
         Duration.ofMillis(request.getWaitMillis()),
-        () -> reply.complete(AttendReply.getDefaultInstance()));
+        () -> {
+          if (!silent) {
+            reply.complete(AttendReply.getDefaultInstance());
+          }
+        });
     return reply;
   }
 
-  private synchronized CommandReply obey(CommandRequest request) {
-    admit(request.getTo());
-    var reply = CommandReply.newBuilder();
-    for (ShardCommand command : request.getCommandsList()) {
-      if (command.hasOpen()) {
-        shards.computeIfAbsent(command.getEpoch(), _ -> new EmptyShard(command));
-      } else if (command.hasClose()) {
-        shards.remove(command.getEpoch());
-      }
-      reply.addResults(DONE);
-    }
-    return reply.build();
+  private CompletableFuture<CommandReply> obey(CommandRequest request) {
+    Holdings now = holdings;
+    now.admit(request.getTo());
+    List<FileChange> flushes =
+        manner == Manner.BUSY ? now.flushesFor(request.getCommandsList()) : List.of();
+    CompletableFuture<Long> flushed =
+        flushes.isEmpty() ? CompletableFuture.completedFuture(0L) : report(now, flushes);
+    return flushed.thenApply(
+        _ -> {
+          now.obey(request.getCommandsList(), environment.wallMicros());
+          return CommandReply.newBuilder()
+              .addAllResults(Collections.nCopies(request.getCommandsCount(), DONE))
+              .build();
+        });
   }
 
-  private synchronized void admit(Addressee to) {
-    if (to.getIncarnation() != incarnation || to.getGeneration() < generation) {
-      throw Status.FAILED_PRECONDITION.asRuntimeException();
-    }
-    generation = to.getGeneration();
+  private <Q, R> CompletableFuture<R> ask(MethodDescriptor<Q, R> method, Q request) {
+    return coordinator.call(method, request, PATIENCE);
+  }
+
+  private static <R> CompletableFuture<R> never() {
+    return new CompletableFuture<>();
   }
 }

@@ -1,44 +1,75 @@
 package io.refloat.drill.standin;
 
 import io.refloat.client.ShardInfo;
+import io.refloat.drill.standin.StandIn.Manner;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.admin.ShardLocation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
-/**
- * A cluster's worth of stand-ins. Each has a port of its own, but they share their connections to
- * the coordinators, and their search for the active one. For any thread.
- */
+/** A cluster's worth of stand-ins, each with a port of its own. For any thread. */
 public final class StandIns implements AutoCloseable {
-  private static final int RACKS = 15;
+  public static final int RACKS = 15;
 
   private final List<StandIn> all = new ArrayList<>();
   private final Map<String, StandIn> byName = new HashMap<>();
+  private final List<Network> ownNetworks = new ArrayList<>();
 
-  /** They listen at once, and do nothing more until they {@link #join}. */
-  public StandIns(int count, List<Address> coordinators, Network network) {
+  private StandIns() {}
+
+  /** Quiet ones, which share their connections to the coordinators and their search. */
+  public static StandIns sharing(int count, List<Address> coordinators, Network network) {
+    var standIns = new StandIns();
     var active = new ActiveCoordinator(coordinators, network, Environment.system());
-    for (int i = 1; i <= count; i++) {
-      var standIn = new StandIn("stand-in-" + i, network, active);
-      all.add(standIn);
-      byName.put(standIn.name(), standIn);
+    for (int i = 0; i < count; i++) {
+      standIns.add(Manner.QUIET, network, active);
     }
+    return standIns;
+  }
+
+  /** Busy ones that share nothing, so that coordinators meet what they would in a real cluster. */
+  public static StandIns apart(int count, List<Address> coordinators) {
+    var standIns = new StandIns();
+    for (int i = 0; i < count; i++) {
+      var network = new GrpcNetwork();
+      standIns.ownNetworks.add(network);
+      standIns.add(
+          Manner.BUSY, network, new ActiveCoordinator(coordinators, network, Environment.system()));
+    }
+    return standIns;
+  }
+
+  public List<StandIn> all() {
+    return Collections.unmodifiableList(all);
   }
 
   /** Returns when all have joined. They are live once their first heartbeats have been heard. */
   public void join() {
-    IntStream.range(0, all.size())
-        .mapToObj(i -> all.get(i).join("rack-" + (i % RACKS + 1)))
-        .toList()
-        .forEach(CompletableFuture::join);
+    all.stream().map(StandIn::join).toList().forEach(CompletableFuture::join);
+  }
+
+  /** How many of them the coordinator counts as live, in their present incarnations. */
+  public long liveIn(ClusterStatus status) {
+    return status.getServersList().stream()
+        .filter(server -> server.getState() == ServerStatus.State.LIVE)
+        .filter(
+            server ->
+                named(server.getName())
+                    .filter(held -> held.incarnation() == server.getIncarnation())
+                    .isPresent())
+        .count();
   }
 
   public String anyName(RandomGenerator random) {
@@ -58,19 +89,49 @@ public final class StandIns implements AutoCloseable {
     return all.stream().mapToLong(standIn -> standIn.report(Integer.MAX_VALUE).join()).sum();
   }
 
-  /** Whether the server that the map names has that shard open, in that epoch. */
-  public boolean host(ShardInfo shard) {
-    StandIn owner = shard.server() == null ? null : byName.get(shard.server().getName());
-    return owner != null && owner.hosts(shard.id(), shard.epoch());
+  /** What is wrong, unless the map has {@code due} shards and just those are open as it says. */
+  public Optional<String> disagreementWith(List<ShardInfo> map, int due) {
+    long served =
+        map.stream().filter(it -> it.state() == ShardLocation.State.OPEN && host(it)).count();
+    return map.size() == due && served == due && openShards() == due
+        ? Optional.empty()
+        : Optional.of(
+            "of %d shards the map has %d, servers have %d, and the two agree on %d"
+                .formatted(due, map.size(), openShards(), served));
+  }
+
+  /** How often any was told, while not silent, that it had been declared dead. */
+  public int evictions() {
+    return all.stream().mapToInt(StandIn::evictions).sum();
   }
 
   public int openShards() {
-    return all.stream().mapToInt(StandIn::shardCount).sum();
+    return all.stream().mapToInt(standIn -> standIn.holdings().shardCount()).sum();
   }
 
   @Override
   public void close() {
     all.forEach(StandIn::close);
+    ownNetworks.forEach(Network::close);
+  }
+
+  private void add(Manner manner, Network network, ActiveCoordinator coordinator) {
+    String name = "stand-in-" + (all.size() + 1);
+    String rack = "rack-" + (all.size() % RACKS + 1);
+    all.add(new StandIn(name, rack, manner, network, coordinator));
+    byName.put(name, all.getLast());
+  }
+
+  /** Whether the server that the map names has that shard open, in that epoch. */
+  private boolean host(ShardInfo shard) {
+    return Optional.ofNullable(shard.server())
+        .flatMap(server -> named(server.getName()))
+        .filter(held -> held.hosts(shard.id(), shard.epoch()))
+        .isPresent();
+  }
+
+  private Optional<Holdings> named(String name) {
+    return Optional.ofNullable(byName.get(name)).map(StandIn::holdings);
   }
 
   private StandIn any(RandomGenerator random) {

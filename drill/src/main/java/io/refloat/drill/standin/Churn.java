@@ -1,10 +1,9 @@
-package io.refloat.drill.restart;
+package io.refloat.drill.standin;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
-import io.refloat.drill.standin.StandIns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,44 +16,46 @@ import java.util.random.RandomGenerator;
 
 /**
  * A table whose shards are moved, split, merged, flushed and compacted as fast as the coordinator
- * allows. About half of the entries come from operations, and half from reports of files.
+ * allows.
  */
-final class Churn {
-  static final String TABLE = "busy";
+public final class Churn {
+  public static final String TABLE = "busy";
 
-  private static final int REPORTS_PER_ROUND = 16;
   private static final ByteString MIDDLE = ByteString.copyFromUtf8("8");
 
   private final Admin admin;
   private final StandIns servers;
+  private final int reportsPerRound;
   private final SplittableRandom seeds;
   private final List<ByteString> starts;
   private final LongAdder acknowledged = new LongAdder();
   private int probes;
 
-  Churn(Admin admin, StandIns servers, int shards, long seed) {
+  /** After each move, or split and merge, {@code reportsPerRound} other shards report a file. */
+  public Churn(Admin admin, StandIns servers, int shards, int reportsPerRound, long seed) {
+    this.reportsPerRound = reportsPerRound;
     this.admin = admin;
     this.servers = servers;
     this.seeds = new SplittableRandom(seed);
     this.starts = OperationRequest.evenHexSplits(shards);
   }
 
-  void createTable() {
+  public void createTable() {
     run(OperationRequest.createTable(TABLE, List.of(Family.named("f")), starts));
   }
 
   /** How many shards the table has while nothing runs. */
-  int shards() {
+  public int shards() {
     return starts.size() + 1 + probes;
   }
 
   /** The operations that have completed, and the reports that were recorded. */
-  long acknowledged() {
+  public long acknowledged() {
     return acknowledged.sum();
   }
 
   /** Works until {@code enough}, and returns when every operation has completed. */
-  void runUntil(int workers, BooleanSupplier enough)
+  public void runUntil(int workers, BooleanSupplier enough)
       throws InterruptedException, ExecutionException {
     int count = Math.min(workers, starts.size());
     var crew = new ArrayList<Future<?>>();
@@ -72,7 +73,7 @@ final class Churn {
   }
 
   /** Splits the first shard, which nothing else touches, and returns when that has completed. */
-  void probe() {
+  public void probe() {
     run(OperationRequest.splitShard(TABLE, ByteString.copyFromUtf8("!" + ++probes)));
   }
 
@@ -85,7 +86,7 @@ final class Churn {
       } else {
         run(OperationRequest.moveShard(TABLE, start, servers.anyName(random)));
       }
-      for (int i = 0; i < REPORTS_PER_ROUND; i++) {
+      for (int i = 0; i < reportsPerRound; i++) {
         acknowledged.add(servers.reportOne(random));
       }
     }
