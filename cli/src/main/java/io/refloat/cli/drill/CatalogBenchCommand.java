@@ -2,6 +2,8 @@ package io.refloat.cli.drill;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.bench.CatalogBench;
+import io.refloat.drill.bench.crowd.CrowdBench;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,8 +15,16 @@ final class CatalogBenchCommand extends DrillSubcommand {
   @Option(names = "--files", paramLabel = "N", description = "Default: 2000000.")
   private int files = 2_000_000;
 
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description =
+          "Instead, put the catalog among N file nodes that hold no data and N servers, and time"
+              + " the fences of lost racks.")
+  private @Nullable Integer nodes;
+
   @Override
   protected Drill drill() {
-    return new CatalogBench(files);
+    return nodes == null ? new CatalogBench(files) : new CrowdBench(nodes);
   }
 }

@@ -10,6 +10,8 @@ import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.GenerationRequest;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.protocol.files.NodesReply;
+import io.refloat.protocol.files.NodesRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -29,7 +31,7 @@ public final class CatalogWatch implements AutoCloseable {
     this.catalog = new CatalogClient(network, Environment.system(), layout.catalog());
   }
 
-  Node leader() {
+  public Node leader() {
     List<String> leading =
         catalog.status(patience).getMembersList().stream()
             .filter(CatalogStatus.Member::getLeader)
@@ -39,6 +41,10 @@ public final class CatalogWatch implements AutoCloseable {
         .filter(member -> leading.contains(member.address().toString()))
         .findAny()
         .orElseThrow(() -> new IllegalStateException("the catalog names no leader"));
+  }
+
+  public NodesReply fileNodes() {
+    return catalog.call(CatalogGrpc.getNodesMethod(), NodesRequest.getDefaultInstance(), patience);
   }
 
   /** Returns once the catalog has answered a linearizable read. */
@@ -68,7 +74,8 @@ public final class CatalogWatch implements AutoCloseable {
     network.close();
   }
 
-  private void await(String what, Predicate<CatalogStatus> done) throws InterruptedException {
+  /** Returns once the catalog's status is {@code done}; {@code what} names that in a failure. */
+  public void await(String what, Predicate<CatalogStatus> done) throws InterruptedException {
     long start = System.nanoTime();
     for (var status = catalog.status(patience);
         !done.test(status);
