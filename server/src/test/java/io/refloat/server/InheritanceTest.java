@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Heirs take their edits straight from a fenced log, whatever becomes of the splitters. */
@@ -103,6 +104,51 @@ class InheritanceTest {
           assertThat(opened.join()).containsOnly(DONE);
           assertWhole(heir, loss.shards());
           assertThat(next.inspect().getLogBytesSplit()).isEqualTo(loss.bytes());
+        });
+  }
+
+  /** As when a full network holds up every reply, or a full storage every read. */
+  @ParameterizedTest
+  @CsvSource({"silent, 8", "working, 16"})
+  void splittersThatAreAllSlowAreNotLeft(String how, int seconds) {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer heir = bed.server("heir");
+          List<TestServer> splitters = List.of(bed.server("first"), bed.server("second"));
+          Loss loss = lose(bed, "v", splitters.toArray(TestServer[]::new));
+          var reads = new Gate(Call.READ_LOG, StorageLayout.SERVER_LOGS);
+          splitters.forEach(splitter -> splitter.storage().inject(reads));
+
+          var opened = open(heir, loss.shards(), loss.log());
+          bed.await("they have begun to read", reads::isHolding);
+          List<TestServer> silent = how.equals("silent") ? splitters : List.of();
+          silent.forEach(splitter -> splitter.node().pause());
+          bed.sleep(Duration.ofSeconds(seconds));
+          silent.forEach(splitter -> splitter.node().resume());
+          reads.open();
+
+          assertThat(opened.join()).containsOnly(DONE);
+          assertWhole(heir, loss.shards());
+          assertThat(heir.inspect().getLogBytesSplit()).isZero();
+        });
+  }
+
+  @Test
+  void anHeirWhoseSplittersAllFallSilentReadsTheLogItselfInGoodTime() {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer heir = bed.server("heir");
+          TestServer[] splitters = {bed.server("first"), bed.server("second"), bed.server("third")};
+          Loss loss = lose(bed, "v", splitters);
+          Stream.of(splitters).forEach(splitter -> splitter.node().pause());
+
+          var opened = open(heir, loss.shards(), loss.log());
+          bed.sleep(Duration.ofSeconds(15));
+
+          assertThat(opened.getNow(List.of())).containsOnly(DONE);
+          assertWhole(heir, loss.shards());
         });
   }
 

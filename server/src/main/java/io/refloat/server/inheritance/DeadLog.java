@@ -3,6 +3,8 @@ package io.refloat.server.inheritance;
 import io.refloat.protocol.Address;
 import io.refloat.server.ahead.ManifestPlace;
 import io.refloat.storage.FencedLog.Span;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,6 +28,20 @@ public record DeadLog(
 
   /** A survivor that splits stretches for all heirs. */
   public record Splitter(long incarnation, Address address) {}
+
+  /**
+   * Whom to ask for a stretch, best first. The second is a different one for each of the first's
+   * stretches, so that all share the work of one that is lost.
+   */
+  List<Splitter> splittersOf(int stretch) {
+    if (splitters.size() < 2) {
+      return splitters;
+    }
+    var order = new ArrayList<>(splitters);
+    Collections.rotate(order, -stretch);
+    Collections.rotate(order.subList(1, order.size()), -(stretch / order.size()));
+    return order;
+  }
 
   long tailBytes() {
     return tail.stream().mapToLong(Span::bytes).sum();

@@ -10,39 +10,33 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Where an heir gets the stretches of one dead log: from the splitter whose turn it is, else from
- * the next, else from the log itself. All heirs fall back in the same order, so a lost splitter
+ * another, else from the log itself. All heirs fall back in the same order, so a lost splitter
  * costs one more read of its stretches and not one for each heir. For any thread.
  */
 final class EditSource {
-  private static final Logger log = LoggerFactory.getLogger(EditSource.class);
+  /** Not counting those that had been left already, which cost no time. */
   private static final int SPLITTERS_TRIED = 2;
 
-  /** A splitter that lives answers well within this, if only to say that it is working. */
-  private static final Duration TIMEOUT = Heir.SPLITTER_ANSWERS_WITHIN.plusSeconds(2);
-
-  /** When all splitters are slow for the same reason, overtaking them makes it worse. */
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration JUDGE_EVERY = Duration.ofMillis(100);
 
   private final DeadLog dead;
   private final Heir heir;
   private final Environment environment;
-  private final Set<Long> failed = ConcurrentHashMap.newKeySet();
+  private final SplitterWatch watch;
 
   EditSource(DeadLog dead, Heir heir) {
     this.dead = dead;
     this.heir = heir;
     this.environment = heir.lifetime().environment();
+    this.watch = new SplitterWatch(environment);
   }
 
   /**
@@ -53,20 +47,22 @@ final class EditSource {
       throws InterruptedException {
     var wanted =
         new Wanted(dead.incarnation(), dead.tail().get(index), flushedThrough, allowanceBytes);
-    List<Splitter> splitters = dead.splitters();
-    for (int i = 0; i < Math.min(SPLITTERS_TRIED, splitters.size()); i++) {
-      Splitter splitter = splitters.get((index + i) % splitters.size());
-      if (splitter.incarnation() == heir.incarnation()) {
+    int tried = 0;
+    for (Splitter splitter : dead.splittersOf(index)) {
+      if (splitter.incarnation() == heir.incarnation() || tried == SPLITTERS_TRIED) {
         break;
       }
-      Optional<List<EditGroup>> groups = ask(splitter, wanted);
-      if (groups.isPresent()) {
-        return groups.get();
+      if (!watch.hasLeft(splitter)) {
+        tried++;
+        Optional<List<EditGroup>> groups = ask(splitter, wanted);
+        if (groups.isPresent()) {
+          return groups.get();
+        }
       }
     }
     Optional<List<EditGroup>> groups = Optional.empty();
     while (groups.isEmpty()) {
-      groups = heir.stretches().take(wanted, PATIENCE);
+      groups = heir.stretches().take(wanted, Heir.SPLITTER_ANSWERS_WITHIN);
     }
     return groups.get().stream().map(EditGroup::joined).toList();
   }
@@ -92,30 +88,40 @@ final class EditSource {
   private Optional<List<EditGroup>> ask(Splitter splitter, Wanted wanted)
       throws InterruptedException {
     FetchEditsRequest request = InheritanceWire.encode(splitter, wanted);
-    long start = environment.nanos();
-    while (!failed.contains(splitter.incarnation())) {
-      try {
-        FetchEditsReply reply =
-            heir.network()
-                .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, TIMEOUT)
-                .get();
-        if (!reply.getWorking()) {
-          heir.counters().stretchesFetched().increment();
-          return Optional.of(InheritanceWire.decode(reply));
-        }
-        if (environment.since(start).compareTo(PATIENCE) > 0) {
-          giveUpOn(splitter, "it is too slow");
-        }
-      } catch (ExecutionException e) {
-        giveUpOn(splitter, String.valueOf(e.getCause()));
-      }
+    try (SplitterWatch.Fetch fetch = watch.begin(splitter)) {
+      Optional<FetchEditsReply> reply;
+      do {
+        reply = call(splitter, request, fetch);
+      } while (reply.isPresent() && reply.get().getWorking() && fetch.isWorthWaitingFor());
+      reply = reply.filter(it -> !it.getWorking());
+      reply.ifPresent(_ -> heir.counters().stretchesFetched().increment());
+      return reply.map(InheritanceWire::decode);
     }
-    return Optional.empty();
   }
 
-  private void giveUpOn(Splitter splitter, String why) {
-    if (failed.add(splitter.incarnation())) {
-      log.warn("Doing without the splitter at {}: {}", splitter.address(), why);
-    }
+  /** Empty if the splitter has been left. */
+  private Optional<FetchEditsReply> call(
+      Splitter splitter, FetchEditsRequest request, SplitterWatch.Fetch fetch)
+      throws InterruptedException {
+    CompletableFuture<FetchEditsReply> call =
+        heir.network()
+            .call(
+                splitter.address(),
+                HostingGrpc.getFetchEditsMethod(),
+                request,
+                SplitterWatch.LONGEST_SILENCE);
+    do {
+      try {
+        FetchEditsReply reply = environment.await(call, JUDGE_EVERY);
+        fetch.heard();
+        return Optional.of(reply);
+      } catch (ExecutionException e) {
+        fetch.leave(String.valueOf(e.getCause()));
+      } catch (TimeoutException _) {
+        // Time to see how the others are doing.
+      }
+    } while (fetch.isWorthWaitingFor());
+    call.cancel(false);
+    return Optional.empty();
   }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Gathering {
   private static final int LEAST_AT_ONCE = 3;
 
+  /** More would only share the heir's link, so that each took longer. */
+  private static final int MOST_AT_ONCE = 32;
+
   /** So that a splitter reads one stretch while it hands out another. */
   private static final int AT_ONCE_PER_SPLITTER = 2;
 
@@ -62,7 +65,9 @@ final class Gathering {
     flushedThrough.forEach(
         (epoch, flushed) ->
             tails.put(epoch, new Tail(epoch, flushed, source, allowance / READ_AHEAD_SHARES)));
-    int useful = Math.max(AT_ONCE_PER_SPLITTER * log.splitters().size(), LEAST_AT_ONCE);
+    int useful =
+        Math.clamp(
+            (long) AT_ONCE_PER_SPLITTER * log.splitters().size(), LEAST_AT_ONCE, MOST_AT_ONCE);
     lanes = Math.clamp(log.tail().size(), 1, useful);
   }
 
