@@ -36,6 +36,7 @@ public final class Coordinator implements AutoCloseable {
   private final Runner<ClusterState, Change, Effect> runner;
   private final Network.Listener listener;
   private final Lookout lookout;
+  private final Seekers seekers;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
   /**
@@ -56,6 +57,7 @@ public final class Coordinator implements AutoCloseable {
       Network network,
       SharedStorage storage) {
     this.settings = settings;
+    seekers = new Seekers(environment);
     this.environment = environment;
     // The port comes first. Holding it proves that an earlier process of this address is dead, and
     // a second one started by mistake fails here without having deposed the first.
@@ -68,7 +70,7 @@ public final class Coordinator implements AutoCloseable {
             environment,
             storage,
             new ClusterDomain(),
-            engine -> lead(new Term(engine, environment, network, storage)),
+            engine -> lead(new Term(engine, environment, network, storage), started),
             settings.log(address));
     started.complete(runner);
     lookout = new Lookout(runner, address, environment, network);
@@ -106,7 +108,9 @@ public final class Coordinator implements AutoCloseable {
     listener.close();
   }
 
-  private Leadership lead(Term term) {
+  private Leadership lead(
+      Term term, CompletableFuture<Runner<ClusterState, Change, Effect>> started) {
+    started.thenCompose(Runner::whenActive).thenRun(seekers::tookOver);
     var next = new Leadership(term, settings, () -> leadership.set(null));
     leadership.set(next);
     return next;
@@ -114,7 +118,11 @@ public final class Coordinator implements AutoCloseable {
 
   private Routes routes(CompletableFuture<Runner<ClusterState, Change, Effect>> started) {
     var routes = new Routes();
-    routes.add(AdminGrpc.getLocateMethod(), _ -> started.thenApply(it -> locate(it.status())));
+    routes.add(
+        AdminGrpc.getLocateMethod(),
+        ask ->
+            started.thenCompose(
+                it -> seekers.hold(ask, it::status).thenApply(_ -> locate(it.status()))));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
     add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));

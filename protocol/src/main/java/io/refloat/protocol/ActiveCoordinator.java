@@ -16,13 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends idempotent calls to whichever coordinator is active. While a call is unanswered the other
- * coordinators are asked whether they have taken over, so a silent one costs no timeout.
+ * Sends idempotent calls to whichever coordinator is active. While a call is unanswered each of the
+ * others holds a question, which it answers on taking over; so a silent one costs no timeout.
  */
 public final class ActiveCoordinator {
   private static final Duration SEARCH_WHEN_LOST = Duration.ofMillis(40);
   private static final Duration SEARCH_WHEN_WAITING = Duration.ofMillis(200);
-  private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LOCATE_WAIT = Duration.ofSeconds(2);
+  private static final Duration LOCATE_TIMEOUT = LOCATE_WAIT.plusSeconds(1);
 
   private final List<Address> coordinators;
   private final Network network;
@@ -101,14 +102,17 @@ public final class ActiveCoordinator {
     for (Address address : coordinators) {
       if (shouldAsk(address)) {
         network
-            .call(
-                address,
-                AdminGrpc.getLocateMethod(),
-                LocateRequest.getDefaultInstance(),
-                LOCATE_TIMEOUT)
+            .call(address, AdminGrpc.getLocateMethod(), question(), LOCATE_TIMEOUT)
             .whenComplete((reply, failure) -> located(address, reply));
       }
     }
+  }
+
+  private synchronized LocateRequest question() {
+    return LocateRequest.newBuilder()
+        .setKnownGeneration(active == null ? 0 : active.generation())
+        .setWaitMillis((int) LOCATE_WAIT.toMillis())
+        .build();
   }
 
   private synchronized boolean shouldAsk(Address address) {
