@@ -5,6 +5,8 @@ import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.MapPages;
+import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -12,12 +14,12 @@ import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.ListTablesRequest;
+import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.TableSummary;
-import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Tables, shards and operations. An operation is durable once it has an id, and ends either
@@ -138,11 +141,21 @@ public final class Admin {
 
   /** A table's shards, in order of key. */
   public List<ShardInfo> shards(String table) {
-    WatchMapReply map =
-        ask(AdminGrpc.getWatchMapMethod(), WatchMapRequest.newBuilder().setTable(table).build());
+    var whole = WatchMapRequest.newBuilder().setTable(table).build();
+    MapUpdate map =
+        RefloatException.await(
+            MapUpdate.fetch(whole, page -> call(AdminGrpc.getWatchMapMethod(), page)), false);
+    return map.pages().stream().map(MapPages::unpack).flatMap(Admin::shardsOf).toList();
+  }
+
+  public ClusterStatus status() {
+    return ask(AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+  }
+
+  private static Stream<ShardInfo> shardsOf(MapPage page) {
     var servers = new HashMap<Long, ServerLocation>();
-    map.getServersList().forEach(server -> servers.put(server.getIncarnation(), server));
-    return map.getShardsList().stream()
+    page.getServersList().forEach(server -> servers.put(server.getIncarnation(), server));
+    return page.getShardsList().stream()
         .map(
             shard ->
                 new ShardInfo(
@@ -151,12 +164,7 @@ public final class Admin {
                     shard.getRange().getEnd(),
                     shard.getState(),
                     shard.getEpoch(),
-                    servers.get(shard.getIncarnation())))
-        .toList();
-  }
-
-  public ClusterStatus status() {
-    return ask(AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+                    servers.get(shard.getIncarnation())));
   }
 
   private static TableInfo infoOf(TableSummary summary) {

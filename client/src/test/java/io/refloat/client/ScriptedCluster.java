@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.MapPages;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.SubmitReply;
@@ -41,7 +43,8 @@ final class ScriptedCluster {
   private final Simulation simulation;
   private final WatchMapReply.Builder news =
       WatchMapReply.newBuilder().setSchema(TableSchema.newBuilder().setId(1).setName("t"));
-  private CompletableFuture<WatchMapReply> nextNews = new CompletableFuture<>();
+  private final MapPage.Builder published = MapPage.newBuilder();
+  private CompletableFuture<Long> nextVersion = new CompletableFuture<>();
 
   ScriptedCluster(Simulation simulation) {
     this.simulation = simulation;
@@ -70,12 +73,13 @@ final class ScriptedCluster {
   }
 
   Server addServer() {
-    return new Server(news.getServersCount() + 1);
+    return new Server(published.getServersCount() + 1);
   }
 
   /** The next {@link #assign} is for a new table of the same name. */
   void dropAndCreateTable() {
-    news.clearShards().setWhole(true).getSchemaBuilder().setId(news.getSchema().getId() + 1);
+    published.clearShards();
+    news.setWhole(true).getSchemaBuilder().setId(news.getSchema().getId() + 1);
   }
 
   /** Publishes one shard, which replaces whatever it overlaps. */
@@ -98,30 +102,32 @@ final class ScriptedCluster {
 
   /** Publishes that the shard which was assigned last has opened. */
   void opened() {
-    publish(news.getShardsList().getLast().toBuilder().setState(ShardLocation.State.OPEN));
+    publish(published.getShardsList().getLast().toBuilder().setState(ShardLocation.State.OPEN));
   }
 
   private void publish(ShardLocation.Builder shard) {
-    news.setVersion(news.getVersion() + 1).addShards(shard);
-    nextNews.complete(news.build());
-    nextNews = new CompletableFuture<>();
+    published.addShards(shard);
+    nextVersion.complete(news.setVersion(news.getVersion() + 1).getVersion());
+    nextVersion = new CompletableFuture<>();
   }
 
   private CompletableFuture<WatchMapReply> watch(WatchMapRequest request) {
     if (!request.getTable().equals("t")) {
       throw Status.NOT_FOUND.asRuntimeException();
     }
-    return (request.getKnownVersion() < news.getVersion()
-            ? completedFuture(news.build())
-            : nextNews)
-        .thenApply(all -> since(request.getKnownVersion(), all));
+    long known = request.getKnownVersion();
+    return known < news.getVersion()
+        ? completedFuture(since(known))
+        : nextVersion.thenApply(_ -> since(known));
   }
 
   /** Each version adds one shard to the list. */
-  private static WatchMapReply since(long version, WatchMapReply all) {
-    int known = (int) Math.max(all.getShardsCount() - (all.getVersion() - version), 0);
-    List<ShardLocation> later = all.getShardsList().subList(known, all.getShardsCount());
-    return all.getWhole() ? all : all.toBuilder().clearShards().addAllShards(later).build();
+  private WatchMapReply since(long version) {
+    List<ShardLocation> all = published.getShardsList();
+    int known = news.getWhole() ? 0 : (int) Math.max(all.size() - (news.getVersion() - version), 0);
+    MapPage later =
+        published.clone().clearShards().addAllShards(all.subList(known, all.size())).build();
+    return news.clone().addPages(MapPages.pack(later)).build();
   }
 
   final class Server {
@@ -140,7 +146,7 @@ final class ScriptedCluster {
               .add(DataGrpc.getWriteMethod(), request -> completedFuture(write(request)))
               .add(DataGrpc.getScanMethod(), request -> completedFuture(onScan.apply(request)));
       node.network().listen(address, routes);
-      news.addServers(
+      published.addServers(
           ServerLocation.newBuilder().setIncarnation(incarnation).setAddress(address.toString()));
     }
 

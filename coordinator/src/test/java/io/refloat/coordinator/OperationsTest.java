@@ -1,9 +1,12 @@
 package io.refloat.coordinator;
 
+import static io.refloat.coordinator.SimulatedCluster.shardsIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.protocol.MapPages;
+import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
@@ -11,7 +14,6 @@ import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.SubmitRequest;
-import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
@@ -29,7 +31,7 @@ class OperationsTest {
         1,
         2,
         cluster -> {
-          WatchMapReply before = cluster.map("t");
+          MapUpdate before = cluster.map("t");
           var refusals = new LinkedHashMap<SubmitRequest.Builder, String>();
           refusals.put(Ask.create("t", ""), "ALREADY_EXISTS: table 't' already exists");
           refusals.put(
@@ -87,7 +89,7 @@ class OperationsTest {
           Operation late = cluster.awaitEnd(id);
           assertThat(late.getState()).isEqualTo(Operation.State.ROLLED_BACK);
           assertThat(late.getReason()).isEqualTo("there is no table 'u'");
-          assertThat(cluster.map("u").getShardsList()).hasSize(2);
+          assertThat(shardsIn(cluster.map("u"))).hasSize(2);
         });
   }
 
@@ -135,14 +137,14 @@ class OperationsTest {
         1,
         4,
         cluster -> {
-          WatchMapReply old = cluster.map("t");
+          MapUpdate old = cluster.map("t");
           cluster.complete(Ask.drop("t"));
           cluster.complete(Ask.create("t", "bcd"));
-          WatchMapReply made = cluster.map("t");
-          assertThat(made.getSchema().getId()).isNotEqualTo(old.getSchema().getId());
+          MapUpdate made = cluster.map("t");
+          assertThat(made.schema().getId()).isNotEqualTo(old.schema().getId());
           long lastEpoch =
-              old.getShardsList().stream().mapToLong(ShardLocation::getEpoch).max().orElseThrow();
-          assertThat(made.getShardsList()).allMatch(shard -> shard.getEpoch() > lastEpoch);
+              shardsIn(old).stream().mapToLong(ShardLocation::getEpoch).max().orElseThrow();
+          assertThat(shardsIn(made)).allMatch(shard -> shard.getEpoch() > lastEpoch);
           cluster.servers.get(0).node.kill();
           cluster.awaitRecovered(1);
         });
@@ -266,22 +268,21 @@ class OperationsTest {
         1,
         4,
         cluster -> {
-          WatchMapReply known = cluster.map("t");
+          MapUpdate known = cluster.map("t");
           var follow =
               WatchMapRequest.newBuilder()
                   .setTable("t")
-                  .setKnownTableId(known.getSchema().getId())
-                  .setKnownVersion(known.getVersion())
+                  .setKnownTableId(known.schema().getId())
+                  .setKnownVersion(known.version())
                   .setWaitMillis(1_000)
                   .build();
-          assertThat(cluster.call(AdminGrpc.getWatchMapMethod(), follow).getShardsList()).isEmpty();
+          assertThat(shardsIn(cluster.watch(follow))).isEmpty();
           cluster.complete(Ask.split("t", "mm"));
           cluster.restartCoordinator(0);
-          WatchMapReply news = cluster.call(AdminGrpc.getWatchMapMethod(), follow);
-          assertThat(news.getWhole()).isFalse();
-          assertThat(news.getShardsList())
-              .containsExactly(cluster.shardAt("m"), cluster.shardAt("mm"));
-          assertThat(news.getServersList()).hasSize(1);
+          MapUpdate news = cluster.watch(follow);
+          assertThat(news.whole()).isFalse();
+          assertThat(shardsIn(news)).containsExactly(cluster.shardAt("m"), cluster.shardAt("mm"));
+          assertThat(MapPages.unpack(news.pages().getFirst()).getServersList()).hasSize(1);
         });
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.MethodDescriptor;
@@ -11,6 +12,8 @@ import io.refloat.coordinator.world.World;
 import io.refloat.coordinator.world.WorldStorage;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.MapPages;
+import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
@@ -21,7 +24,6 @@ import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.SubmitRequest;
-import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
@@ -46,10 +48,10 @@ final class SimulatedCluster {
 
   final Simulation simulation;
   final World world;
+  final List<Address> addresses;
   final List<Member> coordinators = new ArrayList<>();
   final List<SimulatedServer> servers = new ArrayList<>();
   private final MemoryStorage storage;
-  private final List<Address> addresses;
   private final ActiveCoordinator admin;
   private int tokens;
 
@@ -157,14 +159,25 @@ final class SimulatedCluster {
         .count();
   }
 
-  WatchMapReply map(String table) {
-    return call(
-        AdminGrpc.getWatchMapMethod(), WatchMapRequest.newBuilder().setTable(table).build());
+  MapUpdate map(String table) {
+    return watch(WatchMapRequest.newBuilder().setTable(table).build());
+  }
+
+  MapUpdate watch(WatchMapRequest request) {
+    return MapUpdate.fetch(
+            request, page -> completedFuture(call(AdminGrpc.getWatchMapMethod(), page)))
+        .join();
+  }
+
+  static List<ShardLocation> shardsIn(MapUpdate news) {
+    return news.pages().stream()
+        .flatMap(page -> MapPages.unpack(page).getShardsList().stream())
+        .toList();
   }
 
   /** The shard of "t" that holds the key. */
   ShardLocation shardAt(String key) {
-    return map("t").getShardsList().stream()
+    return shardsIn(map("t")).stream()
         .filter(shard -> shard.getRange().getStart().toStringUtf8().compareTo(key) <= 0)
         .toList()
         .getLast();

@@ -47,6 +47,10 @@ final class Route {
     return end.length == 0 || Arrays.compareUnsigned(row, end) < 0;
   }
 
+  boolean follows(Route other) {
+    return start.length > 0 && Arrays.equals(start, other.end);
+  }
+
   boolean isReplaced() {
     return replaced;
   }

@@ -8,9 +8,6 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
-import io.refloat.protocol.admin.AdminGrpc;
-import io.refloat.protocol.admin.WatchMapReply;
-import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -25,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -41,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(5);
-  private static final Duration MAP_WAIT = Duration.ofSeconds(3);
-  private static final Duration MAP_TIMEOUT = MAP_WAIT.plusSeconds(3);
 
   /** It can grow long, because news of the shard cuts the wait short. */
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(4), Duration.ofSeconds(1));
@@ -355,44 +349,36 @@ public final class Router implements AutoCloseable {
 
   private ShardMap startFollowing(String table) {
     var map = new ShardMap(table);
-    follow(map);
+    new MapFollower(map, coordinator, environment, turns, new MapListener()).ask();
     return map;
   }
 
-  private void follow(ShardMap map) {
-    WatchMapRequest request = map.whatIsKnown().setWaitMillis((int) MAP_WAIT.toMillis()).build();
-    long askedBelow = outstanding.nextNumber();
-    turns.afterwards(
-        () ->
-            coordinator
-                .call(AdminGrpc.getWatchMapMethod(), request, MAP_TIMEOUT)
-                .whenComplete(
-                    (news, failure) -> turns.take(() -> heardOf(map, askedBelow, news, failure))));
-  }
+  private final class MapListener implements MapFollower.Listener {
+    @Override
+    public boolean isClosed() {
+      return closed;
+    }
 
-  private void heardOf(
-      ShardMap map, long askedBelow, @Nullable WatchMapReply news, @Nullable Throwable failure) {
-    if (closed) {
-      return;
+    @Override
+    public long nextNumber() {
+      return outstanding.nextNumber();
     }
-    if (news != null) {
-      map.update(news, environment.nanos()).forEach(this::route);
-      follow(map);
-      return;
+
+    @Override
+    public void displaced(List<Request> requests) {
+      requests.forEach(Router.this::route);
     }
-    Status status = Status.fromThrowable(Objects.requireNonNull(failure));
-    if (status.getCode() != Status.Code.NOT_FOUND
-        && status.getCode() != Status.Code.INVALID_ARGUMENT) {
-      environment.after(BACKOFF.after(4), () -> turns.take(() -> follow(map)));
-      return;
-    }
-    maps.remove(map.table);
-    for (Request request : map.forget()) {
-      if (request.number < askedBelow) {
-        giveUp(request, Reason.NO_SUCH_TABLE, "there is no table '" + map.table + "'");
-      } else {
-        // It came after the question did, perhaps for a table that has been created since.
-        route(request);
+
+    @Override
+    public void notFound(ShardMap map, long askedBelow) {
+      maps.remove(map.table);
+      for (Request request : map.forget()) {
+        if (request.number < askedBelow) {
+          giveUp(request, Reason.NO_SUCH_TABLE, "there is no table '" + map.table + "'");
+        } else {
+          // It came after the question did, perhaps for a table that has been created since.
+          route(request);
+        }
       }
     }
   }

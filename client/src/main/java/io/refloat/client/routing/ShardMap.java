@@ -1,9 +1,12 @@
 package io.refloat.client.routing;
 
+import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.MapPages;
+import io.refloat.protocol.MapUpdate;
+import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
-import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,19 +17,30 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This client's copy of one table's shards. */
 final class ShardMap {
+  /** About a millisecond's work, for which the answers from all other shards wait. */
+  private static final int ROUTES_PER_TURN = 256;
+
   final String table;
 
   /** Requests that came before the first copy did. */
   final Set<Request> waiting = new LinkedHashSet<>();
 
-  private final NavigableMap<byte[], Route> byStart =
-      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  private volatile NavigableMap<byte[], Route> byStart = noRoutes();
+
+  // Used by one update at a time, and between updates to ask for the next.
   private long tableId;
   private long version;
+
+  /** A part of an update, after which every row has a route again. */
+  interface Step {
+    /** Returns the requests that must be routed again, oldest first per shard. */
+    List<Request> take();
+  }
 
   ShardMap(String table) {
     this.table = table;
@@ -50,40 +64,77 @@ final class ShardMap {
         .setKnownVersion(version);
   }
 
-  /** Takes in news, and returns the requests that must be routed again, oldest first per shard. */
-  List<Request> update(WatchMapReply news, long nowNanos) {
-    long coldUntilNanos = nowNanos + (news.getWhole() ? 0 : Route.COLD_FOR.toNanos());
-    var displaced = news.getWhole() || byStart.isEmpty() ? forget() : new ArrayList<Request>();
-    tableId = news.getSchema().getId();
-    version = news.getVersion();
-    var servers = new HashMap<Long, Address>();
-    for (ServerLocation server : news.getServersList()) {
-      servers.put(server.getIncarnation(), Address.parse(server.getAddress()));
+  /**
+   * Takes in news. Called without the router's lock, it does all that it can so, and gives the rest
+   * to {@code inTurn} in short steps.
+   */
+  void update(MapUpdate news, long nowNanos, Consumer<Step> inTurn) {
+    long coldUntilNanos = nowNanos + (news.whole() ? 0 : Route.COLD_FOR.toNanos());
+    if (news.whole() || byStart.isEmpty()) {
+      tableId = news.schema().getId();
+      NavigableMap<byte[], Route> whole = noRoutes();
+      news.pages().forEach(page -> put(routesIn(page, coldUntilNanos), whole));
+      inTurn.accept(() -> replaceAll(whole));
+    } else {
+      updateInSlices(news.pages(), coldUntilNanos, inTurn);
     }
-    for (ShardLocation shard : news.getShardsList()) {
-      var route = new Route(tableId, shard, servers.get(shard.getIncarnation()), coldUntilNanos);
-      remove(
-          route.end.length == 0
-              ? byStart.tailMap(route.start)
-              : byStart.subMap(route.start, route.end),
-          displaced);
-      byStart.put(route.start, route);
-    }
-    return displaced;
+    version = news.version();
   }
 
   /** Drops the whole copy, and returns every request. */
   List<Request> forget() {
+    return replaceAll(noRoutes());
+  }
+
+  /** Neighbours stay in one slice, since it may take both to cover a shard that they replace. */
+  private void updateInSlices(List<ByteString> pages, long coldUntilNanos, Consumer<Step> inTurn) {
+    var slice = new ArrayList<Route>();
+    for (ByteString page : pages) {
+      for (Route route : routesIn(page, coldUntilNanos)) {
+        if (slice.size() >= ROUTES_PER_TURN && !route.follows(slice.get(slice.size() - 1))) {
+          inTurn.accept(() -> put(slice, byStart));
+          slice.clear();
+        }
+        slice.add(route);
+      }
+    }
+    inTurn.accept(() -> put(slice, byStart));
+  }
+
+  private List<Route> routesIn(ByteString packed, long coldUntilNanos) {
+    MapPage page = MapPages.unpack(packed);
+    var servers = new HashMap<Long, Address>();
+    for (ServerLocation server : page.getServersList()) {
+      servers.put(server.getIncarnation(), Address.parse(server.getAddress()));
+    }
+    var routes = new ArrayList<Route>(page.getShardsCount());
+    for (ShardLocation shard : page.getShardsList()) {
+      routes.add(new Route(tableId, shard, servers.get(shard.getIncarnation()), coldUntilNanos));
+    }
+    return routes;
+  }
+
+  private List<Request> replaceAll(NavigableMap<byte[], Route> routes) {
     var displaced = new ArrayList<>(waiting);
     waiting.clear();
-    remove(byStart, displaced);
-    tableId = 0;
-    version = 0;
+    byStart.values().forEach(route -> displaced.addAll(route.replace()));
+    byStart = routes;
     return displaced;
   }
 
-  private static void remove(Map<byte[], Route> routes, List<Request> displaced) {
-    routes.values().forEach(route -> displaced.addAll(route.replace()));
-    routes.clear();
+  private static List<Request> put(List<Route> routes, NavigableMap<byte[], Route> into) {
+    var displaced = new ArrayList<Request>();
+    for (Route route : routes) {
+      Map<byte[], Route> overlapped =
+          route.end.length == 0 ? into.tailMap(route.start) : into.subMap(route.start, route.end);
+      overlapped.values().forEach(old -> displaced.addAll(old.replace()));
+      overlapped.clear();
+      into.put(route.start, route);
+    }
+    return displaced;
+  }
+
+  private static NavigableMap<byte[], Route> noRoutes() {
+    return new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   }
 }

@@ -2,8 +2,10 @@ package io.refloat.drill.load;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.refloat.protocol.MapPages;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ListTablesReply;
+import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ServerStatus;
@@ -138,7 +140,7 @@ final class ToyCoordinator {
     if (table == null) {
       throw Status.NOT_FOUND.withDescription("no table " + name).asRuntimeException();
     }
-    var reply = WatchMapReply.newBuilder().setSchema(schema(name, table)).setVersion(version);
+    var page = MapPage.newBuilder();
     table.shards.forEach(
         (start, shard) -> {
           String end = Objects.requireNonNullElse(table.shards.higherKey(start), "");
@@ -146,16 +148,21 @@ final class ToyCoordinator {
               KeyRange.newBuilder()
                   .setStart(ByteString.copyFromUtf8(start))
                   .setEnd(ByteString.copyFromUtf8(end));
-          reply.addShards(shard.toBuilder().setRange(range));
+          page.addShards(shard.toBuilder().setRange(range));
         });
     for (String server : SERVERS) {
-      reply.addServers(
+      page.addServers(
           ServerLocation.newBuilder()
               .setName(server)
               .setIncarnation(SERVERS.indexOf(server) + 1)
               .setAddress(ToyStore.addressOf(server).toString()));
     }
-    return reply.setWhole(true).build();
+    return WatchMapReply.newBuilder()
+        .setSchema(schema(name, table))
+        .setVersion(version)
+        .setWhole(true)
+        .addPages(MapPages.pack(page.build()))
+        .build();
   }
 
   ListTablesReply list() {
