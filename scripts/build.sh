@@ -4,6 +4,8 @@
 # Each build is a folder named for a checksum of what went into it, and never changes once it is
 # ready. So a rebuild cannot disturb nodes that are running from an older one.
 
+source "$root/scripts/launch.sh"
+
 builds=$root/target/builds
 
 # The path counts because the start-up cache records where its jars were.
@@ -38,17 +40,9 @@ build_in_turn() {
     return 1
   fi
   cp "$root"/cli/target/refloat-cli-*.jar "$build/lib" || return 1
-  record_startup_cache "$build"
+  record_startup_cache "$build" || true
   # Sources that changed meanwhile are not the ones that the folder is named for.
   if [[ $build == "$builds/$(sources_checksum)" ]]; then touch "$build/ready"; fi
-}
-
-record_startup_cache() {
-  local build=$1
-  "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -Xmx1g -XX:AOTCacheOutput="$build/refloat.aot" \
-    -cp "$build/lib/*" io.refloat.cli.Rehearsal "$build/cluster" >"$build/rehearsal.log" 2>&1 ||
-    echo "refloat: commands will start more slowly than they could; see $build/rehearsal.log"
-  rm -rf "$build/cluster"
 }
 
 # Keeps the latest, which a command may be about to start, and any that a process is running from.

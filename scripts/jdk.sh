@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by ./refloat and ./dev. Sets JAVA_HOME to a JDK 25 or later, or says how to get one.
+# Sourced by both refloat commands and ./dev. Sets JAVA_HOME to a JDK 25 or later, or says how to get one.
 
 is_jdk_25() {
   local line

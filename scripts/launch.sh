@@ -1,0 +1,25 @@
+# shellcheck shell=bash
+# What ./refloat and a release's bin/refloat share. Sourced with $root and $JAVA_HOME set.
+
+# Takes the folder with the start-up cache, the class path, and the command's arguments.
+launch() {
+  local folder=$1 class_path=$2 terminal=false
+  # In the C locale Java would turn every byte of a non-ASCII key or value into the same character.
+  case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
+  [[ -t 2 ]] && terminal=true
+  # shellcheck disable=SC2086 # the options are a list of words
+  exec "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -XX:AOTCache="$folder/refloat.aot" \
+    -Drefloat.terminal=$terminal ${REFLOAT_JAVA_OPTS:-} -cp "$class_path" io.refloat.cli.Main "${@:3}"
+}
+
+# Takes the folder for the cache, and the class path if that is not all of its lib.
+# The cache holds no machine code, so that it may be copied to other kinds of processor.
+record_startup_cache() {
+  local folder=$1 class_path=${2:-$1/lib/*} status=0
+  "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -Xmx1g -XX:+UseG1GC \
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching -XX:AOTCacheOutput="$folder/refloat.aot" \
+    -cp "$class_path" io.refloat.cli.Rehearsal "$folder/rehearsal" >"$folder/rehearsal.log" 2>&1 || status=$?
+  rm -rf "$folder/rehearsal"
+  ((status == 0)) || echo "refloat: commands will start more slowly than they could; see $folder/rehearsal.log" >&2
+  return $status
+}

@@ -1,0 +1,35 @@
+# shellcheck shell=bash
+# Sourced by ./dev, after build.sh.
+
+# Prints the archive's path.
+make_release() {
+  local build name
+  build=$(current_build)
+  name=refloat-$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml")
+  staging=$(mktemp -d)
+  trap 'rm -rf "$staging"' EXIT
+  gather_release "$build" "$staging/$name"
+  tar -czf "$staging/archive" -C "$staging" "$name"
+  mv "$staging/archive" "$root/target/$name.tar.gz"
+  echo "$root/target/$name.tar.gz"
+}
+
+gather_release() {
+  local build=$1 into=$2
+  mkdir -p "$into"/{bin,docs,scripts}
+  cp -R "$build/lib" "$root/LICENSE" "$into"
+  cp "$root/scripts/released-refloat" "$into/bin/refloat"
+  cp "$root"/scripts/{jdk.sh,launch.sh,jvm.options} "$into/scripts"
+  cp "$root/docs/deploying.md" "$into/docs"
+  git -C "$root" describe --always --dirty --abbrev=12 >"$into/COMMIT" 2>/dev/null || echo unknown >"$into/COMMIT"
+  list_jars "$into/lib"
+}
+
+# One jar names the others. With lib/* their order would be the file system's, which a copy does
+# not keep, and the start-up cache fits only the order that it was recorded with.
+list_jars() (
+  cd "$1"
+  { echo "Class-Path: " && printf '  %s\n' *.jar; } >manifest
+  "$JAVA_HOME/bin/jar" --create --file refloat.jar --manifest manifest
+  rm manifest
+)

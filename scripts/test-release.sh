@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Takes a release archive, and uses it as someone would who has a JDK and no Maven, git or sources.
+set -euo pipefail
+source "$(dirname "$0")/jdk.sh"
+archive=$1
+scratch=$(mktemp -d)
+home="$scratch/moved here"
+
+refloat() {
+  env -i PATH="$scratch/path:$JAVA_HOME/bin" REFLOAT_CLUSTER="$scratch/cluster" \
+    REFLOAT_JAVA_OPTS="${options:-}" "$home/bin/refloat" "$@"
+}
+
+fail() {
+  echo "test-release: $1" >&2
+  exit 1
+}
+
+trap 'options= refloat cluster down >/dev/null 2>&1 || true; rm -rf "$scratch"' EXIT
+mkdir "$scratch/path"
+for program in bash nohup readlink rm setsid; do
+  if found=$(command -v $program); then ln -s "$found" "$scratch/path"; fi
+done
+tar -xzf "$archive" -C "$scratch"
+cd "$scratch"
+
+unpacked=$(echo "$scratch"/refloat-*)
+home=$unpacked refloat --help >/dev/null || fail "it does not run before it is prepared"
+home=$unpacked refloat prepare || fail "it cannot be prepared"
+cp -Rp "$unpacked" "$home" && rm -rf "$unpacked"
+
+# From here on a start-up cache that does not fit the copy is an error.
+options=-XX:AOTMode=on
+refloat cluster up --racks 3 --servers 1 --file-nodes 3 --coordinators 1 >/dev/null
+refloat table create greetings --family f >/dev/null
+refloat put greetings row f:q 'grüß dich' >/dev/null
+[[ $(refloat get greetings row) == *'grüß dich'* ]] || fail "what was put did not come back"
+refloat cluster down >/dev/null
+echo "The release archive works."
