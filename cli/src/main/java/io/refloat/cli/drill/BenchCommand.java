@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     description = "Measure one part of Refloat.",
     footer = "refloat bench storage",
     subcommands = {
+      MachineBenchCommand.class,
       StorageBenchCommand.class,
       CatalogBenchCommand.class,
       ProcedureBenchCommand.class
