@@ -15,6 +15,7 @@ import io.refloat.cli.drill.DrillCommand;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
+import io.refloat.cli.machine.MachineCommand;
 import io.refloat.cli.operations.OpCommand;
 import io.refloat.cli.operations.ShardCommand;
 import io.refloat.cli.operations.TableCommand;
@@ -32,6 +33,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           ClusterCommand.class,
+          MachineCommand.class,
           StatusCommand.class,
           TableCommand.class,
           PutCommand.class,

@@ -12,13 +12,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 
 /**
- * What a cluster keeps on disk.
+ * What a local cluster, or one machine of a larger one, keeps on disk.
  *
  * <pre>
- * cluster.json       the layout
+ * cluster.json       a local cluster's layout, or else
+ * machine.json       a machine's plan
  * logs/NODE.log      everything that the node printed
+ * logs/NODE-gc.log   on a machine, its collector's pauses
  * nodes/NODE/data/   its disk
  * </pre>
  */
@@ -57,6 +60,10 @@ record ClusterFolder(Path root) {
     return logs().resolve(node.name() + ".log");
   }
 
+  Path collectorLog(Node node) {
+    return logs().resolve(node.name() + "-gc.log");
+  }
+
   Path nodes() {
     return root.resolve("nodes");
   }
@@ -82,22 +89,26 @@ record ClusterFolder(Path root) {
       throw new IllegalStateException(
           "there is no cluster in " + root + "; start one with 'refloat cluster up'");
     }
-    try {
-      return JSON.readValue(layoutFile().toFile(), Layout.class);
-    } catch (JacksonException e) {
-      throw new IllegalStateException(layoutFile() + " is damaged: " + e.getOriginalMessage(), e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return read(layoutFile(), Layout.class);
   }
 
   void writeLayout(Layout layout) throws IOException {
-    Path draft = root.resolve("cluster.json.draft");
-    JSON.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), layout);
-    try (var written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-      written.force(true);
+    write(layoutFile(), layout);
+  }
+
+  Optional<MachinePlan> readPlan() {
+    return Optional.of(planFile()).filter(Files::exists).map(it -> read(it, MachinePlan.class));
+  }
+
+  /** Also makes the nodes' folders, whose names must outlast a power cut as their data does. */
+  void writePlan(MachinePlan plan) throws IOException {
+    for (Node node : plan.nodes()) {
+      Files.createDirectories(data(node));
+      sync(home(node));
     }
-    Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
+    sync(nodes());
+    write(planFile(), plan);
+    sync(root.resolve(".."));
   }
 
   /** Keeps other commands from making or starting this cluster, until the result is closed. */
@@ -110,6 +121,34 @@ record ClusterFolder(Path root) {
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
+    }
+  }
+
+  private Path planFile() {
+    return root.resolve("machine.json");
+  }
+
+  private static <T> T read(Path file, Class<T> kind) {
+    try {
+      return JSON.readValue(file.toFile(), kind);
+    } catch (JacksonException e) {
+      throw new IllegalStateException(file + " is damaged: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void write(Path file, Record value) throws IOException {
+    Path draft = Path.of(file + ".draft");
+    JSON.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), value);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(root);
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (var opened = FileChannel.open(path)) {
+      opened.force(true);
     }
   }
 }

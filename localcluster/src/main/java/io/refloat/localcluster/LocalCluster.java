@@ -1,17 +1,11 @@
 package io.refloat.localcluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
@@ -20,19 +14,9 @@ import java.util.function.Consumer;
  * this object and this JVM. Safe to use from any thread.
  */
 public final class LocalCluster {
-  private static final Duration LONGEST_START = Duration.ofMinutes(3);
-  private static final Duration POLL = Duration.ofMillis(20);
-  private static final Duration GRACE = Duration.ofSeconds(7);
-  private static final int LOG_TAIL_BYTES = 16 << 10;
-
-  /** Coordinators go first, so that they do not set about recovering servers that have stopped. */
-  private static final List<List<Role>> STOPPING_ORDER =
-      List.of(
-          List.of(Role.COORDINATOR), List.of(Role.SERVER), List.of(Role.FILE_NODE, Role.CATALOG));
-
   private final ClusterFolder folder;
   private final Layout layout;
-  private final Map<String, OsProcess> processes = new ConcurrentHashMap<>();
+  private final NodeProcesses processes;
   private final ReentrantLock launching = new ReentrantLock();
   private volatile Tuning tuning = Tuning.DEFAULTS;
   private volatile boolean attached;
@@ -41,6 +25,7 @@ public final class LocalCluster {
   private LocalCluster(ClusterFolder folder) {
     this.folder = folder;
     this.layout = folder.readLayout();
+    this.processes = new NodeProcesses(folder);
   }
 
   public static boolean exists(Path folder) {
@@ -100,7 +85,7 @@ public final class LocalCluster {
 
   /** The words after {@code refloat} that run {@code node}. */
   public List<String> commandOf(Node node) {
-    return new NodeLauncher(folder, layout, tuning).arguments(node);
+    return new NodeLauncher(folder, site()).arguments(node);
   }
 
   /** Sets what this object starts nodes with from now on. It is not saved in the folder. */
@@ -110,12 +95,12 @@ public final class LocalCluster {
 
   /** Looks for nodes that some other command started. Starting and stopping do so themselves. */
   public void refresh() {
-    processes.putAll(ProcessTable.scan(folder));
+    processes.refresh();
   }
 
   /** The node's process, running or paused, unless the node is dead. */
   public Optional<OsProcess> process(Node node) {
-    return Optional.ofNullable(processes.get(node.name())).filter(process -> !process.hasEnded());
+    return processes.living(node);
   }
 
   public List<Node> dead() {
@@ -127,19 +112,14 @@ public final class LocalCluster {
     progress.accept("starting " + layout.nodes().size() + " nodes");
     start(layout.nodes());
     try (var readiness = new Readiness(layout)) {
-      await(layout.nodes(), readiness::obstacle, progress);
+      processes.await(layout.nodes(), readiness::obstacle, progress);
     }
   }
 
   /** Starts those of {@code nodes} that are dead, resumes the rest, and waits until all listen. */
   public void start(Collection<Node> nodes) throws IOException, InterruptedException {
     launch(nodes);
-    for (Node node : nodes) {
-      await(
-          nodes,
-          () -> Ports.accepts(node.port()) ? Optional.empty() : Optional.of(node + " to listen"),
-          _ -> {});
-    }
+    processes.awaitListening(nodes, site());
   }
 
   /** Like {@link #start}, but waits for nothing. */
@@ -149,16 +129,7 @@ public final class LocalCluster {
       if (retired) {
         throw new IllegalStateException("the cluster has been removed");
       }
-      refresh();
-      resume(nodes);
-      var launcher = new NodeLauncher(folder, layout, tuning);
-      for (Node node : nodes) {
-        if (process(node).isEmpty()) {
-          requireFreePort(node);
-          processes.put(
-              node.name(), launcher.launch(node, attached ? Jvm::attached : Jvm::detached));
-        }
-      }
+      processes.launch(nodes, site(), attached ? Jvm::attached : Jvm::detached);
     } finally {
       launching.unlock();
     }
@@ -167,17 +138,13 @@ public final class LocalCluster {
   /** Stops every node cleanly, and leaves no process. The data stays. */
   public void down() throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
-      refresh();
-      for (List<Role> roles : STOPPING_ORDER) {
-        List<Node> nodes = layout.nodes().stream().filter(n -> roles.contains(n.role())).toList();
-        ProcessTable.stop(processesOf(nodes), GRACE);
-      }
+      processes.stop(layout.nodes());
     }
   }
 
   /** Kills {@code nodes} at one instant, as a crash would, and returns when they are gone. */
   public void kill(Collection<Node> nodes) throws InterruptedException {
-    ProcessTable.kill(processesOf(nodes));
+    ProcessTable.kill(processes.of(nodes));
   }
 
   /**
@@ -185,11 +152,11 @@ public final class LocalCluster {
    * when the system calls that they had begun are over, so that their disks stand still.
    */
   public void pause(Collection<Node> nodes) throws InterruptedException {
-    ProcessTable.pause(processesOf(nodes));
+    ProcessTable.pause(processes.of(nodes));
   }
 
   public void resume(Collection<Node> nodes) {
-    processesOf(nodes).forEach(process -> process.signal(OsSignal.CONTINUE));
+    processes.resume(nodes);
   }
 
   /** Kills {@code nodes} and starts them again. */
@@ -218,61 +185,12 @@ public final class LocalCluster {
     }
   }
 
-  /** Otherwise a stranger on the port would pass for the node's having started. */
-  private static void requireFreePort(Node node) {
-    if (Ports.accepts(node.port())) {
-      throw new IllegalStateException(
-          "cannot start %s: another program has its port %d".formatted(node, node.port()));
-    }
-  }
-
-  private List<OsProcess> processesOf(Collection<Node> nodes) {
-    return nodes.stream()
-        .flatMap(node -> Optional.ofNullable(processes.get(node.name())).stream())
-        .toList();
-  }
-
-  /** Waits until nothing is in the way, and fails at once if one of {@code needed} dies. */
-  private void await(Collection<Node> needed, Obstacle obstacle, Consumer<String> progress)
-      throws IOException, InterruptedException {
-    long start = System.nanoTime();
-    while (true) {
-      Optional<String> awaited = obstacle.find();
-      for (Node node : needed) {
-        if (process(node).isEmpty()) {
-          throw new IllegalStateException(
-              "%s did not start: %s (see %s)".formatted(node, lastWords(node), folder.log(node)));
-        }
-      }
-      if (awaited.isEmpty()) {
-        return;
-      }
-      if (System.nanoTime() - start > LONGEST_START.toNanos()) {
-        throw new IllegalStateException(
-            "gave up waiting for %s (see %s)".formatted(awaited.get(), logs()));
-      }
-      progress.accept("waiting for " + awaited.get());
-      Thread.sleep(POLL);
-    }
-  }
-
   /** The last line of a node's log that is not part of a stack trace. */
   public String lastWords(Node node) throws IOException {
-    try (var log = new RandomAccessFile(folder.log(node).toFile(), "r")) {
-      var tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
-      log.seek(log.length() - tail.length);
-      log.readFully(tail);
-      return new String(tail, UTF_8)
-          .lines()
-          .filter(line -> !line.isBlank() && !line.startsWith("\t"))
-          .reduce((_, later) -> later)
-          .orElse("it printed nothing")
-          .replaceFirst("^refloat: ", "");
-    }
+    return processes.lastWords(node);
   }
 
-  private interface Obstacle {
-    /** What is still being waited for, if anything. */
-    Optional<String> find() throws InterruptedException;
+  private Site site() {
+    return new Site.Local(layout, tuning);
   }
 }

@@ -2,6 +2,7 @@ package io.refloat.localcluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,6 +17,11 @@ public record Machine(int cores, long memoryMib) {
 
   /** From here on a cluster is for measuring, and its start may take a little longer. */
   private static final int MANY_NODES = 24;
+
+  private static final long LEAST_HEAP_MIB = 256;
+
+  /** A JVM's code, threads and network buffers. */
+  private static final long LEAST_BESIDE_A_HEAP_MIB = 200;
 
   /** This machine, or the container's part of it. */
   public static Machine current() {
@@ -39,15 +45,9 @@ public record Machine(int cores, long memoryMib) {
     int processors =
         Math.min(cores, crowded ? 2 * leastLoops : Math.clamp(2L * cores / alike, 4, 8));
     long heapMib = heapMib(role, alike);
-    var options = new ArrayList<String>();
-    options.add("-XX:ActiveProcessorCount=" + processors);
-    options.add(
-        "-Dio.netty.eventLoopThreads=" + Math.min(Math.max(cores / nodes, leastLoops), processors));
+    var options =
+        commonOptions(processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
-    options.add("-XX:+UseG1GC");
-    // An array of half a region gets fresh regions of its own, and their first touch is slow.
-    options.add("-XX:G1HeapRegionSize=4m");
-    options.add("-XX:MaxGCPauseMillis=50");
     boolean resized = tuned.stream().anyMatch(option -> option.startsWith("-Xm"));
     // A virtual machine may take over a second of CPU for each GB that is first touched. In a
     // recovery all nodes would pay that at once, and mostly inside the collector's pauses.
@@ -58,12 +58,32 @@ public record Machine(int cores, long memoryMib) {
     if (touched) {
       options.add("-XX:+AlwaysPreTouch");
     }
-    // Elsewhere the JVM does not know this option, and would refuse to start.
-    if (System.getProperty("os.name").equals("Linux")) {
-      options.add("-XX:+UseTransparentHugePages");
-    }
     options.addAll(tuned);
     return options;
+  }
+
+  /** For a deployed machine, whose memory is all for its nodes and is touched before they serve. */
+  List<String> jvmOptions(Role role, MachinePlan plan, Path collectorLog) {
+    int nodes = plan.nodes().size();
+    int processors = Math.min(cores, Math.max(2 * cores / nodes, 4));
+    var options = commonOptions(processors, Math.clamp(cores / nodes, 2, 8));
+    long heapMib = heapMib(role, plan);
+    options.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m", "-XX:+AlwaysPreTouch"));
+    // By another thread, or a busy disk would lengthen the very pause that is being logged.
+    options.add("-Xlog:async");
+    options.add("-Xlog:gc:file=\"" + collectorLog + "\":time:filecount=3,filesize=4m");
+    options.addAll(plan.crew(role).jvmOptions());
+    return options;
+  }
+
+  /** Touched heaps that do not fit would have the kernel kill nodes, or anything else. */
+  void requireRoomFor(MachinePlan plan) {
+    long wanted = plan.nodes().stream().mapToLong(node -> heapMib(node.role(), plan)).sum();
+    if (wanted + plan.nodes().size() * LEAST_BESIDE_A_HEAP_MIB > memoryMib) {
+      throw new IllegalArgumentException(
+          "%d nodes with %d MiB of heap in all do not fit this machine's %d MiB"
+              .formatted(plan.nodes().size(), wanted, memoryMib));
+    }
   }
 
   /**
@@ -74,17 +94,58 @@ public record Machine(int cores, long memoryMib) {
     return nodesOf(shape) >= MANY_NODES ? List.of("nice", "-n", "10") : List.of();
   }
 
+  private static List<String> commonOptions(int processors, int eventLoops) {
+    var options = new ArrayList<String>();
+    options.add("-XX:ActiveProcessorCount=" + processors);
+    options.add("-Dio.netty.eventLoopThreads=" + eventLoops);
+    options.add("-XX:+UseG1GC");
+    // An array of half a region gets fresh regions of its own, and their first touch is slow.
+    options.add("-XX:G1HeapRegionSize=4m");
+    options.add("-XX:MaxGCPauseMillis=50");
+    // Elsewhere the JVM does not know this option, and would refuse to start.
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
+  }
+
+  /** The heaps that the plan leaves open share what the others leave of five eighths. */
+  private long heapMib(Role role, MachinePlan plan) {
+    Long given = plan.crew(role).heapMib();
+    if (given != null) {
+      return given;
+    }
+    long left = memoryMib * 5 / 8;
+    long wanted = 0;
+    for (Node node : plan.nodes()) {
+      Long theirs = plan.crew(node.role()).heapMib();
+      left -= theirs == null ? 0 : theirs;
+      wanted += theirs == null ? ampleHeapMib(node.role()) : 0;
+    }
+    return Math.clamp(ampleHeapMib(role) * left / wanted, LEAST_HEAP_MIB, ampleHeapMib(role));
+  }
+
+  private static long ampleHeapMib(Role role) {
+    return switch (role) {
+      case SERVER, COORDINATOR -> 4096;
+      case CATALOG -> 2048;
+      case FILE_NODE -> 1024;
+    };
+  }
+
   private static int nodesOf(ClusterShape shape) {
     return Stream.of(Role.values()).mapToInt(shape::count).sum();
   }
 
   /** Upper limits. In all they come to under two thirds of the memory, where that is enough. */
   private long heapMib(Role role, int alike) {
-    return switch (role) {
-      case SERVER -> Math.clamp(memoryMib / 4 / alike, 256, 4096);
-      case FILE_NODE -> Math.clamp(memoryMib / 8 / alike, 256, 1024);
-      case CATALOG -> Math.clamp(memoryMib / 10 / alike, 256, 2048);
-      case COORDINATOR -> Math.clamp(memoryMib / 12 / alike, 256, 4096);
-    };
+    int oneIn =
+        switch (role) {
+          case SERVER -> 4;
+          case FILE_NODE -> 8;
+          case CATALOG -> 10;
+          case COORDINATOR -> 12;
+        };
+    return Math.clamp(memoryMib / oneIn / alike, LEAST_HEAP_MIB, ampleHeapMib(role));
   }
 }

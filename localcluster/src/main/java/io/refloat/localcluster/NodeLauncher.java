@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Starts a node with the {@code refloat run} command that an operator would type. */
-record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
+record NodeLauncher(ClusterFolder folder, Site site) {
   private static final String MAIN_CLASS = "io.refloat.cli.Main";
 
   OsProcess launch(Node node, Function<List<String>, ProcessBuilder> session) throws IOException {
@@ -19,13 +19,12 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
     List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
     command.add(1, ProcessTable.mark(folder) + node.name());
     command.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + "-crash.log"));
-    command.addAll(
-        Machine.current().jvmOptions(node.role(), layout.shape(), tuning.jvmOptionsOf(node)));
+    command.addAll(site.jvmOptions(node));
     command.add(MAIN_CLASS);
     command.addAll(arguments(node));
-    command.addAll(0, Machine.current().priority(layout.shape()));
+    command.addAll(0, site.priority());
     ProcessBuilder builder = session.apply(command);
-    builder.environment().putAll(tuning.environment());
+    builder.environment().putAll(site.environment());
     Process process =
         builder
             .directory(folder.home(node).toFile())
@@ -39,15 +38,18 @@ record NodeLauncher(ClusterFolder folder, Layout layout, Tuning tuning) {
     var words = new ArrayList<>(List.of("run", node.role().label()));
     words.add("--name=" + node.name());
     words.add("--rack=" + node.rack());
-    words.add("--listen=" + node.address());
-    words.add("--catalog=" + joined(layout.catalog()));
+    words.add("--listen=" + site.listen(node));
+    if (!site.listen(node).equals(node.address())) {
+      words.add("--advertise=" + node.address());
+    }
+    words.add("--catalog=" + joined(site.catalog()));
     words.addAll(
         switch (node.role()) {
           case CATALOG, FILE_NODE -> List.of("--data-dir=" + folder.data(node));
           case COORDINATOR -> List.<String>of();
-          case SERVER -> List.of("--coordinators=" + joined(layout.coordinators()));
+          case SERVER -> List.of("--coordinators=" + joined(site.coordinators()));
         });
-    words.addAll(tuning.argumentsOf(node));
+    words.addAll(site.arguments(node));
     return words;
   }
 

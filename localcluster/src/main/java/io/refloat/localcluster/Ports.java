@@ -1,5 +1,6 @@
 package io.refloat.localcluster;
 
+import io.refloat.protocol.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -27,11 +28,10 @@ record Ports(Path claims, int first, int end) {
     return new Ports(Path.of(System.getProperty("java.io.tmpdir"), folder), 10_000, 32_768);
   }
 
-  /** Whether something listens on {@code port}, even if it is paused. */
-  static boolean accepts(int port) {
+  /** Whether something listens on {@code address} of this machine, even if it is paused. */
+  static boolean accepts(Address address) {
     try (var socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(InetAddress.getLoopbackAddress(), port), CONNECT_TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
       return true;
     } catch (IOException e) {
       return false;

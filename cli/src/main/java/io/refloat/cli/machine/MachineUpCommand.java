@@ -1,0 +1,146 @@
+package io.refloat.cli.machine;
+
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.PassedOptions;
+import io.refloat.localcluster.DeployedMachine;
+import io.refloat.localcluster.MachinePlan;
+import io.refloat.localcluster.MachinePlan.Crew;
+import io.refloat.localcluster.Role;
+import io.refloat.protocol.Address;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    description = {
+      "Start this machine's nodes, or those that are dead or paused, and wait until they listen.",
+      "Machines may start in any order. Nodes that are running keep the options that they have.",
+      "With --dir alone, it uses the options that it was last given."
+    },
+    footer = {
+      "refloat machine up --dir /data/refloat --host a --rack r1 --catalog-member --coordinator"
+          + " --catalog a:7100,b:7100,c:7100",
+      "refloat machine up --dir /data/refloat --host d --rack r4 --servers 4 --file-nodes 4"
+          + " --catalog a:7100,b:7100,c:7100 --coordinators a:7300,b:7300",
+      "refloat machine up --dir /data/refloat"
+    })
+final class MachineUpCommand extends MachineSubcommand {
+  private static final Set<String> NOT_OF_THE_PLAN = Set.of("--dir", "--json", "--cluster");
+
+  @Spec private CommandSpec command;
+
+  @Option(names = "--host", paramLabel = "HOST", description = "How others reach this machine.")
+  private String host = "";
+
+  @Option(names = "--rack", paramLabel = "RACK", description = "The rack that it stands in.")
+  private String rack = "";
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST",
+      description = "The address to listen on. Default: all that the machine has.")
+  private String listen = "0.0.0.0";
+
+  @Option(
+      names = "--catalog",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every member of the file service's catalog.")
+  private List<Address> catalog = List.of();
+
+  @Option(
+      names = "--coordinators",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every coordinator, for the servers.")
+  private List<Address> coordinators = List.of();
+
+  @Option(names = "--servers", paramLabel = "N", description = "On ports 7401 and up.")
+  private int servers;
+
+  @Option(names = "--file-nodes", paramLabel = "N", description = "On ports 7201 and up.")
+  private int fileNodes;
+
+  @Option(names = "--catalog-member", description = "Run a member of the catalog, on port 7100.")
+  private boolean catalogMember;
+
+  @Option(names = "--coordinator", description = "Run a coordinator, on port 7300.")
+  private boolean coordinator;
+
+  @Option(
+      names = "--server-heap",
+      paramLabel = "SIZE",
+      converter = HeapSize.Parser.class,
+      description = "Such as 2g or 6500m. Default: a share of the memory, at most 4g.")
+  private @Nullable HeapSize serverHeap;
+
+  @Option(
+      names = "--file-node-heap",
+      paramLabel = "SIZE",
+      converter = HeapSize.Parser.class,
+      description = "Default: at most 1g.")
+  private @Nullable HeapSize fileNodeHeap;
+
+  @Option(
+      names = "--catalog-heap",
+      paramLabel = "SIZE",
+      converter = HeapSize.Parser.class,
+      description = "Default: at most 2g.")
+  private @Nullable HeapSize catalogHeap;
+
+  @Option(
+      names = "--coordinator-heap",
+      paramLabel = "SIZE",
+      converter = HeapSize.Parser.class,
+      description = "Default: at most 4g.")
+  private @Nullable HeapSize coordinatorHeap;
+
+  @Mixin private final PassedOptions passed = new PassedOptions();
+
+  @Override
+  protected void run() throws Exception {
+    boolean asBefore =
+        command.commandLine().getParseResult().matchedOptions().stream()
+            .allMatch(option -> NOT_OF_THE_PLAN.contains(option.longestName()));
+    DeployedMachine machine = asBefore ? savedMachine() : DeployedMachine.setUp(dir, plan());
+    // The nodes inherit this JVM's cache, which it drops without a word if it does not fit.
+    if (!System.getProperty("java.vm.info", "").contains("sharing")) {
+      output().note("There is no start-up cache that fits; 'refloat prepare' records one.");
+    }
+    output().progress("starting " + machine.nodes().size() + " nodes");
+    machine.up();
+    printNodes(machine);
+  }
+
+  private MachinePlan plan() {
+    if (host.isEmpty() || rack.isEmpty() || catalog.isEmpty()) {
+      throw new CommandFailure("give --host, --rack and --catalog, or else nothing but --dir");
+    }
+    var crews = new EnumMap<Role, Crew>(Role.class);
+    for (Role role : Role.values()) {
+      crews.put(role, crew(role));
+    }
+    return new MachinePlan(host, listen, rack, catalog, coordinators, crews);
+  }
+
+  private Crew crew(Role role) {
+    return switch (role) {
+      case CATALOG -> crew(role, catalogMember ? 1 : 0, catalogHeap);
+      case FILE_NODE -> crew(role, fileNodes, fileNodeHeap);
+      case COORDINATOR -> crew(role, coordinator ? 1 : 0, coordinatorHeap);
+      case SERVER -> crew(role, servers, serverHeap);
+    };
+  }
+
+  private Crew crew(Role role, int count, @Nullable HeapSize heap) {
+    Long mib = heap == null ? null : heap.mib();
+    return new Crew(count, mib, passed.jvmOptions(role), passed.arguments(role));
+  }
+}

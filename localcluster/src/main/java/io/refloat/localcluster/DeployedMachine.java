@@ -1,0 +1,101 @@
+package io.refloat.localcluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * This machine's part of a cluster of many, with a process for each node. The processes outlive
+ * this JVM and its session. Nothing here waits for another machine, since every node keeps trying
+ * until it finds the others.
+ */
+public final class DeployedMachine {
+  private final ClusterFolder folder;
+  private final MachinePlan plan;
+  private final NodeProcesses processes;
+
+  private DeployedMachine(ClusterFolder folder, MachinePlan plan) {
+    this.folder = folder;
+    this.plan = plan;
+    this.processes = new NodeProcesses(folder);
+    processes.refresh();
+  }
+
+  /** The machine as it was last set up in {@code path}, whether or not it is running. */
+  public static Optional<DeployedMachine> open(Path path) {
+    ClusterFolder folder = ClusterFolder.at(path);
+    return folder.readPlan().map(plan -> new DeployedMachine(folder, plan));
+  }
+
+  /** Saves {@code plan} for the nodes that are started from now on. Starts nothing. */
+  public static DeployedMachine setUp(Path path, MachinePlan plan)
+      throws IOException, InterruptedException {
+    Machine.current().requireRoomFor(plan);
+    ClusterFolder folder = ClusterFolder.at(path);
+    if (folder.hasLayout()) {
+      throw new IllegalStateException(path + " holds a local cluster; use another folder");
+    }
+    Files.createDirectories(folder.root());
+    try (var _ = folder.lock()) {
+      Optional<DeployedMachine> before = open(path);
+      if (before.isPresent()) {
+        before.get().requireMayBecome(plan);
+      } else {
+        LocalCluster.killStrays(path);
+      }
+      folder.writePlan(plan);
+    }
+    return new DeployedMachine(folder, plan);
+  }
+
+  public List<Node> nodes() {
+    return plan.nodes();
+  }
+
+  /** The node's process, running or paused, unless the node is dead. */
+  public Optional<OsProcess> process(Node node) {
+    return processes.living(node);
+  }
+
+  public Path log(Node node) {
+    return folder.log(node);
+  }
+
+  /** Starts or resumes whatever is down, all at once, and returns when every node listens. */
+  public void up() throws IOException, InterruptedException {
+    var site = new Site.Deployed(plan, folder);
+    try (var _ = folder.lock()) {
+      processes.launch(nodes(), site, Jvm::detached);
+    }
+    processes.awaitListening(nodes(), site);
+  }
+
+  /** Stops every node, and leaves no process. The data stays. */
+  public void down() throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      processes.stop(nodes());
+    }
+  }
+
+  private void requireMayBecome(MachinePlan next) {
+    // Folders are named for the host, so its nodes would all begin again with empty disks.
+    if (!next.host().equals(plan.host()) && holdsData()) {
+      throw new IllegalStateException(
+          "%s holds the data of %s, not %s".formatted(folder.root(), plan.host(), next.host()));
+    }
+    for (Node node : nodes()) {
+      if (process(node).isPresent() && !next.nodes().contains(node)) {
+        throw new IllegalStateException(
+            node + " is running, and would be dropped or moved; first run 'refloat machine down'");
+      }
+    }
+  }
+
+  private boolean holdsData() {
+    return nodes().stream()
+        .map(node -> folder.data(node).toFile().list())
+        .anyMatch(names -> names != null && names.length > 0);
+  }
+}

@@ -1,0 +1,101 @@
+package io.refloat.localcluster;
+
+import io.refloat.protocol.Address;
+import java.util.List;
+import java.util.Map;
+
+/** All that differs between starting a local cluster's node and one of a deployed machine. */
+sealed interface Site {
+  List<Address> catalog();
+
+  List<Address> coordinators();
+
+  Address listen(Node node);
+
+  List<String> jvmOptions(Node node);
+
+  /** What goes before the JVM in a node's command. */
+  List<String> priority();
+
+  /** Further words for {@code refloat run ROLE}. */
+  List<String> arguments(Node node);
+
+  /** The variables that a node gets on top of this process's own. */
+  Map<String, String> environment();
+
+  /** The whole cluster is on this machine. */
+  record Local(Layout layout, Tuning tuning) implements Site {
+    @Override
+    public List<Address> catalog() {
+      return layout.catalog();
+    }
+
+    @Override
+    public List<Address> coordinators() {
+      return layout.coordinators();
+    }
+
+    @Override
+    public Address listen(Node node) {
+      return node.address();
+    }
+
+    @Override
+    public List<String> jvmOptions(Node node) {
+      return Machine.current().jvmOptions(node.role(), layout.shape(), tuning.jvmOptionsOf(node));
+    }
+
+    @Override
+    public List<String> priority() {
+      return Machine.current().priority(layout.shape());
+    }
+
+    @Override
+    public List<String> arguments(Node node) {
+      return tuning.argumentsOf(node);
+    }
+
+    @Override
+    public Map<String, String> environment() {
+      return tuning.environment();
+    }
+  }
+
+  /** This machine is one of a cluster's many. */
+  record Deployed(MachinePlan plan, ClusterFolder folder) implements Site {
+    @Override
+    public List<Address> catalog() {
+      return plan.catalog();
+    }
+
+    @Override
+    public List<Address> coordinators() {
+      return plan.coordinators();
+    }
+
+    @Override
+    public Address listen(Node node) {
+      return new Address(plan.listen(), node.port());
+    }
+
+    @Override
+    public List<String> jvmOptions(Node node) {
+      return Machine.current().jvmOptions(node.role(), plan, folder.collectorLog(node));
+    }
+
+    @Override
+    public List<String> priority() {
+      return List.of();
+    }
+
+    @Override
+    public List<String> arguments(Node node) {
+      return plan.crew(node.role()).arguments();
+    }
+
+    @Override
+    public Map<String, String> environment() {
+      return Map.of();
+    }
+  }
+}
