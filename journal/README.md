@@ -80,6 +80,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [One link at a time: four partial faults that stalled recovery](liveness-one-link-at-a-time.md)
 - [An independent review of the file service](storage-review.md)
 - [An independent review of the store](store-review.md)
+- [Limits before parsing](protocol-screening-requests.md)
 - [The independent check of the promises](promise-check.md)
 - [The promises, checked again after recovery was made fast](promise-check-fast-recovery.md)
 - [The promises on separate machines](promise-separate-machines.md)

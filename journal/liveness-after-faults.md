@@ -72,7 +72,7 @@ ones (reasoned, not built).
   value. That is read from the code, not from a heap dump. The cure is to record each file's largest block and choose inputs by
   memory. Until then a server refuses, with a clear error, a value over a 96th of its heap. That does not protect a small
   server that inherits a large one's shards.
-- A caller that is not our client can leave the header out, or send 64 MB at once.
+- A caller that is not our client can leave the header out, or send 64 MB at once (which is now [refused unparsed](protocol-screening-requests.md)).
 
 ## Two changes reviewed
 

@@ -7,14 +7,14 @@ import io.grpc.StatusRuntimeException;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The server's end of a stream that calls share. It answers each as soon as its handler has, and
  * reads no further request while the caller is not taking its answers.
  */
-final class AnsweringStream<Q, R> extends ServerCall.Listener<Asked> {
-  private final ServerCall<Asked, Answered> call;
+final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
+  private final ServerCall<Supplier<Asked>, Answered> call;
   private final Routes.Route<Q, R> route;
 
   /** Used only in gRPC's callbacks, which come one at a time. */
@@ -23,8 +23,9 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Asked> {
   // Guarded by this, as is sending.
   private int unanswered;
   private boolean allAsked;
+  private boolean ended;
 
-  AnsweringStream(ServerCall<Asked, Answered> call, Routes.Route<Q, R> route) {
+  AnsweringStream(ServerCall<Supplier<Asked>, Answered> call, Routes.Route<Q, R> route) {
     this.call = call;
     this.route = route;
     call.sendHeaders(new Metadata());
@@ -32,12 +33,21 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Asked> {
   }
 
   @Override
-  public void onMessage(Asked asked) {
+  public void onMessage(Supplier<Asked> envelope) {
+    Asked asked;
+    try {
+      asked = envelope.get();
+    } catch (StatusRuntimeException e) {
+      end(e.getStatus());
+      return;
+    }
     synchronized (this) {
       unanswered++;
     }
     long number = asked.getNumber();
-    handle(asked)
+    route
+        .parseAndAnswer(
+            () -> CallStreams.decode(route.method().getRequestMarshaller(), asked.getRequest()))
         .thenApply(reply -> Answered.newBuilder().setReply(CallStreams.encode(reply)))
         .exceptionally(this::refusalFor)
         .thenAccept(answer -> send(answer.setNumber(number).build()));
@@ -59,15 +69,6 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Asked> {
     closeIfDone();
   }
 
-  private CompletableFuture<R> handle(Asked asked) {
-    try {
-      return route.answer(
-          CallStreams.decode(route.method().getRequestMarshaller(), asked.getRequest()));
-    } catch (StatusRuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
   private Answered.Builder refusalFor(Throwable failure) {
     Status status = route.statusOf(failure);
     return Answered.newBuilder()
@@ -76,14 +77,23 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Asked> {
   }
 
   private synchronized void send(Answered answer) {
-    call.sendMessage(answer);
+    if (!ended) {
+      call.sendMessage(answer);
+    }
     unanswered--;
     closeIfDone();
   }
 
   private void closeIfDone() {
     if (allAsked && unanswered == 0) {
-      call.close(Status.OK, new Metadata());
+      end(Status.OK);
+    }
+  }
+
+  private synchronized void end(Status status) {
+    if (!ended) {
+      ended = true;
+      call.close(status, new Metadata());
     }
   }
 }

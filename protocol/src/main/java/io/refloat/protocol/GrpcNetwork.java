@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The real network: one gRPC connection to each peer, with callbacks on the network's threads. */
@@ -149,21 +150,23 @@ public final class GrpcNetwork implements Network {
 
   private static <Q, R> void addTo(
       ServerServiceDefinition.Builder service, Routes.Route<Q, R> route) {
-    ServerCallHandler<Q, R> handler =
+    ServerCallHandler<Supplier<Q>, R> handler =
         ServerCalls.asyncUnaryCall((request, caller) -> answer(route, request, caller));
-    service.addMethod(route.method(), new Intake<>(handler, route.arrivingBytes()));
+    service.addMethod(
+        RequestScreen.guard(route.method()), new Intake<>(handler, route.arrivingBytes()));
     if (CallStreams.mayShare(route.method())) {
       service.addMethod(
-          CallStreams.twinOf(route.method()),
+          RequestScreen.guardEnvelopes(CallStreams.twinOf(route.method())),
           (call, headers) -> new AnsweringStream<>(call, route));
     }
   }
 
-  private static <Q, R> void answer(Routes.Route<Q, R> route, Q request, StreamObserver<R> caller) {
+  private static <Q, R> void answer(
+      Routes.Route<Q, R> route, Supplier<Q> request, StreamObserver<R> caller) {
     // With a handler set, answering a caller who has left is ignored rather than thrown.
     ((ServerCallStreamObserver<R>) caller).setOnCancelHandler(() -> {});
     route
-        .answer(request)
+        .parseAndAnswer(request)
         .whenComplete(
             (reply, failure) -> {
               if (failure != null) {

@@ -16,6 +16,12 @@ public final class Limits {
   /** The changes or gets in one call to a server. */
   public static final int MAX_BATCH_ITEMS = 100_000;
 
+  /** One call from a client, as encoded on the wire: a full batch, and the largest change. */
+  public static final int MAX_REQUEST_BYTES = 24 << 20;
+
+  /** The messages, names, keys and values in one call from a client, however they are nested. */
+  public static final int MAX_REQUEST_PARTS = 2 << 20;
+
   /** Of a table, family, server or rack. */
   public static final int MAX_NAME_LENGTH = 128;
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,8 +83,13 @@ public final class Routes {
       Function<Q, CompletableFuture<R>> handler) {
     /** Calls the handler, and never throws. */
     public CompletableFuture<R> answer(Q request) {
+      return parseAndAnswer(() -> request);
+    }
+
+    /** The same for a request that may turn out to be refused, or not to be one at all. */
+    CompletableFuture<R> parseAndAnswer(Supplier<Q> request) {
       try {
-        return handler.apply(request);
+        return handler.apply(request.get());
       } catch (RuntimeException e) {
         return CompletableFuture.failedFuture(e);
       }

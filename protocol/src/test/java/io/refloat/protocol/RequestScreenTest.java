@@ -1,0 +1,150 @@
+package io.refloat.protocol;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CreateTable;
+import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.calls.Asked;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.data.Put;
+import io.refloat.protocol.data.WriteRequest;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class RequestScreenTest {
+  private static final int TOO_MANY = Limits.MAX_REQUEST_PARTS + 1;
+
+  private final AtomicInteger parsed = new AtomicInteger();
+  @AutoClose private final GrpcNetwork network = new GrpcNetwork();
+
+  @AutoClose
+  private final Network.Listener server =
+      network.listen(
+          new Address("127.0.0.1", 0),
+          counting(counting(new Routes(), DataGrpc.getWriteMethod()), AdminGrpc.getSubmitMethod()));
+
+  @Test
+  void tinyItemsAreCountedBeforeTheyBecomeObjectsWhereverTheyHide() {
+    var nested = Change.newBuilder().addAllMutations(many(Mutation.getDefaultInstance()));
+    var unknown = UnknownFieldSet.Field.newBuilder();
+    many(0).forEach(unknown::addVarint);
+    var unknowns = UnknownFieldSet.newBuilder().addField(15, unknown.build()).build();
+
+    assertRefused(emptyChanges(), "parts");
+    assertRefused(WriteRequest.newBuilder().addChanges(nested).build(), "parts");
+    assertRefused(WriteRequest.newBuilder().setUnknownFields(unknowns).build(), "parts");
+    assertThat(submit(TOO_MANY).getDescription()).contains("parts");
+    assertThat(parsed).hasValue(0);
+  }
+
+  @Test
+  void aGroupCannotSmuggleThemIn() {
+    var group = UnknownFieldSet.Field.newBuilder().addGroup(emptyChangesAsUnknown()).build();
+    var unknowns = UnknownFieldSet.newBuilder().addField(15, group).build();
+
+    assertRefused(WriteRequest.newBuilder().setUnknownFields(unknowns).build(), "group");
+  }
+
+  @Test
+  void aRequestOfTooManyBytesIsRefused() {
+    var change = Change.newBuilder().setRow(bytes(Limits.MAX_REQUEST_BYTES));
+
+    assertRefused(WriteRequest.newBuilder().addChanges(change).build(), "bytes");
+  }
+
+  @Test
+  void aSharedStreamIsNoWayAround() {
+    var call =
+        network
+            .channel(server.address())
+            .newCall(CallStreams.twinOf(DataGrpc.getWriteMethod()), CallOptions.DEFAULT);
+    var asked = Asked.newBuilder().setRequest(emptyChanges().toByteString()).build();
+
+    Future<?> answer = ClientCalls.futureUnaryCall(call, asked);
+
+    assertThat(answer)
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withMessageContaining("INVALID_ARGUMENT");
+    assertThat(parsed).hasValue(0);
+  }
+
+  /** A client fills a batch up to 2 MB, and the change that fills it may be of the largest. */
+  @Test
+  void theMostThatAClientSendsGetsThrough() {
+    Put tiny = Put.newBuilder().setFamily("f").build();
+    Put large = tiny.toBuilder().setQualifier(bytes(1)).setValue(bytes(150)).build();
+    var request = WriteRequest.newBuilder();
+    for (Put put : new Put[] {tiny, tiny, tiny, large}) {
+      Mutation mutation = Mutation.newBuilder().setPut(put).build();
+      request
+          .addChangesBuilder()
+          .addAllMutations(Collections.nCopies(Limits.MAX_MUTATIONS_PER_CHANGE, mutation));
+    }
+
+    assertThat(send(DataGrpc.getWriteMethod(), request.build()).isOk()).isTrue();
+    assertThat(submit(1 << 20).isOk()).isTrue();
+    assertThat(parsed).hasValue(2);
+  }
+
+  private void assertRefused(WriteRequest request, String reason) {
+    Status status = send(DataGrpc.getWriteMethod(), request);
+    assertThat(status.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    assertThat(status.getDescription()).contains(reason);
+  }
+
+  private Status submit(int splitKeys) {
+    var create = CreateTable.newBuilder().addAllSplitKeys(Collections.nCopies(splitKeys, bytes(8)));
+    return send(
+        AdminGrpc.getSubmitMethod(), SubmitRequest.newBuilder().setCreateTable(create).build());
+  }
+
+  private <Q> Status send(MethodDescriptor<Q, ?> method, Q request) {
+    CompletableFuture<?> reply =
+        network.call(server.address(), method, request, Duration.ofMinutes(1));
+    return reply.thenApply(any -> Status.OK).exceptionally(Status::fromThrowable).join();
+  }
+
+  private <Q, R> Routes counting(Routes routes, MethodDescriptor<Q, R> method) {
+    return routes.add(
+        method,
+        request -> {
+          parsed.incrementAndGet();
+          return completedFuture(method.parseResponse(InputStream.nullInputStream()));
+        });
+  }
+
+  private static WriteRequest emptyChanges() {
+    return WriteRequest.newBuilder().addAllChanges(many(Change.getDefaultInstance())).build();
+  }
+
+  private static UnknownFieldSet emptyChangesAsUnknown() {
+    var field = UnknownFieldSet.Field.newBuilder();
+    many(ByteString.EMPTY).forEach(field::addLengthDelimited);
+    return UnknownFieldSet.newBuilder().addField(1, field.build()).build();
+  }
+
+  private static <T> Iterable<T> many(T item) {
+    return Collections.nCopies(TOO_MANY, item);
+  }
+
+  private static ByteString bytes(int count) {
+    return ByteString.copyFrom(new byte[count]);
+  }
+}
