@@ -26,7 +26,6 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.function.CheckedSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This member's right to change and read the catalog, for one term. Once the term is over every
@@ -39,8 +38,7 @@ public final class Leadership {
   private final Peers peers;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
-  private boolean confirming;
-  private @Nullable CompletableFuture<Void> nextConfirmation;
+  private final SharedRounds confirmations = new SharedRounds(this::poll);
 
   Leadership(RaftServer.Division division, long term, CatalogState state, Peers peers) {
     this.division = division;
@@ -102,19 +100,7 @@ public final class Leadership {
    * leader that was deposed during a pause would answer from its stale state.
    */
   public CompletableFuture<Void> confirm() {
-    CompletableFuture<Void> confirmation;
-    synchronized (this) {
-      if (nextConfirmation == null) {
-        nextConfirmation = new CompletableFuture<>();
-      }
-      confirmation = nextConfirmation;
-      if (confirming) {
-        return confirmation;
-      }
-      confirming = true;
-    }
-    beginRound();
-    return confirmation;
+    return confirmations.next();
   }
 
   /** The term of a member that has joined. */
@@ -136,19 +122,6 @@ public final class Leadership {
         new SetConfigurationRequest(
             client, division.getId(), RaftNames.GROUP, calls.incrementAndGet(), arguments);
     return ask(() -> division.getRaftServer().setConfigurationAsync(request)).thenRun(() -> {});
-  }
-
-  private void beginRound() {
-    CompletableFuture<Void> round;
-    synchronized (this) {
-      round = nextConfirmation;
-      nextConfirmation = null;
-      confirming = round != null;
-    }
-    if (round != null) {
-      poll(round);
-      round.whenComplete((ignored, failure) -> beginRound());
-    }
   }
 
   private void poll(CompletableFuture<Void> round) {
