@@ -45,16 +45,20 @@ final class CatalogMachine extends BaseStateMachine {
   private final int snapshotEvery;
   private final Environment environment;
   private final Runnable onLeadershipChange;
+  private final RunFailure failure;
   private LogEntryProto configuration;
   private long nextSnapshotIndex;
   private volatile @Nullable SnapshotFile snapshot;
   private volatile @Nullable Thread writer;
   private volatile boolean closed;
-  private volatile @Nullable Throwable logFailure;
 
   /** Loads the disk's snapshot, which takes seconds if it is large. */
   CatalogMachine(
-      MemberDisk disk, int snapshotEvery, Environment environment, Runnable onLeadershipChange)
+      MemberDisk disk,
+      int snapshotEvery,
+      Environment environment,
+      Runnable onLeadershipChange,
+      RunFailure failure)
       throws IOException {
     SnapshotFile found = disk.snapshot();
     Position applied = found == null ? Position.NONE : found.last();
@@ -64,6 +68,7 @@ final class CatalogMachine extends BaseStateMachine {
     this.snapshotEvery = snapshotEvery;
     this.environment = environment;
     this.onLeadershipChange = onLeadershipChange;
+    this.failure = failure;
     this.configuration = found == null ? LogEntryProto.getDefaultInstance() : found.configuration();
     this.nextSnapshotIndex = applied.index() + snapshotEvery;
     this.snapshot = found;
@@ -114,12 +119,7 @@ final class CatalogMachine extends BaseStateMachine {
   /** When it cannot begin a file, Ratis leaves its log open and fails every later entry. */
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-    logFailure = cause;
-  }
-
-  /** Why the log will take no more entries, if that is so. */
-  @Nullable Throwable logFailure() {
-    return logFailure;
+    failure.report(cause);
   }
 
   @Override

@@ -222,11 +222,12 @@ public final class Member implements AutoCloseable {
     Standing vouchedFor = disk.standing();
     rosterOnDisk = vouchedFor.roster();
     rejoin.remember(new Promised(vouchedFor.term(), vouchedFor.last()));
-    var machine = new CatalogMachine(disk, snapshotEvery, environment, news::raise);
+    var failure = new RunFailure();
+    var machine = new CatalogMachine(disk, snapshotEvery, environment, news::raise, failure);
     handover.lock();
     try {
       fallenBehind = null;
-      var started = new Replica(peers, disk, machine, snapshotEvery);
+      var started = new Replica(peers, disk, machine, snapshotEvery, failure);
       replica = started;
       if (!started.roster().everyone().contains(peers.self())) {
         log.info("{} waits to be made a member of the catalog at {}", peers.self(), peers.others());

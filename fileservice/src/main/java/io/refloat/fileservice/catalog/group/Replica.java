@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -42,7 +41,7 @@ final class Replica implements AutoCloseable {
   private final CatalogMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
-  private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+  private final RunFailure failure;
 
   /** Of the latest entry that it has vouched for. Ratis cannot be asked once its log has failed. */
   private final AtomicLong syncedTerm;
@@ -53,7 +52,8 @@ final class Replica implements AutoCloseable {
    */
   private final ReentrantLock turn = new ReentrantLock(true);
 
-  Replica(Peers peers, MemberDisk disk, CatalogMachine machine, int snapshotEvery)
+  Replica(
+      Peers peers, MemberDisk disk, CatalogMachine machine, int snapshotEvery, RunFailure failure)
       throws IOException {
     List<Address> members = disk.standing().roster().members();
     // Ratis goes by the log, and by this list only while that is empty. An outsider must give none.
@@ -62,6 +62,7 @@ final class Replica implements AutoCloseable {
     this.folder = disk.folder();
     this.logNames = new LogNames(folder);
     this.machine = machine;
+    this.failure = failure;
     this.syncedTerm = new AtomicLong(disk.standing().last().term());
     this.server =
         RaftServer.newBuilder()
@@ -70,8 +71,8 @@ final class Replica implements AutoCloseable {
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(machine)
             .setProperties(RaftTuning.of(folder, members.size(), snapshotEvery))
-            .setParameters(new Transport(peers, failure::set).asParameters())
-            .setThreadGroup(new RatisThreads(failure::set))
+            .setParameters(new Transport(peers, failure::report).asParameters())
+            .setThreadGroup(new RatisThreads(failure::report))
             .build();
     try {
       server.start();
@@ -91,10 +92,7 @@ final class Replica implements AutoCloseable {
 
   /** Fails once Ratis has stopped, or its log can no longer be trusted. */
   void requireSound() throws IOException {
-    Throwable cause = failure.get() != null ? failure.get() : machine.logFailure();
-    if (cause != null) {
-      throw new IOException("the log has failed: " + cause, cause);
-    }
+    failure.requireNone();
     if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
       throw new IOException("Ratis has stopped");
     }
@@ -180,7 +178,7 @@ final class Replica implements AutoCloseable {
   Position retire() throws IOException {
     return inTurn(
         () -> {
-          failure.set(new IOException("the member is stopping"));
+          failure.report(new IOException("the member is stopping"));
           return last();
         });
   }
@@ -202,7 +200,7 @@ final class Replica implements AutoCloseable {
       logNames.syncThrough(term);
       syncedTerm.accumulateAndGet(term, Math::max);
     } catch (IOException e) {
-      failure.set(e);
+      failure.report(e);
     }
   }
 

@@ -85,8 +85,9 @@ class ReplicatorTest {
     try (var disk = new MemberDisk(root, MEMBERS)) {
       RaftFolder empty = disk.newDraft();
       disk.adopt(empty, empty.recover(false), 0);
-      var machine = new CatalogMachine(disk, SNAPSHOT_EVERY, environment, () -> {});
-      try (var _ = new Replica(peers, disk, machine, SNAPSHOT_EVERY)) {
+      var failure = new RunFailure();
+      var machine = new CatalogMachine(disk, SNAPSHOT_EVERY, environment, () -> {}, failure);
+      try (var _ = new Replica(peers, disk, machine, SNAPSHOT_EVERY, failure)) {
         RaftServer.Division server = machine.getServer().join().getDivision(RaftNames.GROUP);
         await().pollInSameThread().atMost(PATIENCE).until(() -> runIfLeading(server, check));
       }
