@@ -79,7 +79,7 @@ public final class TailPlans {
         .stream().sorted(SCATTERED).toList();
   }
 
-  /** The next takes the place of one that is lost, as it does for heirs that were told earlier. */
+  /** The next takes the place of one that is lost, so that all others keep their stretches. */
   private Server firstFit(List<Server> ring, int from) {
     int index = from;
     while (!isFit(ring.get(index % ring.size()))) {
