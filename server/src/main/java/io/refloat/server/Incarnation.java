@@ -13,6 +13,7 @@ import io.refloat.server.inheritance.Heir;
 import io.refloat.server.inheritance.StretchCache;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
+import io.refloat.server.log.Beat;
 import io.refloat.server.log.ReadLease;
 import io.refloat.server.log.WriteAheadLog;
 import io.refloat.server.serving.DataService;
@@ -50,7 +51,7 @@ final class Incarnation {
     lifetime =
         new Lifetime(
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
-    log = new WriteAheadLog(writer, lifetime);
+    log = new WriteAheadLog(writer, new Beat(settings.gather(), process.environment()), lifetime);
     var host = new Host(lifetime, log, new FileReports(number, process.coordinator(), lifetime));
     var context =
         new ShardContext(

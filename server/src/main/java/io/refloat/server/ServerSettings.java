@@ -1,6 +1,7 @@
 package io.refloat.server;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Pace;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import io.refloat.shard.ShardSettings;
@@ -12,6 +13,7 @@ import java.util.List;
  *
  * @param lease how long reads are answered after an append that succeeded, which is also how long
  *     the next owner of a shard must wait; zero confirms every batch of reads with an append
+ * @param gather the longest that small writes from many clients wait to share an append
  * @param heapBytes the memory that the server may plan with; what is not for memory tables is
  *     shared out by the methods below, with room left for the garbage collector
  */
@@ -19,6 +21,7 @@ public record ServerSettings(
     Identity identity,
     List<Address> coordinators,
     Duration lease,
+    Duration gather,
     long heapBytes,
     FlushThresholds flush,
     AheadPace ahead) {
@@ -35,6 +38,9 @@ public record ServerSettings(
     require(
         lease.equals(Duration.ofMillis(lease.toMillis())), "the read lease is whole milliseconds");
     require(
+        !gather.isNegative() && gather.compareTo(Pace.LONGEST_GAP) <= 0,
+        "writes gather for between 0 and " + Pace.LONGEST_GAP.toMillis() + " ms");
+    require(
         flush.memoryLimit() <= heapBytes * 3 / 4,
         "memory tables may grow to %d MiB, which is over three quarters of the heap of %d MiB"
             .formatted(flush.memoryLimit() >> 20, heapBytes >> 20));
@@ -47,27 +53,38 @@ public record ServerSettings(
         identity,
         coordinators,
         DEFAULT_LEASE,
+        Pace.LONGEST_GAP,
         heap,
         FlushThresholds.forHeap(heap),
         AheadPace.DEFAULT);
   }
 
   public ServerSettings withLease(Duration lease) {
-    return new ServerSettings(identity, coordinators, lease, heapBytes, flush, ahead);
+    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
+  }
+
+  public ServerSettings withGather(Duration gather) {
+    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
   }
 
   /** Also resets the flush thresholds to those that suit this heap. */
   public ServerSettings withHeap(long heapBytes) {
     return new ServerSettings(
-        identity, coordinators, lease, heapBytes, FlushThresholds.forHeap(heapBytes), ahead);
+        identity,
+        coordinators,
+        lease,
+        gather,
+        heapBytes,
+        FlushThresholds.forHeap(heapBytes),
+        ahead);
   }
 
   public ServerSettings withFlush(FlushThresholds flush) {
-    return new ServerSettings(identity, coordinators, lease, heapBytes, flush, ahead);
+    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
   }
 
   public ServerSettings withAhead(AheadPace ahead) {
-    return new ServerSettings(identity, coordinators, lease, heapBytes, flush, ahead);
+    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
   }
 
   long blockCacheBytes() {

@@ -7,6 +7,7 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Pace;
 import io.refloat.server.Identity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
@@ -45,6 +46,14 @@ final class ServerCommand extends NodeCommand {
           "How long reads are answered after an append, and so how long the next owner of a shard"
               + " waits. 0 confirms every read and trusts no clock. Default: 50.")
   private long leaseMillis = ServerSettings.DEFAULT_LEASE.toMillis();
+
+  @Option(
+      names = "--gather-ms",
+      paramLabel = "N",
+      description =
+          "The longest that small writes wait to share an append, when several clients have hundreds"
+              + " of requests outstanding. Less costs more processor time. Default: 30, the most.")
+  private long gatherMillis = Pace.LONGEST_GAP.toMillis();
 
   @Option(
       names = "--flush-memory-mb",
@@ -104,6 +113,7 @@ final class ServerCommand extends NodeCommand {
       FlushThresholds flush = usual.flush();
       return usual
           .withLease(Duration.ofMillis(leaseMillis))
+          .withGather(Duration.ofMillis(gatherMillis))
           .withAhead(new AheadPace((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))
           .withFlush(
               new FlushThresholds(

@@ -6,13 +6,17 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** The three kinds of request, and how a batch of each goes on the wire. */
@@ -41,24 +45,39 @@ enum Kind {
   /** What a server said about one attempt. */
   record Answer(Refusal refusal, Message reply) {}
 
-  /** Attempts that travel together. */
-  record Batch(Address server, long clientId, long finishedBelow, List<Attempt> attempts) {}
+  /** Attempts that travel together, and what the client says of itself with them. */
+  record Batch(
+      Address server, long clientId, long finishedBelow, int outstanding, List<Attempt> attempts) {}
 
-  /** Gives one answer for each attempt, in order. */
-  CompletableFuture<List<Answer>> send(Network network, Batch batch) {
+  /**
+   * One answer for each attempt, in order.
+   *
+   * @param nextAppendNanos from a server that gathers writes, how soon it appends; otherwise zero
+   */
+  record Reply(List<Answer> answers, long nextAppendNanos) {
+    Reply(List<Answer> answers) {
+      this(answers, 0);
+    }
+
+    boolean serverIsBehind() {
+      return answers.stream().anyMatch(answer -> answer.refusal().getNotReached());
+    }
+  }
+
+  CompletableFuture<Reply> send(Network network, Batch batch) {
     return switch (this) {
       case WRITE ->
           network
               .call(batch.server(), DataGrpc.getWriteMethod(), write(batch), CALL_TIMEOUT)
-              .thenApply(reply -> answers(reply.getOutcomesList(), each -> each.getRefusal()));
+              .thenApply(Kind::replyOf);
       case GET ->
           network
               .call(batch.server(), DataGrpc.getReadMethod(), read(batch), CALL_TIMEOUT)
-              .thenApply(reply -> answers(reply.getResultsList(), each -> each.getRefusal()));
+              .thenApply(reply -> new Reply(answers(reply.getResultsList(), Got::getRefusal)));
       case SCAN ->
           network
               .call(batch.server(), DataGrpc.getScanMethod(), scan(batch), CALL_TIMEOUT)
-              .thenApply(reply -> List.of(new Answer(reply.getRefusal(), reply)));
+              .thenApply(reply -> new Reply(List.of(new Answer(reply.getRefusal(), reply))));
     };
   }
 
@@ -66,7 +85,8 @@ enum Kind {
     var request =
         WriteRequest.newBuilder()
             .setClientId(batch.clientId())
-            .setFinishedBelow(batch.finishedBelow());
+            .setFinishedBelow(batch.finishedBelow())
+            .setOutstanding(batch.outstanding());
     for (Attempt attempt : batch.attempts()) {
       request.addChanges(
           ((Change) attempt.request.body)
@@ -76,6 +96,12 @@ enum Kind {
                   .setStamp(attempt.stamp));
     }
     return request.build();
+  }
+
+  private static Reply replyOf(WriteReply reply) {
+    return new Reply(
+        answers(reply.getOutcomesList(), Outcome::getRefusal),
+        TimeUnit.MICROSECONDS.toNanos(reply.getNextAppendMicros()));
   }
 
   private static ReadRequest read(Batch batch) {

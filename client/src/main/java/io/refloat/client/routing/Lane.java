@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import io.refloat.protocol.Pace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,11 +9,6 @@ import java.util.List;
 final class Lane {
   private static final int USUAL_CALLS = 2;
   private static final int FULL_BATCH_BYTES = 2 << 20;
-
-  /** With so much in it, the call itself is the smaller part of a batch's cost. */
-  private static final int WORTHWHILE_ITEMS = 128;
-
-  private static final int WORTHWHILE_BYTES = 256 << 10;
 
   /** A backlog waits here. In the server it would take memory, time out, and be sent again. */
   private static final int MAX_SENT_BYTES = 8 * FULL_BATCH_BYTES;
@@ -61,14 +57,17 @@ final class Lane {
         && (calls < USUAL_CALLS || (calls < mostCalls && (full || heldUp)));
   }
 
+  boolean isWorthwhile() {
+    return Pace.isWorthwhile(queue.size(), queuedBytes);
+  }
+
   /**
    * Whether what is queued has gathered or waited enough, here or for its shard to come back. One
    * that was refused is in no hurry, or the scouts of a recovery would undo the pace.
    */
   boolean cannotWait(long nowNanos, Pace pace) {
     Request oldest = queue.element().request;
-    return queue.size() >= WORTHWHILE_ITEMS
-        || queuedBytes >= WORTHWHILE_BYTES
+    return isWorthwhile()
         || (oldest.failures == 0 && pace.hasPassedSince(oldest.admittedNanos, nowNanos));
   }
 

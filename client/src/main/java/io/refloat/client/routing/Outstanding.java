@@ -1,13 +1,15 @@
 package io.refloat.client.routing;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that have not ended, in order of arrival, and the names that they go by. */
 final class Outstanding {
-  final long clientId;
+  private final long clientId;
   private final Environment environment;
   private final RequestList requests = new RequestList();
   private int count;
@@ -54,7 +56,11 @@ final class Outstanding {
     return nextNumber;
   }
 
-  long finishedBelow() {
+  Kind.Batch batchFor(Address server, List<Attempt> attempts) {
+    return new Kind.Batch(server, clientId, finishedBelow(), count, attempts);
+  }
+
+  private long finishedBelow() {
     Request oldest = oldest();
     return oldest == null ? nextNumber : oldest.number;
   }

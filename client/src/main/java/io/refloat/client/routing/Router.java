@@ -6,7 +6,6 @@ import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
-import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
@@ -17,14 +16,11 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +45,7 @@ public final class Router implements AutoCloseable {
 
   private final Outstanding outstanding;
   private final Map<String, ShardMap> maps = new ConcurrentHashMap<>();
-  private final Map<Address, Link> links = new LinkedHashMap<>();
-  private final Set<Link> linksWithNews = new LinkedHashSet<>();
+  private final Links links = new Links();
   private final Queue<Retry> retries =
       new PriorityQueue<>(Comparator.comparing(Retry::dueNanos, (a, b) -> Long.signum(a - b)));
   private final Turns turns = new Turns(this::endTurn);
@@ -124,8 +119,7 @@ public final class Router implements AutoCloseable {
   }
 
   private void endTurn() {
-    linksWithNews.forEach(this::sendBatches);
-    linksWithNews.clear();
+    links.takeCalls(environment.nanos(), outstanding.count()).forEach(this::depart);
     if (!ticking && outstanding.oldest() != null) {
       ticking = true;
       environment.after(TICK, () -> turns.take(this::tick));
@@ -175,33 +169,24 @@ public final class Router implements AutoCloseable {
       return;
     }
     request.attempt = new Attempt(request, route.shardId);
-    Link link = links.computeIfAbsent(route.server, Link::new);
-    link.add(request.attempt, route.isCold(now), now);
-    linksWithNews.add(link);
+    links.add(route.server, request.attempt, route.isCold(now), now);
   }
 
-  private void sendBatches(Link link) {
-    for (Link.Call call : link.takeCalls(environment.nanos(), new Pace(outstanding.count()))) {
-      List<Attempt> taken = call.attempts();
-      taken.forEach(attempt -> attempt.request.inDoubt++);
-      var batch =
-          new Kind.Batch(link.server, outstanding.clientId, outstanding.finishedBelow(), taken);
-      turns.afterwards(() -> send(link, call, batch));
-    }
-    if (link.isIdle()) {
-      links.remove(link.server);
-    }
+  private void depart(Link.Call call) {
+    List<Attempt> taken = call.attempts();
+    taken.forEach(attempt -> attempt.request.inDoubt++);
+    Kind.Batch batch = outstanding.batchFor(call.link().server, taken);
+    turns.afterwards(() -> send(call, batch));
   }
 
   /**
    * A call to a server that is down fails before it returns. Hearing of that here would send the
    * lane's next batch from deeper in the same stack, and so on through the whole backlog.
    */
-  private void send(Link link, Link.Call call, Kind.Batch batch) {
-    CompletableFuture<List<Kind.Answer>> reply = call.lane().kind.send(network, batch);
-    Runnable listen =
-        () -> reply.whenComplete((answers, failure) -> heardFrom(link, call, answers, failure));
-    if (reply.isDone()) {
+  private void send(Link.Call call, Kind.Batch batch) {
+    CompletableFuture<Kind.Reply> sent = call.lane().kind.send(network, batch);
+    Runnable listen = () -> sent.whenComplete((reply, failure) -> heardFrom(call, reply, failure));
+    if (sent.isDone()) {
       environment.after(Duration.ZERO, listen);
     } else {
       listen.run();
@@ -209,25 +194,23 @@ public final class Router implements AutoCloseable {
   }
 
   /** Going through the requests before the turn also brings them into this core's cache for it. */
-  private void heardFrom(
-      Link link, Link.Call call, @Nullable List<Kind.Answer> answers, @Nullable Throwable failure) {
+  private void heardFrom(Link.Call call, Kind.@Nullable Reply reply, @Nullable Throwable failure) {
+    long heardNanos = environment.nanos();
     long bytes = call.bytes();
-    boolean behind =
-        answers != null && answers.stream().anyMatch(it -> it.refusal().getNotReached());
+    boolean behind = reply != null && reply.serverIsBehind();
     turns.take(
         () -> {
-          call.lane().callEnded(bytes, behind);
-          callEnded(link, call.attempts(), answers, failure);
+          links.callEnded(call, bytes, behind);
+          if (call.lane().kind == Kind.WRITE) {
+            call.link().nextAppendIn(reply == null ? 0 : reply.nextAppendNanos(), heardNanos);
+          }
+          callEnded(call, reply == null ? List.of() : reply.answers(), failure);
         });
   }
 
-  private void callEnded(
-      Link link,
-      List<Attempt> attempts,
-      @Nullable List<Kind.Answer> answers,
-      @Nullable Throwable failure) {
-    linksWithNews.add(link);
-    if (answers != null && answers.size() == attempts.size()) {
+  private void callEnded(Link.Call call, List<Kind.Answer> answers, @Nullable Throwable failure) {
+    List<Attempt> attempts = call.attempts();
+    if (answers.size() == attempts.size()) {
       for (int i = 0; i < attempts.size(); i++) {
         answered(attempts.get(i), answers.get(i));
       }
@@ -236,7 +219,7 @@ public final class Router implements AutoCloseable {
     boolean neverSent = failure != null && Network.neverSent(failure);
     Status.Code code =
         failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
-    String trouble = "the call to " + link.server + " ended with " + code;
+    String trouble = "the call to " + call.link().server + " ended with " + code;
     for (Attempt attempt : attempts) {
       attempt.request.inDoubt -= neverSent ? 1 : 0;
       if (attempt.counts()) {
@@ -318,7 +301,7 @@ public final class Router implements AutoCloseable {
         route(request);
       }
     }
-    linksWithNews.addAll(links.values());
+    links.tick(now);
   }
 
   private void giveUp(Request request, Reason reason, String message) {

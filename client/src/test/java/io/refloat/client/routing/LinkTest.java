@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Pace;
 import io.refloat.protocol.data.Get;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -55,16 +56,6 @@ class LinkTest {
   }
 
   @Test
-  void gatheringEndsWhenNothingMoreComes() {
-    add(Kind.WRITE, 1, 0);
-    link.takeCalls(0, CROWDED);
-    add(Kind.WRITE, 2, MILLISECOND);
-
-    assertThat(link.takeCalls(5 * MILLISECOND, CROWDED)).isEmpty();
-    assertThat(link.takeCalls(6 * MILLISECOND, CROWDED)).hasSize(1);
-  }
-
-  @Test
   void aRequestThatHasWaitedForItsShardDoesNotWaitForThePaceToo() {
     add(Kind.WRITE, 2, 0);
     link.takeCalls(0, CROWDED);
@@ -101,6 +92,41 @@ class LinkTest {
     assertThat(link.takeCalls(0, CROWDED).get(0).attempts()).hasSize(200);
   }
 
+  @Test
+  void writesLeaveJustBeforeTheServersBeatWhateverThePaceAndGetsDoNotWaitForIt() {
+    add(Kind.WRITE, 1, 0);
+    link.takeCalls(0, UNHURRIED).forEach(LinkTest::end);
+    link.nextAppendIn(26 * MILLISECOND, 4 * MILLISECOND);
+    add(Kind.WRITE, 2, 5 * MILLISECOND);
+    add(Kind.GET, 3, 5 * MILLISECOND);
+
+    assertThat(link.takeCalls(20 * MILLISECOND, UNHURRIED))
+        .extracting(call -> call.lane().kind)
+        .containsExactly(Kind.GET);
+    assertThat(link.takeCalls(25 * MILLISECOND, CROWDED))
+        .extracting(call -> call.lane().kind)
+        .containsExactly(Kind.WRITE);
+  }
+
+  @Test
+  void anAnswerThatIsLateOrAbsurdHoldsWritesUpNoLongerThanTheLongestGap() {
+    link.nextAppendIn(1_000 * MILLISECOND, 0);
+    add(Kind.WRITE, 1, 0);
+    assertThat(link.takeCalls(30 * MILLISECOND, UNHURRIED)).hasSize(1);
+    add(Kind.WRITE, 2, 31 * MILLISECOND);
+
+    assertThat(link.takeCalls(59 * MILLISECOND, UNHURRIED)).isEmpty();
+    assertThat(link.takeCalls(60 * MILLISECOND, UNHURRIED)).hasSize(1);
+  }
+
+  @Test
+  void aLargeBatchDoesNotWaitForTheBeat() {
+    link.nextAppendIn(30 * MILLISECOND, 0);
+    LongStream.rangeClosed(1, 200).forEach(number -> add(Kind.WRITE, number, 0));
+
+    assertThat(link.takeCalls(0, CROWDED)).hasSize(1);
+  }
+
   private static void end(Link.Call call) {
     call.lane().callEnded(call.bytes(), false);
   }
@@ -110,7 +136,7 @@ class LinkTest {
     request.number = number;
     request.admittedNanos = admittedNanos;
     request.attempt = new Attempt(request, 1);
-    link.add(request.attempt, false, Math.max(admittedNanos, 0));
+    link.add(request.attempt, false);
     return request;
   }
 }

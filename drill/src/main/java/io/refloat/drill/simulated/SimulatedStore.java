@@ -100,7 +100,7 @@ final class SimulatedStore {
     return StorageServer.start(settings, node, wiretap.on(node), storage);
   }
 
-  private List<Address> addresses() {
+  List<Address> addresses() {
     return coordinators.stream().map(member -> new Address(member.host, PORT)).toList();
   }
 

@@ -191,6 +191,7 @@ public final class HostedShard {
 
   private void drain(Shard shard, Runnable whenClean) {
     shard.stopWrites();
+    host.log().commit(); // so that its last edits do not wait for the beat
     ledger
         .whenRecorded(false)
         .thenRun(

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Group commit. Edits of all shards join one queue, and one thread sends what has gathered there as
  * soon as few enough appends are outstanding: at once when the server is idle, and in ever larger
- * entries as it gets busier. The thread that hears that an entry is durable applies its edits. The
- * first append that fails ends the incarnation.
+ * entries as it gets busier. Small writes from many clients also wait for the {@link Beat}. The
+ * thread that hears that an entry is durable applies its edits. The first append that fails ends
+ * the incarnation.
  *
  * <p>An entry is just edits back to back: each carries its length, checksum, epoch and counter. The
  * queues here are bounded by the requests in flight, each of which waits for its edits.
@@ -34,6 +35,7 @@ public final class WriteAheadLog {
   private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
 
   private final LogWriter writer;
+  private final Beat beat;
   private final Lifetime lifetime;
   private final Environment environment;
   private final Signal work;
@@ -42,11 +44,18 @@ public final class WriteAheadLog {
   private volatile Entry next = new Entry(new LogPosition(0, 0));
   private volatile @Nullable Append lastAcknowledged;
 
+  /** Some of what is unsent should not wait for the beat. */
+  private volatile boolean hurried;
+
+  /** The sender is waiting for the beat, and will look at what is unsent then. */
+  private volatile boolean gathering;
+
   /** The sender's own. True once all that was sent is applied, which keeps entries in order. */
   private CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
 
-  public WriteAheadLog(LogWriter writer, Lifetime lifetime) {
+  public WriteAheadLog(LogWriter writer, Beat beat, Lifetime lifetime) {
     this.writer = writer;
+    this.beat = beat;
     this.lifetime = lifetime;
     this.environment = lifetime.environment();
     this.work = new Signal(environment);
@@ -63,7 +72,19 @@ public final class WriteAheadLog {
 
   /** Sends what has been added. A request calls this once, so that its edits share an entry. */
   public void commit() {
+    hurried = true;
     work.raise();
+  }
+
+  /** The same for a few edits, which may first wait for others. */
+  public void commitOnTheBeat() {
+    if (!gathering) {
+      work.raise();
+    }
+  }
+
+  public Beat beat() {
+    return beat;
   }
 
   /**
@@ -112,7 +133,7 @@ public final class WriteAheadLog {
       probeNowAndThen();
       while (!lifetime.isOver()) {
         if (inFlight.size() < APPENDS_IN_FLIGHT && (next.awaited || !unsent.isEmpty())) {
-          sendNext();
+          sendOrGather();
         } else {
           work.await();
         }
@@ -133,12 +154,28 @@ public final class WriteAheadLog {
     }
   }
 
+  private void sendOrGather() throws InterruptedException {
+    Duration wait = next.awaited || hurried ? Duration.ZERO : beat.untilNext();
+    if (wait.isZero()) {
+      sendNext();
+    } else {
+      gathering = true;
+      work.await(wait);
+      gathering = false;
+    }
+  }
+
   private void sendNext() {
+    hurried = false;
+    beat.appended(environment.nanos());
     var edits = new ArrayList<Edit>();
     int size = 0;
     while (size < FULL_ENTRY_BYTES && !unsent.isEmpty()) {
       edits.add(unsent.remove());
       size += edits.getLast().bytes().length;
+    }
+    if (size >= FULL_ENTRY_BYTES) {
+      hurried = true;
     }
     ByteBuffer bytes = ByteBuffer.allocate(size);
     edits.forEach(edit -> bytes.put(edit.bytes()));

@@ -1,12 +1,17 @@
 package io.refloat.server.serving;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.refloat.protocol.Pace;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.log.Beat;
 import io.refloat.server.log.ReadLease;
+import io.refloat.server.log.WriteAheadLog;
 import io.refloat.server.upkeep.Upkeep;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.CorruptDataException;
@@ -41,7 +46,7 @@ public final class Writes {
     for (int i = 0; i < request.getChangesCount(); i++) {
       attempts.add(limit.allows(i) ? begin(request, i) : new Refused(Refusals.OUT_OF_TIME));
     }
-    host.log().commit();
+    commit(request);
     // A replaced server may not have heard of a new family, so its verdict needs the lease.
     boolean replaced = attempts.stream().anyMatch(Writes::isInvalid) && !lease.confirm();
     var reply = WriteReply.newBuilder();
@@ -54,7 +59,22 @@ public final class Writes {
             case Refused(Refusal refusal) -> ReplyWire.refused(refusal);
           });
     }
-    return reply.build();
+    return reply.setNextAppendMicros(nextAppendMicros()).build();
+  }
+
+  private void commit(WriteRequest request) {
+    WriteAheadLog log = host.log();
+    log.beat().heard(request.getClientId(), Integer.toUnsignedLong(request.getOutstanding()));
+    if (Pace.isWorthwhile(request.getChangesCount(), request.getSerializedSize())) {
+      log.commit();
+    } else {
+      log.commitOnTheBeat();
+    }
+  }
+
+  private int nextAppendMicros() {
+    Beat beat = host.log().beat();
+    return beat.isKept() ? (int) Math.max(MICROSECONDS.convert(beat.untilNext()), 1) : 0;
   }
 
   private static boolean isInvalid(Attempt attempt) {

@@ -1,0 +1,56 @@
+package io.refloat.client.routing;
+
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Pace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A {@link Link} to each server that was called of late, and the pace that they all keep. */
+final class Links {
+  /**
+   * Callers who add nothing for this long are probably waiting for their answers. One link cannot
+   * tell: with hundreds of servers, each often gets nothing for longer even from a busy client.
+   */
+  private static final long LULL_NANOS = Duration.ofMillis(5).toNanos();
+
+  private static final Pace UNPACED = new Pace(0);
+
+  private final Map<Address, Link> byServer = new LinkedHashMap<>();
+  private final Set<Link> withNews = new LinkedHashSet<>();
+  private long lastArrivalNanos;
+
+  void add(Address server, Attempt attempt, boolean cold, long nowNanos) {
+    Link link = byServer.computeIfAbsent(server, Link::new);
+    link.add(attempt, cold);
+    withNews.add(link);
+    lastArrivalNanos = nowNanos;
+  }
+
+  void callEnded(Link.Call call, long bytes, boolean serverIsBehind) {
+    call.lane().callEnded(bytes, serverIsBehind);
+    withNews.add(call.link());
+  }
+
+  /** Time has passed, which may be all that a link was waiting for. */
+  void tick(long nowNanos) {
+    byServer.values().removeIf(link -> link.isForgettable(nowNanos));
+    withNews.addAll(byServer.values());
+  }
+
+  /** The calls to make now. A client that has had all its answers starts afresh, and at once. */
+  List<Link.Call> takeCalls(long nowNanos, int outstanding) {
+    Pace pace = nowNanos - lastArrivalNanos >= LULL_NANOS ? UNPACED : new Pace(outstanding);
+    var calls = new ArrayList<Link.Call>();
+    withNews.forEach(link -> calls.addAll(link.takeCalls(nowNanos, pace)));
+    withNews.clear();
+    if (outstanding == 0) {
+      byServer.values().removeIf(Link::isIdle);
+    }
+    return calls;
+  }
+}
