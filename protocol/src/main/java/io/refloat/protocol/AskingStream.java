@@ -15,13 +15,16 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The caller's end of a stream that calls share. The stream has a deadline like any call, a little
+ * The caller's end of a stream that calls share. The stream has a deadline like any call, somewhat
  * later than its first call's, and takes further calls only while that leaves them their whole
  * timeout. So no call needs a timer, and gRPC frees whatever waits at either end for a silent peer.
  */
 final class AskingStream extends ClientCall.Listener<Answered> {
-  /** A timeout may be longer by one part in this many. */
-  private static final int LEEWAY = 10;
+  /**
+   * A timeout may be longer by one part in this many, which is also how long a stream takes calls.
+   * With hundreds of servers, a client makes only a few calls a second on each stream.
+   */
+  private static final int LEEWAY = 2;
 
   private final ClientCall<Asked, Answered> call;
   private final Deadline deadline;
