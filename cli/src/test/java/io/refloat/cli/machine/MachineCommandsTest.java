@@ -1,0 +1,123 @@
+package io.refloat.cli.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.refloat.cli.ChildJvm;
+import io.refloat.cli.Invocation;
+import io.refloat.cli.Main;
+import io.refloat.localcluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A machine is an address of its own in 127/8, which only Linux gives without being asked. */
+@EnabledOnOs(OS.LINUX)
+class MachineCommandsTest {
+  private static final String SMALL =
+      " --server-heap 256m --file-node-heap 128m --catalog-heap 128m --coordinator-heap 128m"
+          + " --jvm-option=-XX:TieredStopAtLevel=1";
+  private static final String STORE = "127.%d.%d.1".formatted(octet(), octet());
+  private static final String CONTROL = "127.%d.%d.2".formatted(octet(), octet());
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void stopWhateverIsLeft() throws InterruptedException {
+    LocalCluster.killStrays(folder.resolve(STORE));
+    LocalCluster.killStrays(folder.resolve(CONTROL));
+  }
+
+  @Test
+  void machinesStartInAnyOrderOutliveTheirStarterAndKeepTheirData() throws Exception {
+    Path log = folder.resolve("starter.log");
+    String[] first = up(STORE, "--servers 1 --file-nodes 3").split(" ", -1);
+    assertThat(ChildJvm.start(log, Main.class, first).waitFor()).as(Files.readString(log)).isZero();
+    succeed(up(CONTROL, "--catalog-member --coordinator"));
+    succeed("table create t --family f --cluster " + CONTROL + ":7300");
+    succeed("put t row f:q kept --cluster " + CONTROL + ":7300");
+
+    JsonNode server = status(STORE).get(3);
+    assertThat(server.get("name").asText()).isEqualTo(STORE + "-server-1");
+    assertThat(server.get("address").asText()).isEqualTo(STORE + ":7401");
+    assertThat(Path.of(server.get("log").asText())).content().contains("has started");
+    assertThatUpMendsOnlyWhatIsDead();
+    assertThat(refloat(up(STORE, "--file-nodes 3")).err()).contains("server-1 is running");
+
+    for (String host : List.of(STORE, CONTROL)) {
+      succeed("machine down" + dirOf(host));
+      assertThat(status(host).findValuesAsText("state")).containsOnly("dead");
+    }
+    assertThat(ChildJvm.mentioning(folder)).isEmpty();
+    String renamed = up(STORE, "--file-nodes 3").replace("--host " + STORE, "--host other");
+    assertThat(refloat(renamed).err()).contains("holds the data of " + STORE);
+
+    succeed("machine up" + dirOf(CONTROL));
+    succeed("machine up" + dirOf(STORE));
+    assertThat(succeed("get t row --cluster " + CONTROL + ":7300").out()).contains("kept");
+  }
+
+  @Test
+  void aNodeThatCannotStartSaysWhy() {
+    Invocation start = refloat(up(STORE, "--servers 1 --server-option=--lease-ms=-1"));
+
+    assertThat(start.exitCode()).isEqualTo(1);
+    assertThat(start.err()).contains(STORE + "-server-1 did not start: the read lease is");
+  }
+
+  @Test
+  void aMachineThatWasNeverSetUpIsDownAndCannotBeStartedAsBefore() {
+    succeed("machine down" + dirOf(STORE));
+    assertThat(refloat("machine up" + dirOf(STORE)).err()).contains("no machine has been set up");
+    assertThat(refloat("machine up --servers 2" + dirOf(STORE)).err()).contains("give --host");
+  }
+
+  private void assertThatUpMendsOnlyWhatIsDead() throws IOException {
+    JsonNode before = status(STORE);
+    ProcessHandle victim = ProcessHandle.of(before.get(0).get("pid").asLong()).orElseThrow();
+    victim.destroyForcibly();
+    await().untilAsserted(() -> assertThat(status(STORE).get(0).get("pid").isNull()).isTrue());
+
+    JsonNode after = succeed("machine up --json" + dirOf(STORE)).json();
+
+    assertThat(after.findValuesAsText("state")).containsOnly("running");
+    assertThat(after.get(3)).isEqualTo(before.get(3));
+  }
+
+  private String up(String host, String nodes) {
+    return "machine up --host %s --listen %s --rack r --catalog %s:7100 --coordinators %s:7300 %s"
+            .formatted(host, host, CONTROL, CONTROL, nodes)
+        + dirOf(host)
+        + SMALL;
+  }
+
+  private JsonNode status(String host) throws IOException {
+    return succeed("machine status --json" + dirOf(host)).json();
+  }
+
+  private String dirOf(String host) {
+    return " --dir " + folder.resolve(host);
+  }
+
+  private static Invocation succeed(String command) {
+    Invocation result = refloat(command);
+    assertThat(result.exitCode()).as(result.err()).isZero();
+    return result;
+  }
+
+  private static Invocation refloat(String command) {
+    return Invocation.inProcess(command.split(" ", -1));
+  }
+
+  private static int octet() {
+    return ThreadLocalRandom.current().nextInt(1, 255);
+  }
+}
