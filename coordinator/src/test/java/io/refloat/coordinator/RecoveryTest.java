@@ -187,6 +187,22 @@ class RecoveryTest {
   }
 
   @Test
+  void serversThatAreKilledTogetherAreNotGivenEachOthersShards() {
+    for (long seed = 1; seed <= 20; seed++) {
+      SimulatedCluster.run(
+          seed,
+          1,
+          4,
+          cluster -> {
+            cluster.servers.get(0).node.kill();
+            cluster.servers.get(1).node.kill();
+            cluster.awaitRecovered(2);
+            assertThat(cluster.recoveries()).allMatch(recovery -> recovery.getShards() == 6);
+          });
+    }
+  }
+
+  @Test
   void oneLogThatCannotBeFencedHoldsUpNoOther() {
     SimulatedCluster.run(
         1,

@@ -61,6 +61,10 @@ final class Attendance {
       detector.heard(server.incarnation());
       attend();
     } else {
+      if (answer instanceof Answer.Failed(Throwable cause)
+          && Status.fromThrowable(cause).getCode() == Status.Code.UNAVAILABLE) {
+        detector.hungUp(server.incarnation());
+      }
       transaction.after(RETRY.after(++failures), _ -> attend());
     }
   }

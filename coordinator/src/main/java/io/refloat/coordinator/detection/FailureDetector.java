@@ -65,6 +65,7 @@ public final class FailureDetector {
     final String rack;
     long lastHeard;
     boolean everHeard;
+    boolean hungUp;
     boolean stalled;
     long stalledFor;
     long lastHeartbeat;
@@ -106,6 +107,15 @@ public final class FailureDetector {
     if (watch != null) {
       watch.lastHeard = clock;
       watch.everHeard = true;
+      watch.hungUp = false;
+    }
+  }
+
+  /** Its connection has broken. That proves nothing, but it may be dying: give it no shards yet. */
+  void hungUp(Incarnation server) {
+    Watch watch = live.get(server);
+    if (watch != null) {
+      watch.hungUp = true;
     }
   }
 
@@ -141,6 +151,7 @@ public final class FailureDetector {
     Watch watch = live.get(server);
     return watch != null
         && isRecent(watch)
+        && !watch.hungUp
         && (!watch.stalled || storageStalled)
         && !watch.catalog.callsForAvoiding();
   }
