@@ -32,17 +32,23 @@ build_in_turn() {
   [[ -e $build/ready ]] && return
   echo "refloat: building, which takes up to a few minutes the first time"
   remove_unused_builds
-  rm -rf "$build" && mkdir "$build"
-  if ! "$root/dev" mvn --threads 4 --projects cli --also-make -Drefloat.lib="$build/lib" compile jar:jar \
-    >"$build/maven.log" 2>&1; then
-    grep -v -E '^\[INFO' "$build/maven.log" | sed "/\[Help 1\]/,\$d"
-    echo "refloat: the build failed; see $build/maven.log"
-    return 1
-  fi
-  cp "$root"/cli/target/refloat-cli-*.jar "$build/lib" || return 1
+  gather_jars "$build" || return 1
   record_startup_cache "$build" || true
   # Sources that changed meanwhile are not the ones that the folder is named for.
   if [[ $build == "$builds/$(sources_checksum)" ]]; then touch "$build/ready"; fi
+}
+
+# Makes the folder afresh, with the compiled sources and all that they need in its lib.
+gather_jars() {
+  local folder=$1
+  rm -rf "$folder" && mkdir -p "$folder"
+  if ! "$root/dev" mvn --threads 4 --projects cli --also-make -Drefloat.lib="$folder/lib" compile jar:jar \
+    >"$folder/maven.log" 2>&1; then
+    grep -v -E '^\[INFO' "$folder/maven.log" | sed "/\[Help 1\]/,\$d"
+    echo "refloat: the build failed; see $folder/maven.log"
+    return 1
+  fi
+  cp "$root"/cli/target/refloat-cli-*.jar "$folder/lib"
 }
 
 # Keeps the latest, which a command may be about to start, and any that a process is running from.

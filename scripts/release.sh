@@ -4,7 +4,9 @@
 # Prints the archive's path.
 make_release() {
   local build name
-  build=$(current_build)
+  build=$builds/$(sources_checksum)
+  # Not a whole build, whose start-up cache the archive would leave behind.
+  [[ -e $build/ready ]] || { build=$root/target/release && gather_jars "$build" >&2; } || exit 1
   name=refloat-$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml")
   staging=$(mktemp -d)
   trap 'rm -rf "$staging"' EXIT
