@@ -62,7 +62,7 @@ public final class DrillRun {
   /** Says what the drill is doing now, on a terminal and in the log. */
   public void step(String line) {
     log.info("{}", line);
-    observer.progress(line);
+    observer.step(line);
   }
 
   /** Like {@link #step}, for what changes too often to be logged. */
@@ -81,8 +81,11 @@ public final class DrillRun {
 
   /** Checks the whole record of {@code load}, and adds what is wrong with it to the violations. */
   public LoadReport verify(Load load) throws InterruptedException {
-    step("checking %,d acknowledged writes".formatted(load.acknowledgedWrites()));
-    LoadReport report = load.verify();
+    step("scanning the whole table");
+    load.scanAll();
+    step("checking the record");
+    LoadReport report = load.check();
+    step("checked %,d acknowledged writes".formatted(report.acknowledgedWrites()));
     report.violations().forEach(violation -> violations.add(violation.toString()));
     return report;
   }
@@ -146,6 +149,11 @@ public final class DrillRun {
   /** Whoever watches a drill. */
   public interface Observer {
     void progress(String line);
+
+    /** Progress that is worth keeping. */
+    default void step(String line) {
+      progress(line);
+    }
 
     /** The nodes log to {@code folder}, where this process's own log is best kept too. */
     void logsGoTo(Path folder) throws IOException;

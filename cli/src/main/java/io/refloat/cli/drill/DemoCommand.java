@@ -12,6 +12,7 @@ import io.refloat.drill.stage.Units;
 import io.refloat.localcluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 
 /** {@code refloat demo}: the rack-loss drill at its smallest, told as a story. */
@@ -32,7 +33,9 @@ public final class DemoCommand extends DrillSubcommand {
   protected Drill drill() {
     output().note("Starting a cluster of " + Shape.TINY.cluster() + ", and writing to it.");
     return new RackLossDrill(
-        RackLossPlan.of(Shape.TINY, CoordinatorFate.KILLED_IN_MID_RECOVERY), this::tell);
+        RackLossPlan.of(Shape.TINY, CoordinatorFate.KILLED_IN_MID_RECOVERY),
+        Optional.empty(),
+        this::tell);
   }
 
   private void tell(Event event) {
@@ -44,6 +47,7 @@ public final class DemoCommand extends DrillSubcommand {
               .note(
                   "The recovery has begun. Killing %s, the active one, with %d shards offline."
                       .formatted(node, offline));
+      case Event.Measured _ -> {}
       case Event.ShardsBack(int back, int orphans, Duration sinceFault) -> {
         if (back != shown) {
           shown = back;

@@ -11,9 +11,12 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Verdict;
 import io.refloat.localcluster.LocalCluster;
+import io.refloat.protocol.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Option;
 
@@ -28,11 +31,23 @@ public abstract class DrillSubcommand extends Subcommand {
   @Option(
       names = "--scratch",
       paramLabel = "DIR",
-      description = "Where to make the throwaway cluster. Default: $TMPDIR, or else /tmp.")
+      description =
+          "Where to make the throwaway cluster and keep the history. Default: $TMPDIR, or else /tmp.")
   private Path scratch = Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"));
 
   /** The drill, set up as its own options say. */
   protected abstract Drill drill() throws IOException;
+
+  final Path scratch() {
+    return scratch;
+  }
+
+  /** The coordinators, if this very command gave the cluster by their addresses. */
+  final Optional<List<Address>> givenAddresses() {
+    return clusterIsOnCommandLine() && cluster() instanceof ClusterLocation.Remote remote
+        ? Optional.of(remote.coordinators())
+        : Optional.empty();
+  }
 
   /** The result for people to read. */
   protected String text(Verdict verdict) {
@@ -47,7 +62,12 @@ public abstract class DrillSubcommand extends Subcommand {
     var stop = new StopSignal(() -> output().failure("the drill was stopped, and has no verdict"));
     Verdict verdict;
     try (stop) {
-      verdict = new DrillRun(seed, venue, new Terminal(output())).judge(drill);
+      verdict =
+          new DrillRun(
+                  seed,
+                  venue,
+                  new Terminal(output(), givenAddresses().isPresent(), System.nanoTime()))
+              .judge(drill);
     }
     if (!stop.came()) {
       report(verdict);
@@ -87,7 +107,19 @@ public abstract class DrillSubcommand extends Subcommand {
     return result;
   }
 
-  private record Terminal(Output output) implements DrillRun.Observer {
+  /** A drill on other machines has no log, so its steps are kept on standard error. */
+  private record Terminal(Output output, boolean keepsSteps, long startNanos)
+      implements DrillRun.Observer {
+    @Override
+    public void step(String line) {
+      if (keepsSteps) {
+        double elapsed = (System.nanoTime() - startNanos) / 1e9;
+        output.note("%tT %6.1f s  %s".formatted(System.currentTimeMillis(), elapsed, line));
+      } else {
+        progress(line);
+      }
+    }
+
     @Override
     public void progress(String line) {
       output.progress(line);

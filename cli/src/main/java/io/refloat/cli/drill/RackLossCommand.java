@@ -3,9 +3,12 @@ package io.refloat.cli.drill;
 import static java.util.Objects.requireNonNullElse;
 
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Output;
 import io.refloat.drill.Drill;
 import io.refloat.drill.load.Skew;
+import io.refloat.drill.rackloss.Outside;
 import io.refloat.drill.rackloss.RackLossDrill;
+import io.refloat.drill.rackloss.RackLossDrill.Event;
 import io.refloat.drill.rackloss.RackLossPlan;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
 import io.refloat.drill.rackloss.RackLossPlan.Extent;
@@ -31,10 +34,14 @@ import picocli.CommandLine.Option;
     footer = {
       "refloat drill rack-loss --shape small --with-coordinator --json",
       "refloat drill rack-loss --lose server --fault kill",
-      "refloat drill rack-loss --load-percent 70 --repair --observe 30s"
+      "refloat drill rack-loss --load-percent 70 --repair --observe 30s",
+      "refloat drill rack-loss --fault outside --cluster c1:7300,c2:7300 --shape full --servers 120"
+          + " --lose-rack r15 --members a:7500,b:7500 --member 0 --seed 1"
     })
 final class RackLossCommand extends MeasuringSubcommand {
   @Mixin private final ClientsOption clients = new ClientsOption();
+  @Mixin private final MemberOptions members = new MemberOptions();
+  @Mixin private final OutsideOptions outside = new OutsideOptions();
 
   @Option(
       names = "--log-mb",
@@ -70,7 +77,10 @@ final class RackLossCommand extends MeasuringSubcommand {
   @Option(names = "--lose", paramLabel = "WHAT", description = "rack or server. Default: rack.")
   private Extent extent = Extent.RACK;
 
-  @Option(names = "--fault", paramLabel = "HOW", description = "silent or kill. Default: silent.")
+  @Option(
+      names = "--fault",
+      paramLabel = "HOW",
+      description = "silent, kill or outside. Default: silent.")
   private Fault fault = Fault.SILENT;
 
   @Option(names = "--with-coordinator", description = "The rack holds the active coordinator.")
@@ -104,9 +114,19 @@ final class RackLossCommand extends MeasuringSubcommand {
   @Override
   protected Drill drill() {
     var loss = new Loss(extent, fault, coordinatorFate());
-    return new RackLossDrill(
-        new RackLossPlan(shape(), log(), loss, rate(), clients.get(), timing(), options()),
-        _ -> {});
+    var plan = new RackLossPlan(shape(), log(), loss, rate(), clients.get(), timing(), options());
+    Optional<Outside> given =
+        outside.get(fault == Fault.OUTSIDE, members.remote(givenAddresses(), shape(), scratch()));
+    return new RackLossDrill(plan, given, this::tell);
+  }
+
+  /**
+   * On machines that are paid for, the figures should not depend on the check's being waited out.
+   */
+  private void tell(Event event) {
+    if (fault == Fault.OUTSIDE && event instanceof Event.Measured measured) {
+      output().note("FIGURES " + Output.toJson(measured.figures()));
+    }
   }
 
   private Log log() {
@@ -144,6 +164,15 @@ final class RackLossCommand extends MeasuringSubcommand {
   }
 
   private CoordinatorFate coordinatorFate() {
+    if (fault == Fault.OUTSIDE) {
+      if (withCoordinator || killCoordinator || extent != Extent.RACK) {
+        throw new CommandFailure(
+            "with --fault outside you take nodes away yourself, and the result shows which"
+                + " coordinators were active; omit --lose, --with-coordinator and"
+                + " --kill-coordinator");
+      }
+      return CoordinatorFate.NOT_KNOWN;
+    }
     if (withCoordinator && killCoordinator) {
       throw new CommandFailure("give either --with-coordinator or --kill-coordinator");
     }

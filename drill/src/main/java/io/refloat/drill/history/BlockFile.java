@@ -19,45 +19,68 @@ import java.util.concurrent.CompletableFuture;
  * Blocks on disk, each as its partition, its length and its bytes. A thread of its own writes them,
  * so that a busy disk does not show in the latencies being recorded.
  */
-final class BlockFile {
+final class BlockFile implements Recorder.Sink {
   private static final int QUEUED_BLOCKS = 2_000;
-  private static final Block END = new Block(-1, new byte[0]);
 
-  private final BlockingQueue<Block> queue = new ArrayBlockingQueue<>(QUEUED_BLOCKS);
-  private final CompletableFuture<Void> written = new CompletableFuture<>();
+  private final BlockingQueue<Task> queue = new ArrayBlockingQueue<>(QUEUED_BLOCKS);
   private final Path path;
+
+  private sealed interface Task {}
+
+  private record Write(Block block) implements Task {}
+
+  private record Index(CompletableFuture<List<History.Piece>> pieces) implements Task {}
+
+  private record End() implements Task {}
 
   BlockFile(Environment environment, Path path) {
     this.path = path;
     environment.startDedicated("history-writer", this::writeAll);
   }
 
-  void add(Block block) {
-    Uninterruptibles.putUninterruptibly(queue, block);
+  @Override
+  public void add(Block block) {
+    Uninterruptibles.putUninterruptibly(queue, new Write(block));
   }
 
   /** Waits until all is written, and fails if any of it could not be. */
-  History finish() {
-    add(END);
-    written.join();
-    return History.read(path);
+  @Override
+  public History contents() {
+    var index = new Index(new CompletableFuture<>());
+    Uninterruptibles.putUninterruptibly(queue, index);
+    return new History(index.pieces().join());
+  }
+
+  @Override
+  public void close() {
+    Uninterruptibles.putUninterruptibly(queue, new End());
   }
 
   private void writeAll() {
-    Block block = Uninterruptibles.takeUninterruptibly(queue);
+    Task task = next();
     try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path)))) {
-      for (; block.partition() >= 0; block = Uninterruptibles.takeUninterruptibly(queue)) {
-        out.writeInt(block.partition());
-        out.writeInt(block.bytes().length);
-        out.write(block.bytes());
+      for (; !(task instanceof End); task = next()) {
+        if (task instanceof Write(Block block)) {
+          out.writeInt(block.partition());
+          out.writeInt(block.bytes().length);
+          out.write(block.bytes());
+        } else if (task instanceof Index index) {
+          out.flush();
+          index.pieces().complete(index(path));
+        }
       }
-    } catch (IOException e) {
-      written.completeExceptionally(new UncheckedIOException("cannot write " + path, e));
+    } catch (IOException | UncheckedIOException e) {
+      var failure = new IllegalStateException("cannot write " + path + ": " + e.getMessage(), e);
+      for (; !(task instanceof End); task = next()) { // Nobody must be left waiting for room.
+        if (task instanceof Index index) {
+          index.pieces().completeExceptionally(failure);
+        }
+      }
     }
-    written.complete(null);
-    while (block.partition() >= 0) { // After a failure, nobody must be left waiting for room.
-      block = Uninterruptibles.takeUninterruptibly(queue);
-    }
+  }
+
+  private Task next() {
+    return Uninterruptibles.takeUninterruptibly(queue);
   }
 
   /** Lists the blocks of a finished file without reading them. */

@@ -1,10 +1,12 @@
 package io.refloat.drill.history;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +17,16 @@ public final class History {
   static final int ROW_PARTITIONS = 256;
   static final int SCANS = ROW_PARTITIONS;
 
+  public static final History EMPTY = new History(List.of());
+
+  private static final int BLOCKS_IN_A_PAGE = 64;
+
   private final List<Piece> pieces;
+
+  /** Where to get what {@link #page} gives. */
+  public interface Pages {
+    byte[] get(int partition, int number);
+  }
 
   /** A block that can be fetched, and what to add to its times: see {@link Block#unpack}. */
   record Piece(int partition, Supplier<Block> block, long early, long late) {}
@@ -27,6 +38,43 @@ public final class History {
   /** The history that {@link Recorder#onDisk} left in {@code file}. */
   public static History read(Path file) {
     return new History(BlockFile.index(file));
+  }
+
+  /**
+   * A history that is fetched a partition at a time, whenever one is read. Reading fails unless the
+   * partition has as many calls as its recorder counted.
+   */
+  public static History paged(List<Long> callsByPartition, Pages pages) {
+    return new History(
+        IntStream.rangeClosed(0, SCANS)
+            .mapToObj(it -> new Piece(it, () -> fetch(it, callsByPartition.get(it), pages), 0, 0))
+            .toList());
+  }
+
+  private static Block fetch(int partition, long calls, Pages pages) {
+    var bytes = new ByteArrayOutputStream(Math.toIntExact(calls * Block.CALL_BYTES));
+    byte[] page = pages.get(partition, 0);
+    for (int next = 1; page.length > 0; next++) {
+      bytes.writeBytes(page);
+      page = pages.get(partition, next);
+    }
+    if (bytes.size() != calls * Block.CALL_BYTES) {
+      throw new IllegalStateException(
+          "partition %d of a history has %d calls, but %d were recorded"
+              .formatted(partition, bytes.size() / Block.CALL_BYTES, calls));
+    }
+    return new Block(partition, bytes.toByteArray());
+  }
+
+  /** A few MB of one partition of a recorder's own history, packed; nothing past its end. */
+  public byte[] page(int partition, int number) {
+    var bytes = new ByteArrayOutputStream();
+    pieces.stream()
+        .filter(piece -> piece.partition() == partition)
+        .skip((long) number * BLOCKS_IN_A_PAGE)
+        .limit(BLOCKS_IN_A_PAGE)
+        .forEach(piece -> bytes.writeBytes(piece.block().get().bytes()));
+    return bytes.toByteArray();
   }
 
   /**
@@ -45,6 +93,11 @@ public final class History {
 
   public void forEach(Consumer<Call> action) {
     pieces.forEach(piece -> unpack(piece, action));
+  }
+
+  /** The most by which any call has been made to look longer than it was. */
+  long wideningNanos() {
+    return pieces.stream().mapToLong(piece -> piece.late() - piece.early()).max().orElse(0);
   }
 
   void forEachIn(int partition, Consumer<Call> action) {

@@ -17,11 +17,13 @@ public final class HistoryCheck {
 
   private final History history;
   private final ViolationLog violations;
+  private final long wideningNanos;
   private final List<Call> scans = new ArrayList<>();
 
   private HistoryCheck(History history, ViolationLog violations) {
     this.history = history;
     this.violations = violations;
+    wideningNanos = history.wideningNanos();
     history.forEachIn(History.SCANS, scans::add);
     scans.removeIf(scan -> scan.outcome() != Call.Outcome.OK);
     scans.sort(BY_ROW);
@@ -31,8 +33,26 @@ public final class HistoryCheck {
   public static void check(
       Environment environment, int threads, History history, ViolationLog violations)
       throws InterruptedException {
+    checkPart(environment, threads, history, 0, 1, violations);
+  }
+
+  /** Checks one of {@code parts} parts of the rows. All the parts together are the whole check. */
+  public static void checkPart(
+      Environment environment,
+      int threads,
+      History history,
+      int part,
+      int parts,
+      ViolationLog violations)
+      throws InterruptedException {
     var check = new HistoryCheck(history, violations);
-    Workers.run(environment, "history-check", threads, History.ROW_PARTITIONS, check::partition);
+    int partitions = Math.ceilDiv(History.ROW_PARTITIONS - part, parts);
+    Workers.run(
+        environment,
+        "history-check",
+        threads,
+        partitions,
+        it -> check.partition(part + it * parts));
   }
 
   private void partition(int partition) {
@@ -62,7 +82,7 @@ public final class HistoryCheck {
     return Long.compareUnsigned(row, scan.lastRow()) <= 0;
   }
 
-  private static Optional<Violation> checkRow(List<Call> recorded, List<Call> covering) {
+  private Optional<Violation> checkRow(List<Call> recorded, List<Call> covering) {
     Set<Long> shownBy = new HashSet<>();
     long firstInvoked = Timed.NEVER;
     for (Call call : recorded) {
@@ -78,6 +98,6 @@ public final class HistoryCheck {
         calls.add(scan.showing(recorded.getFirst().row(), Call.ABSENT));
       }
     }
-    return RowCheck.check(calls);
+    return RowCheck.check(calls, wideningNanos);
   }
 }

@@ -10,7 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -19,46 +19,57 @@ public final class Recorder {
   private static final int FIRST_BLOCK_BYTES = 8 * Block.CALL_BYTES;
   private static final int FULL_BLOCK_BYTES = 1024 * Block.CALL_BYTES;
 
-  private final Environment environment;
-  private final long originNanos;
+  private final LongSupplier clock;
   private final AtomicLong latestReading = new AtomicLong();
-  private final Consumer<Block> sink;
-  private final Supplier<History> result;
+  private final Sink sink;
+  private final Supplier<History> result = Suppliers.memoize(this::end);
   private final List<Partition> partitions =
       IntStream.rangeClosed(0, History.SCANS).mapToObj(Partition::new).toList();
 
-  private Recorder(Environment environment, Consumer<Block> sink, Supplier<History> result) {
-    this.environment = environment;
-    this.originNanos = environment.nanos();
-    this.sink = sink;
-    this.result =
-        Suppliers.memoize(
-            () -> {
-              partitions.forEach(Partition::finish);
-              return result.get();
-            });
+  /** Where blocks go. */
+  interface Sink {
+    void add(Block block);
+
+    /** All that has been added. */
+    History contents();
+
+    default void close() {}
   }
 
-  public static Recorder inMemory(Environment environment) {
+  private Recorder(LongSupplier clock, Sink sink) {
+    this.clock = clock;
+    this.sink = sink;
+  }
+
+  /** Times calls by {@code clock}, in nanoseconds, which starts near zero and may step back. */
+  public static Recorder inMemory(LongSupplier clock) {
     Queue<History.Piece> pieces = new ConcurrentLinkedQueue<>();
     return new Recorder(
-        environment,
-        block -> pieces.add(new History.Piece(block.partition(), () -> block, 0, 0)),
-        () -> new History(List.copyOf(pieces)));
+        clock,
+        new Sink() {
+          @Override
+          public void add(Block block) {
+            pieces.add(new History.Piece(block.partition(), () -> block, 0, 0));
+          }
+
+          @Override
+          public History contents() {
+            return new History(List.copyOf(pieces));
+          }
+        });
   }
 
   /** Records into {@code file}, holding 13 MB of heap, or 115 MB while the disk stalls. */
-  public static Recorder onDisk(Environment environment, Path file) {
-    var blocks = new BlockFile(environment, file);
-    return new Recorder(environment, blocks::add, blocks::finish);
+  public static Recorder onDisk(LongSupplier clock, Environment environment, Path file) {
+    return new Recorder(clock, new BlockFile(environment, file));
   }
 
   /**
-   * Nanoseconds since recording began. No two readings are equal, so that what came first is known
+   * The clock, kept from going back. No two readings are equal, so that what came first is known
    * even while a simulation's clock stands still.
    */
   public long now() {
-    long elapsed = environment.nanos() - originNanos;
+    long elapsed = clock.getAsLong();
     return latestReading.updateAndGet(latest -> Math.max(latest + 1, elapsed));
   }
 
@@ -66,15 +77,36 @@ public final class Recorder {
     partitions.get(History.partitionOf(call)).add(call);
   }
 
+  /** What has been recorded, before the recording ends. */
+  public History soFar() {
+    partitions.forEach(partition -> partition.flush(false));
+    return sink.contents();
+  }
+
   /** Ends the recording, if it has not ended yet. Calls that are added later are dropped. */
   public History finish() {
     return result.get();
+  }
+
+  /** How many calls were recorded. Called once the recording has ended. */
+  public List<Long> callsByPartition() {
+    return partitions.stream().map(partition -> partition.calls).toList();
+  }
+
+  private History end() {
+    partitions.forEach(partition -> partition.flush(true));
+    try {
+      return sink.contents();
+    } finally {
+      sink.close();
+    }
   }
 
   private final class Partition {
     private final ReentrantLock lock = new ReentrantLock();
     private final int number;
     private ByteBuffer buffer = ByteBuffer.allocate(FIRST_BLOCK_BYTES);
+    private long calls;
     private boolean finished;
 
     Partition(int number) {
@@ -87,9 +119,10 @@ public final class Recorder {
         if (finished) {
           return;
         }
+        calls++;
         Block.pack(call, buffer);
         if (!buffer.hasRemaining()) {
-          sink.accept(new Block(number, buffer.array()));
+          sink.add(new Block(number, buffer.array()));
           buffer = ByteBuffer.allocate(Math.min(2 * buffer.capacity(), FULL_BLOCK_BYTES));
         }
       } finally {
@@ -97,11 +130,12 @@ public final class Recorder {
       }
     }
 
-    void finish() {
+    void flush(boolean last) {
       lock.lock();
       try {
-        sink.accept(new Block(number, Arrays.copyOf(buffer.array(), buffer.position())));
-        finished = true;
+        sink.add(new Block(number, Arrays.copyOf(buffer.array(), buffer.position())));
+        buffer.clear();
+        finished |= last;
       } finally {
         lock.unlock();
       }

@@ -40,8 +40,9 @@ final class RegisterCheck {
   /**
    * A failed check-and-put says only "not this value". That is as good as "the next write had
    * happened" if the value was known to be in place before, and no plain put can have replaced it.
+   * Widening for the error of a clock does not undo such knowledge, so it is allowed for here.
    */
-  static boolean canDecide(List<Call> calls) {
+  static boolean canDecide(List<Call> calls, long wideningNanos) {
     if (calls.stream()
         .anyMatch(it -> it.kind() == Call.Kind.DELETE || it.kind() == Call.Kind.INCREMENT)) {
       return false;
@@ -57,7 +58,10 @@ final class RegisterCheck {
         .forEach(call -> knownSince.merge(call.value(), call.returned(), Math::min));
     return calls.stream().noneMatch(call -> call.kind() == Call.Kind.PUT)
         && notMet.stream()
-            .allMatch(it -> knownSince.getOrDefault(it.argument(), Timed.NEVER) < it.invoked());
+            .allMatch(
+                it ->
+                    knownSince.getOrDefault(it.argument(), Timed.NEVER)
+                        < it.invoked() + wideningNanos);
   }
 
   /** Takes calls in order of invocation. */

@@ -11,7 +11,8 @@ import java.util.Optional;
 final class RowCheck {
   private RowCheck() {}
 
-  static Optional<Violation> check(List<Call> recorded) {
+  /** Takes calls that may have been widened by up to {@code wideningNanos}, half at each end. */
+  static Optional<Violation> check(List<Call> recorded, long wideningNanos) {
     var calls = new ArrayList<Call>(recorded.size());
     Map<Long, Call> denied = new HashMap<>();
     for (Call call : recorded) {
@@ -23,11 +24,12 @@ final class RowCheck {
       }
     }
     calls.sort(Comparator.comparingLong(Call::invoked));
-    return decide(calls).map(violation -> deniedYetSeen(calls, denied).orElse(violation));
+    return decide(calls, wideningNanos)
+        .map(violation -> deniedYetSeen(calls, denied).orElse(violation));
   }
 
-  private static Optional<Violation> decide(List<Call> calls) {
-    if (RegisterCheck.canDecide(calls)) {
+  private static Optional<Violation> decide(List<Call> calls, long wideningNanos) {
+    if (RegisterCheck.canDecide(calls, wideningNanos)) {
       return RegisterCheck.check(calls);
     }
     if (CounterCheck.canDecide(calls)) {

@@ -12,6 +12,7 @@ import io.refloat.drill.history.RowKeys;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Workers;
+import io.refloat.drill.members.Team;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,16 +29,23 @@ import java.util.stream.LongStream;
 /**
  * Writes new rows in batches as fast as the cluster takes them. They stay out of the history: two
  * bits for each say whether it was acknowledged or refused, and scans are checked against those.
+ * Every member of a team works out the same rows and writes a part, so any of them can check any.
  */
 final class BulkRows {
   private final Environment environment;
+  private final Team team;
   private final Table table;
   private final Ledger ledger;
   private final SplittableRandom random;
   private final List<Written> fills = new CopyOnWriteArrayList<>();
 
-  BulkRows(Environment environment, Table table, Ledger ledger, SplittableRandom random) {
+  /** How one member's part of a fill went. The rows that it names were not acknowledged. */
+  record Sent(int rows, int[] failed, int[] refused) {}
+
+  BulkRows(
+      Environment environment, Team team, Table table, Ledger ledger, SplittableRandom random) {
     this.environment = environment;
+    this.team = team;
     this.table = table;
     this.ledger = ledger;
     this.random = random;
@@ -47,19 +55,21 @@ final class BulkRows {
     return groups.stream().map(group -> Skew.LOG_NORMAL.over(group, random)).toList();
   }
 
-  /** Returns how many rows were acknowledged, and throws if a whole batch fails. */
+  /** Returns how many rows of the team's were acknowledged, and throws if a whole batch fails. */
   long fill(List<Shares> groups, long rowsEach, int rowBytes, Writers writers)
       throws InterruptedException {
     Written written = begin(groups, rowsEach, rowBytes);
-    int batches = Math.ceilDiv(written.fill.size(), writers.batchRows());
+    team.agree("the rows of a fill", Integer.toHexString(written.fill.fingerprint()));
+    Fill.Part part = written.fill.partOf(team.member(), team.size());
+    int batches = Math.ceilDiv(part.size(), writers.batchRows());
     Workers.run(
         environment,
         "fill",
         Math.min(writers.threads(), batches),
         batches,
-        batch -> written.sendBatch(batch, writers.batchRows()));
-    written.settled = true;
-    return written.acknowledged.cardinality();
+        batch -> written.sendBatch(part, batch, writers.batchRows()));
+    written.settle(team.gather("the end of a fill", Sent.class, List.of(written.sent())));
+    return (long) written.fill.size() - written.failed.cardinality();
   }
 
   private synchronized Written begin(List<Shares> groups, long rowsEach, int rowBytes) {
@@ -84,11 +94,16 @@ final class BulkRows {
     long invoked = ledger.now();
     return table
         .getAsync(RowFormat.key(row), RowFormat.EVERYTHING)
-        .thenApply(
-            found -> {
+        .handle(
+            (found, failure) -> {
               Duration took = Duration.ofNanos(ledger.now() - invoked);
-              found.ifPresent(it -> walk.saw(row, it.cells()));
-              walk.endedAt(row);
+              if (found == null) {
+                String summary = "row " + RowKeys.text(row) + " cannot be read: " + failure;
+                ledger.violations.add(new Violation(Promise.BACK_IN_TIME, summary, List.of()));
+              } else {
+                found.ifPresent(it -> walk.saw(row, it.cells()));
+                walk.endedAt(row);
+              }
               return took;
             });
   }
@@ -107,8 +122,9 @@ final class BulkRows {
     final Fill fill;
     final int rowBytes;
     final RowFormat format;
-    final BitSet acknowledged = new BitSet();
+    final BitSet failed = new BitSet();
     final BitSet refused = new BitSet();
+    private int rowsSent;
 
     /** Once set, the bits are final and may be read without the lock. */
     volatile boolean settled;
@@ -119,11 +135,11 @@ final class BulkRows {
       this.format = new RowFormat(rowBytes);
     }
 
-    void sendBatch(int batch, int batchRows) {
+    void sendBatch(Fill.Part part, int batch, int batchRows) {
       long from = (long) batch * batchRows;
       int[] numbers =
-          LongStream.range(from, Math.min(from + batchRows, fill.size()))
-              .mapToInt(fill::numberAtTurn)
+          LongStream.range(from, Math.min(from + batchRows, part.size()))
+              .mapToInt(part::numberAtTurn)
               .toArray();
       List<RowChange> changes =
           Arrays.stream(numbers)
@@ -144,12 +160,27 @@ final class BulkRows {
     private synchronized void note(int[] numbers, Map<Integer, RefloatException> failures) {
       for (int index = 0; index < numbers.length; index++) {
         Call.Outcome outcome = ledger.outcomeOf(failures.get(index));
-        acknowledged.set(numbers[index], outcome == Call.Outcome.OK);
+        failed.set(numbers[index], outcome != Call.Outcome.OK);
         refused.set(numbers[index], outcome == Call.Outcome.REFUSED);
       }
+      rowsSent += numbers.length;
       int count = numbers.length - failures.size();
       ledger.acknowledgedWrites.add(count);
       ledger.acknowledgedBytes.add((long) count * rowBytes);
+    }
+
+    synchronized Sent sent() {
+      return new Sent(rowsSent, failed.stream().toArray(), refused.stream().toArray());
+    }
+
+    synchronized void settle(List<Sent> parts) {
+      long rows = parts.stream().mapToLong(Sent::rows).sum();
+      Preconditions.checkState(rows == fill.size(), "%s of %s rows were sent", rows, fill.size());
+      for (Sent part : parts) {
+        Arrays.stream(part.failed()).forEach(failed::set);
+        Arrays.stream(part.refused()).forEach(refused::set);
+      }
+      settled = true;
     }
   }
 
@@ -193,9 +224,9 @@ final class BulkRows {
 
     private void expectNoneBefore(int fill, int end) {
       Written written = fills.get(fill);
-      int missing = written.acknowledged.nextSetBit(next[fill]);
-      if (missing >= 0 && missing < end) {
-        int count = written.acknowledged.get(missing, end).cardinality();
+      int missing = written.failed.nextClearBit(next[fill]);
+      if (missing < end) {
+        int count = end - missing - written.failed.get(missing, end).cardinality();
         report("a scan left out " + count + " acknowledged bulk rows", written.fill.row(missing));
       }
     }

@@ -7,6 +7,7 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -36,6 +37,13 @@ public final class Canaries {
                             plant(range, random), (read, swap) -> new Canary(range, read, swap)))
             .toList();
     canaries = planting.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** New canaries in the same ranges, for another fault. Any thread may ask for them. */
+  public Canaries plantAgain() {
+    long seed = canaries.stream().mapToLong(canary -> canary.toRead().row()).sum();
+    List<RowRange> ranges = canaries.stream().map(Canary::range).toList();
+    return new Canaries(ranges, requests, ledger, new SplittableRandom(seed));
   }
 
   private CompletableFuture<Call> plant(RowRange range, RandomGenerator random) {

@@ -3,10 +3,12 @@ package io.refloat.drill.load;
 import com.google.common.math.LongMath;
 import io.refloat.drill.history.RangeIndex;
 import io.refloat.drill.history.RowRange;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Where the rows of one bulk load lie. They are numbered in order of key and evenly spaced within
@@ -22,12 +24,14 @@ final class Fill {
   private final RangeIndex ranges;
   private final int[] firstNumbers;
   private final long[] spacings;
-  private final long stride;
+
+  /** The places of the ranges in {@link #ranges}, group by group. */
+  private final int[] byGroup;
 
   /** Gives each group of ranges {@code rowsEach} rows. */
   Fill(int fill, List<Shares> groups, long rowsEach) {
     tag = RowKind.BULK.rowAt((long) fill << RowKind.BITS);
-    Map<RowRange, Long> counts = new HashMap<>();
+    Map<RowRange, Long> counts = new LinkedHashMap<>();
     groups.forEach(group -> counts.putAll(group.deal(rowsEach)));
     counts.values().removeIf(count -> count == 0);
     ranges = new RangeIndex(counts.keySet());
@@ -42,11 +46,7 @@ final class Fill {
         throw new IllegalArgumentException(count + " rows do not fit in " + range);
       }
     }
-    long golden = (long) (size() * 0.618) + 1;
-    while (size() > 0 && LongMath.gcd(golden, size()) != 1) {
-      golden++;
-    }
-    stride = golden;
+    byGroup = counts.keySet().stream().mapToInt(range -> ranges.indexOf(range.first())).toArray();
   }
 
   static int fillOf(long row) {
@@ -57,14 +57,27 @@ final class Fill {
     return firstNumbers[spacings.length];
   }
 
-  /** The row to send in this turn. Successive turns jump across all the ranges. */
-  int numberAtTurn(long turn) {
-    return (int) (turn * stride % size());
+  /** The same for two fills of the same rows, which their members would share in the same way. */
+  int fingerprint() {
+    return Objects.hash(
+        tag, ranges.ranges(), Arrays.hashCode(firstNumbers), Arrays.hashCode(byGroup));
+  }
+
+  /** What one of several writers sends: as few groups as can be, so that its calls are full. */
+  Part partOf(int writer, int writers) {
+    var own = new ArrayList<Integer>();
+    long before = 0;
+    for (int index : byGroup) {
+      if (before * writers / size() == writer) {
+        own.add(index);
+      }
+      before += countAt(index);
+    }
+    return new Part(own.stream().mapToInt(Integer::intValue).sorted().toArray());
   }
 
   long row(int number) {
-    int found = Arrays.binarySearch(firstNumbers, number);
-    int index = found >= 0 ? found : -found - 2;
+    int index = floor(firstNumbers, number);
     return firstRow(index) + (number - firstNumbers[index]) * spacings[index];
   }
 
@@ -89,5 +102,45 @@ final class Fill {
 
   private long firstRow(int index) {
     return ((ranges.ranges().get(index).first() + spacings[index]) & ~TAG_MASK) | tag;
+  }
+
+  private int countAt(int index) {
+    return firstNumbers[index + 1] - firstNumbers[index];
+  }
+
+  private static int floor(int[] rising, int value) {
+    int found = Arrays.binarySearch(rising, value);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** The rows of some of the ranges. */
+  final class Part {
+    private final int[] indexes;
+    private final int[] rowsBefore;
+    private final long stride;
+
+    private Part(int[] indexes) {
+      this.indexes = indexes;
+      rowsBefore = new int[indexes.length + 1];
+      for (int at = 0; at < indexes.length; at++) {
+        rowsBefore[at + 1] = rowsBefore[at] + countAt(indexes[at]);
+      }
+      long golden = (long) (size() * 0.618) + 1;
+      while (size() > 0 && LongMath.gcd(golden, size()) != 1) {
+        golden++;
+      }
+      stride = golden;
+    }
+
+    int size() {
+      return rowsBefore[indexes.length];
+    }
+
+    /** The row to send in this turn. Successive turns jump across all the ranges. */
+    int numberAtTurn(long turn) {
+      int place = (int) (turn * stride % size());
+      int at = floor(rowsBefore, place);
+      return firstNumbers[indexes[at]] + place - rowsBefore[at];
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.Recorder;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.ViolationLog;
+import io.refloat.drill.members.Team;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,14 +25,17 @@ final class Ledger {
   final ViolationLog violations = new ViolationLog();
   final LongAdder acknowledgedWrites = new LongAdder();
   final LongAdder acknowledgedBytes = new LongAdder();
+  final LongAdder scannedRows = new LongAdder();
 
   /** Is shown each call as it is recorded, for figures that cannot wait for the history. */
   volatile Consumer<Call> onlooker = _ -> {};
 
+  private final Team team;
   private final AtomicLong serials = new AtomicLong();
   private final AtomicLong unanswered = new AtomicLong();
 
-  Ledger(Recorder recorder, RowFormat format) {
+  Ledger(Recorder recorder, RowFormat format, Team team) {
+    this.team = team;
     this.recorder = recorder;
     this.format = format;
   }
@@ -42,7 +46,12 @@ final class Ledger {
 
   /** A number that no other write has. */
   long nextNumber(RowFormat.Shape shape) {
-    return shape.number(serials.incrementAndGet());
+    return shape.number(uniqueInTeam(serials.incrementAndGet()));
+  }
+
+  /** Turns a number that this member uses once into one that no other member uses. */
+  long uniqueInTeam(long own) {
+    return own * team.size() + team.member();
   }
 
   long unanswered() {

@@ -3,12 +3,12 @@ package io.refloat.drill.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
+import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.Table;
-import io.refloat.drill.history.Call;
 import io.refloat.drill.history.History;
 import io.refloat.drill.history.HistoryCheck;
 import io.refloat.drill.history.Latencies;
@@ -22,7 +22,7 @@ import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
-import io.refloat.drill.history.Workers;
+import io.refloat.drill.members.Team;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.ServerLocation;
@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -48,7 +47,9 @@ import java.util.stream.Stream;
  * }
  * }
  *
- * <p>Call it from one thread; {@link #now} and the totals may be read from any.
+ * <p>Call it from one thread; {@link #now} and the totals may be read from any. In a {@link Team}
+ * each member has one. They fill, offer, stop, scan and check together, and each sends its part of
+ * the plan's traffic.
  */
 public final class Load implements AutoCloseable {
   private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(60);
@@ -57,12 +58,14 @@ public final class Load implements AutoCloseable {
   private static final int SIDE_TABLE_SHARDS = 4;
   private static final int STRAIGHT_ROWS = 4;
   private static final int CHECK_THREADS = 8;
-  private static final int SCAN_THREADS = 16;
-  private static final int ROWS_PER_SCAN = 20_000;
+
+  /** A tenth of a read lease. The check cannot see a violation that is shorter than the error. */
+  private static final Duration WORST_CLOCK_ERROR = Duration.ofMillis(5);
 
   private final Environment environment;
   private final RefloatClient client;
   private final LoadPlan plan;
+  private final Team team;
   private final SplittableRandom random;
   private final KeySpread spread;
   private final Ledger ledger;
@@ -74,24 +77,34 @@ public final class Load implements AutoCloseable {
   private final List<Window> excused = new ArrayList<>();
   private final List<Window> fullScans = new ArrayList<>();
   private final List<RowRange> firstShards;
+  private Duration clockError = Duration.ZERO;
 
-  private Load(Environment environment, List<RefloatClient> clients, LoadPlan plan) {
+  /** How far this member has got. */
+  public record Progress(long writes, long unanswered, long scannedRows, List<Violation> broken) {}
+
+  private Load(Environment environment, List<RefloatClient> clients, LoadPlan plan, Team team) {
+    Preconditions.checkArgument(clients.size() == plan.clients(), "the plan has other clients");
     this.environment = environment;
     this.client = clients.getFirst();
     this.plan = plan;
+    this.team = team;
     firstShards = shards().stream().map(Load::rowsOf).toList();
-    random = new SplittableRandom(plan.seed());
-    spread = new KeySpread(random.nextLong());
+    var common = new SplittableRandom(plan.seed());
+    spread = new KeySpread(common.nextLong(), plan.shards(), team.member());
+    random = team.isFirst() ? common : new SplittableRandom(common.nextLong() + team.member());
     var format = new RowFormat(plan.rowBytes());
     Path file = plan.historyFile();
     Recorder recorder =
-        file == null ? Recorder.inMemory(environment) : Recorder.onDisk(environment, file);
-    ledger = new Ledger(recorder, format);
+        file == null
+            ? Recorder.inMemory(team::nanos)
+            : Recorder.onDisk(team::nanos, environment, file);
+    ledger = new Ledger(recorder, format, team);
     crew = new Crew(environment, ledger);
     List<Table> tables = clients.stream().map(each -> each.table(plan.table())).toList();
-    bulk = new BulkRows(environment, tables.getFirst(), ledger, random.split());
+    bulk = new BulkRows(environment, team, tables.getFirst(), ledger, random.split());
     requests = new Requests(tables, ledger, bulk);
-    traffic = new Traffic(plan, requests, ledger, spread);
+    LoadPlan own = plan.withWritesPerSecond(ownPartOf(plan.writesPerSecond()));
+    traffic = new Traffic(own, requests, ledger, spread);
   }
 
   /** Creates the plan's table, which must not exist. The client stays the caller's to close. */
@@ -99,18 +112,26 @@ public final class Load implements AutoCloseable {
     return create(environment, List.of(client), plan);
   }
 
-  /**
-   * The same for a plan with several clients. The first of them also fills, and runs operations.
-   */
+  /** The same for a plan with several clients. The first also fills, and runs operations. */
   public static Load create(Environment environment, List<RefloatClient> clients, LoadPlan plan) {
-    Preconditions.checkArgument(clients.size() == plan.clients(), "the plan has other clients");
-    clients
-        .getFirst()
-        .admin()
-        .run(
-            OperationRequest.createTable(
-                plan.table(), RowFormat.FAMILIES, OperationRequest.evenHexSplits(plan.shards())));
-    return new Load(environment, clients, plan);
+    createTable(clients.getFirst().admin(), plan);
+    return join(environment, clients, plan, Team.alone(environment));
+  }
+
+  /** One member's load, on a new table that has been created for the whole team. */
+  public static Load join(
+      Environment environment, List<RefloatClient> clients, LoadPlan plan, Team team) {
+    return new Load(environment, clients, plan, team);
+  }
+
+  public static void createTable(Admin admin, LoadPlan plan) {
+    admin.run(
+        OperationRequest.createTable(
+            plan.table(), RowFormat.FAMILIES, OperationRequest.evenHexSplits(plan.shards())));
+  }
+
+  private int ownPartOf(int writesPerSecond) {
+    return Math.ceilDiv(writesPerSecond, team.size());
   }
 
   public static RowRange rowsOf(ShardInfo shard) {
@@ -127,6 +148,15 @@ public final class Load implements AutoCloseable {
     return ledger.now();
   }
 
+  public Progress progress() {
+    return new Progress(
+        acknowledgedWrites(),
+        ledger.unanswered(),
+        ledger.scannedRows.sum(),
+        ledger.violations.list());
+  }
+
+  /** Of this member. */
   public long acknowledgedWrites() {
     return ledger.acknowledgedWrites.sum();
   }
@@ -162,7 +192,7 @@ public final class Load implements AutoCloseable {
 
   /** Starts the plan's open-loop traffic. Called at most once. */
   public void startTraffic() {
-    traffic.start(crew, plan.writesPerSecond(), Long.MAX_VALUE, random);
+    traffic.start(crew, ownPartOf(plan.writesPerSecond()), Long.MAX_VALUE, random);
   }
 
   /**
@@ -172,13 +202,14 @@ public final class Load implements AutoCloseable {
   public Latencies offer(int writesPerSecond, Duration length) throws InterruptedException {
     var latencies = new Latencies();
     ledger.onlooker = latencies::add;
-    traffic.start(crew, writesPerSecond, now() + length.toNanos(), random);
+    team.meet("the start of an offer");
+    traffic.start(crew, ownPartOf(writesPerSecond), now() + length.toNanos(), random);
     environment.sleep(length);
     if (!crew.awaitEnd(environment.nanos())) {
       throw new IllegalStateException(ledger.unanswered() + " requests were never answered");
     }
     ledger.onlooker = _ -> {};
-    return latencies;
+    return team.sum("the end of an offer", List.of(latencies)).getFirst();
   }
 
   /** Runs {@code action}, and gives the longest that a row of any range was kept waiting by it. */
@@ -248,10 +279,35 @@ public final class Load implements AutoCloseable {
 
   /** Stops all that was started, and waits for its requests and operations. Heal faults first. */
   public void stop() throws InterruptedException {
-    if (!crew.isStopping() && !crew.stop()) {
+    if (crew.isStopping()) {
+      return;
+    }
+    if (!crew.stop()) {
       String summary = "the load did not end; " + ledger.unanswered() + " requests are unanswered";
       ledger.violations.add(new Violation(Promise.BACK_IN_TIME, summary, List.of()));
     }
+    clockError = team.clockError();
+    if (clockError.compareTo(WORST_CLOCK_ERROR) > 0) {
+      String summary =
+          "member %d's clock may have been wrong by %s".formatted(team.member(), clockError);
+      ledger.violations.add(new Violation(Promise.DECIDED, summary, List.of()));
+    }
+    team.meet("the end of the traffic");
+    if (team.size() > 1) {
+      // So that whatever is read from now on is plainly later than every write, by any clock.
+      environment.sleep(WORST_CLOCK_ERROR.multipliedBy(4));
+    }
+  }
+
+  /** Stops, and gives what this member has recorded, unchecked. */
+  public LoadReport stopAndLook() throws InterruptedException {
+    stop();
+    return new LoadReport(
+        List.of(),
+        acknowledgedWrites(),
+        List.of(),
+        ledger.recorder.soFar(),
+        List.copyOf(fullScans));
   }
 
   /**
@@ -261,39 +317,34 @@ public final class Load implements AutoCloseable {
   public void scanAll() throws InterruptedException {
     stop();
     long from = now();
-    List<RowRange> parts =
-        RowRange.ALL.cut(Math.clamp(acknowledgedWrites() / ROWS_PER_SCAN, 4, 4_096));
-    int threads = Math.min(SCAN_THREADS, parts.size());
-    var failed = new AtomicBoolean();
-    Workers.run(
-        environment, "full-scan", threads, parts.size(), part -> scan(parts.get(part), failed));
+    long rows = team.sum("the start of the scan", acknowledgedWrites());
+    new FullScan(requests, ledger).run(environment, team, rows);
     fullScans.add(new Window(from, now()));
-  }
-
-  /** One failure is enough: each further one would take the client's whole timeout. */
-  private void scan(RowRange range, AtomicBoolean failed) {
-    if (!failed.get()) {
-      Call scan = requests.wholeScan(range);
-      if (scan.outcome() != Call.Outcome.OK) {
-        failed.set(true);
-        ledger.violations.add(
-            Violation.of(Promise.BACK_IN_TIME, "the table cannot be scanned", List.of(scan)));
-      }
-    }
   }
 
   /** Stops, scans the whole table and checks everything that was recorded. Called once. */
   public LoadReport verify() throws InterruptedException {
     scanAll();
+    return check();
+  }
+
+  /**
+   * The part of {@link #verify} that follows the scan. The report has the violations and the count
+   * of writes of the whole team, and the history of this member.
+   */
+  public LoadReport check() throws InterruptedException {
     List<TableCall> operations = checkOperations();
-    History history = ledger.recorder.finish();
-    HistoryCheck.check(environment, CHECK_THREADS, history, ledger.violations);
-    checkOutages(history, operations);
+    History all = team.pool(ledger.recorder, clockError);
+    HistoryCheck.checkPart(
+        environment, CHECK_THREADS, all, team.member(), team.size(), ledger.violations);
+    History own = ledger.recorder.finish();
+    // Stricter than on all histories, in which another member's answer would end an outage.
+    checkOutages(own, operations);
     return new LoadReport(
-        ledger.violations.list(),
-        acknowledgedWrites(),
+        team.gather("the violations", Violation.class, ledger.violations.list()),
+        team.sum("the count of writes", acknowledgedWrites()),
         operations,
-        history,
+        own,
         List.copyOf(fullScans));
   }
 

@@ -58,13 +58,14 @@ final class ScanAudit {
   Call finish(@Nullable Throwable failure) {
     long covered = failure == null && count >= limit ? lastRow : range.last();
     Call.Outcome outcome = ledger.outcomeOf(failure);
+    long name = ledger.uniqueInTeam(invoked);
     var scan =
-        new Call(
-            Call.Kind.SCAN, range.first(), covered, invoked, outcome, due, invoked, ledger.now());
+        new Call(Call.Kind.SCAN, range.first(), covered, name, outcome, due, invoked, ledger.now());
     ImmutableLongArray seen = rowsAndValues.build();
     for (int index = 0; index < seen.length(); index += 2) {
       ledger.recorder.add(scan.showing(seen.get(index), seen.get(index + 1)));
     }
+    ledger.scannedRows.add(count);
     if (failure == null) {
       bulk.endedAt(covered);
     }

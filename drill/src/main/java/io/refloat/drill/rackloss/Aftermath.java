@@ -67,25 +67,32 @@ public record Aftermath(
   /** How many files and segments lacked a copy, by the catalog. While it falls, repair is on. */
   public record Repair(double fromFaultS, long underReplicated) {}
 
-  static Aftermath of(
-      History history, Window blackout, long returnNanos, int writesPerS, List<Repair> repair) {
+  /** The requests that were due in each second, from a few before the fault until the return. */
+  static List<Latencies> secondsOf(History history, Window blackout, long returnNanos) {
     int count = Math.toIntExact((returnNanos - blackout.from()) / SECOND);
-    int earliest = Math.toIntExact(Math.ceilDiv(blackout.length().toNanos(), SECOND));
     List<Latencies> due = Stream.generate(Latencies::new).limit(SECONDS_BEFORE + count).toList();
-    var calm = new Latencies();
-    var last = new Latencies();
     history.forEach(
         call -> {
           long second = Math.floorDiv(call.due() - blackout.from(), SECOND);
           if (second >= -SECONDS_BEFORE && second < count) {
             due.get((int) second + SECONDS_BEFORE).add(call);
-            if (isCalm(second)) {
-              calm.add(call);
-            } else if (second >= count - SECONDS_IN_A_ROW) {
-              last.add(call);
-            }
           }
         });
+    return due;
+  }
+
+  static Aftermath of(List<Latencies> due, Window blackout, int writesPerS, List<Repair> repair) {
+    int count = due.size() - SECONDS_BEFORE;
+    int earliest = Math.toIntExact(Math.ceilDiv(blackout.length().toNanos(), SECOND));
+    var calm = new Latencies();
+    var last = new Latencies();
+    for (int second = -SECONDS_BEFORE; second < count; second++) {
+      if (isCalm(second)) {
+        calm.addAll(due.get(second + SECONDS_BEFORE));
+      } else if (second >= count - SECONDS_IN_A_ROW) {
+        last.addAll(due.get(second + SECONDS_BEFORE));
+      }
+    }
     List<Second> all =
         IntStream.range(0, due.size())
             .mapToObj(index -> Second.of(index - SECONDS_BEFORE, due.get(index)))

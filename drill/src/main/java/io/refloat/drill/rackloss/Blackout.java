@@ -2,93 +2,115 @@ package io.refloat.drill.rackloss;
 
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
-import io.refloat.drill.stage.Usage;
-import io.refloat.protocol.admin.Recovery;
-import io.refloat.protocol.control.InspectReply;
+import io.refloat.drill.rackloss.Fall.Orphan;
+import io.refloat.drill.rackloss.Fall.Victim;
+import io.refloat.drill.rackloss.Recoveries.Times;
+import io.refloat.drill.rackloss.Recoveries.Work;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
-/**
- * What was seen of one loss.
- *
- * @param orphans in the order in which they came back
- * @param victims the lost servers, just before the fault
- * @param faultNanos just before the first signal, on the load's clock like all other nanoseconds
- * @param faultMicros the same instant on the wall clock, which the coordinator shares
- * @param probedNanos when the last probe had been sent
- * @param survivorsSpent from just before the fault until just after the blackout
- */
-record Blackout(
-    List<Orphan> orphans,
-    List<InspectReply> victims,
-    long faultNanos,
-    long faultMicros,
-    long probedNanos,
-    List<Recovery> recoveries,
-    Usage survivorsSpent,
-    List<Work> survivorsWork) {
+/** What the whole team saw of one loss. */
+final class Blackout {
+  private final List<Fall> falls;
+  private final List<Orphan> orphans;
+  private final Recoveries recoveries;
+  private final List<Work> survivorsWork;
+  private final LongSummaryStatistics faults;
 
-  /**
-   * One survivor's part in the recovery, from its own counters.
-   *
-   * @param tailsReadMicros when it last had gathered its edits from a dead log, if ever
-   */
-  record Work(long logBytesSplit, long editsReplayed, long tailsReadMicros) {
-    static List<Work> between(List<InspectReply> before, List<InspectReply> after) {
-      return IntStream.range(0, before.size())
-          .mapToObj(i -> between(before.get(i), after.get(i)))
-          .toList();
-    }
-
-    private static Work between(InspectReply before, InspectReply after) {
-      return new Work(
-          after.getLogBytesSplit() - before.getLogBytesSplit(),
-          after.getEditsReplayed() - before.getEditsReplayed(),
-          after.getTailsReadMicros());
-    }
+  Blackout(List<Fall> falls, Recoveries recoveries, List<Work> survivorsWork) {
+    this.falls = falls;
+    this.recoveries = recoveries;
+    this.survivorsWork = survivorsWork;
+    faults = falls.stream().mapToLong(Fall::faultNanos).summaryStatistics();
+    orphans =
+        falls.stream()
+            .flatMap(fall -> fall.orphans().stream())
+            .sorted(Comparator.comparingLong(Orphan::backNanos))
+            .toList();
   }
 
-  /**
-   * One shard of a lost server.
-   *
-   * @param firstRead of a row from the log, sent the moment that the shard was back
-   */
-  record Orphan(RowRange rows, long backNanos, Optional<Duration> firstRead) {}
+  /** Each lost server once, though several members may have watched it. */
+  static List<Victim> victimsOf(List<Fall> falls) {
+    var byName = new TreeMap<String, Victim>();
+    falls.forEach(fall -> byName.putIfAbsent(fall.victim().name(), fall.victim()));
+    return List.copyOf(byName.values());
+  }
 
-  Blackout {
-    orphans = orphans.stream().sorted(Comparator.comparingLong(Orphan::backNanos)).toList();
+  List<Victim> victims() {
+    return victimsOf(falls);
+  }
+
+  /** In the order in which they came back. */
+  List<Orphan> orphans() {
+    return orphans;
+  }
+
+  List<Work> survivorsWork() {
+    return survivorsWork;
+  }
+
+  List<CoordinatorWatch.Reign> reigns() {
+    return recoveries.reigns();
+  }
+
+  /** When the first of the servers was lost. */
+  long faultNanos() {
+    return faults.getMin();
+  }
+
+  /** From the loss of the first server to that of the last. */
+  Duration faultSpread() {
+    return sinceFault(faults.getMax());
+  }
+
+  /** From the fault until the last probe had been sent. */
+  Duration untilProbed() {
+    return sinceFault(falls.stream().mapToLong(Fall::probedNanos).max().orElseThrow());
   }
 
   /** From the fault until the last orphan was back. */
   Window window() {
-    return new Window(faultNanos, orphans.getLast().backNanos());
+    return new Window(faultNanos(), orphans.getLast().backNanos());
   }
 
   /** The first of the lost servers to be detected, so that the blackout is never understated. */
   Duration untilDetection() {
     return sinceFault(
-        recoveries.stream().mapToLong(Recovery::getDetectedMicros).min().orElseThrow());
+        recoveries.servers().stream().mapToLong(Times::detectedNanos).min().orElseThrow());
   }
 
   Duration fromDetection() {
     return window().length().minus(untilDetection());
   }
 
+  /** The longest that any server's shards were away after its own detection. */
+  Duration slowestFromOwnDetection() {
+    long longest = 0;
+    for (Times times : recoveries.servers()) {
+      for (Fall fall : falls) {
+        if (fall.victim().name().equals(times.server())) {
+          longest = Math.max(longest, fall.lastBackNanos() - times.detectedNanos());
+        }
+      }
+    }
+    return Duration.ofNanos(longest);
+  }
+
   /** From the fault until the last recovery had reached a point. */
-  Duration untilAll(ToLongFunction<Recovery> reachedMicros) {
-    return sinceFault(recoveries.stream().mapToLong(reachedMicros).max().orElseThrow());
+  Duration untilAll(ToLongFunction<Times> reachedNanos) {
+    return sinceFault(recoveries.servers().stream().mapToLong(reachedNanos).max().orElseThrow());
   }
 
   /** From the fault until every edit had reached its heir. */
   Duration untilSplit() {
-    long gathered = survivorsWork.stream().mapToLong(Work::tailsReadMicros).max().orElse(0);
-    return untilAll(recovery -> Math.max(recovery.getFencedMicros(), gathered));
+    long gathered = survivorsWork.stream().mapToLong(Work::tailsReadNanos).max().orElse(0);
+    return untilAll(recovery -> Math.max(recovery.fencedNanos(), gathered));
   }
 
   /** From detection until the last of the chosen orphans was back, if there is one. */
@@ -96,7 +118,7 @@ record Blackout(
     return orphans.reversed().stream()
         .filter(orphan -> chosen.test(orphan.rows()))
         .findFirst()
-        .map(last -> Duration.ofNanos(last.backNanos() - faultNanos).minus(untilDetection()));
+        .map(last -> sinceFault(last.backNanos()).minus(untilDetection()));
   }
 
   /** How many orphans make {@code percent} of them: at least one. */
@@ -106,10 +128,14 @@ record Blackout(
 
   /** From the fault until {@code percent} of the orphans were back. */
   Duration untilBack(int percent) {
-    return Duration.ofNanos(orphans.get(countOf(percent) - 1).backNanos() - faultNanos);
+    return sinceFault(orphans.get(countOf(percent) - 1).backNanos());
   }
 
-  private Duration sinceFault(long micros) {
-    return Duration.of(micros - faultMicros, ChronoUnit.MICROS);
+  long orphansAwayAt(long nanos) {
+    return nanos < faultNanos() ? 0 : orphans.stream().filter(it -> it.backNanos() > nanos).count();
+  }
+
+  Duration sinceFault(long nanos) {
+    return Duration.ofNanos(nanos - faultNanos());
   }
 }

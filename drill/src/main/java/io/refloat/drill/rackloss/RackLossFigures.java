@@ -5,24 +5,25 @@ import static io.refloat.drill.stage.Units.seconds;
 
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.capacity.CapacityDrill;
-import io.refloat.drill.history.Call;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.RowRange;
-import io.refloat.drill.history.Window;
-import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.Shares;
 import io.refloat.drill.load.Skew;
+import io.refloat.drill.rackloss.CoordinatorWatch.Reign;
+import io.refloat.drill.rackloss.Fall.Victim;
 import io.refloat.drill.rackloss.RackLossPlan.Loss;
+import io.refloat.drill.rackloss.Recoveries.Times;
+import io.refloat.drill.rackloss.Recoveries.Work;
+import io.refloat.drill.stage.Effort;
 import io.refloat.drill.stage.Units;
 import io.refloat.drill.stage.Usage;
-import io.refloat.localcluster.Node;
-import io.refloat.protocol.admin.Recovery;
-import io.refloat.protocol.control.InspectReply;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +32,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unflushedBytes as the lost servers counted it, just before the fault
  * @param unsplitBytes the part of their logs that they had not split ahead by then
+ * @param slowestServerFromDetectionS the same for one server's shards, from its own detection
  * @param backlogAbsorbedS from the fault until every request due in the blackout was answered
  * @param liveWritesPerS what was really acknowledged in the last seconds before the fault
  * @param p99BeforeMs of all requests, in the last seconds before the fault
  * @param p99AfterMs the same, in the last seconds before the rack was brought back
  * @param firstReads of one row from the log in each orphan, sent the moment that it was back
+ * @param serversBefore what the live load cost the survivors, in the warm-up
+ * @param coordinators each that was active, from the warm-up until the end of the blackout
  * @param shardsBack the curve of shards online, with a point for each percent of the orphans
  */
 public record RackLossFigures(
@@ -46,6 +50,7 @@ public record RackLossFigures(
     long unsplitBytes,
     double blackoutFromFaultS,
     double blackoutFromDetectionS,
+    double slowestServerFromDetectionS,
     double bystanderP99Ms,
     double bystanderLongestMs,
     long healthyEvicted,
@@ -58,12 +63,13 @@ public record RackLossFigures(
     HotShards hotShards,
     WaitTimes.Summary firstReads,
     Costs costs,
+    Effort serversBefore,
+    List<Active> coordinators,
+    Return rackReturn,
     Probe probe,
     Setup setup,
     Aftermath aftermath,
     List<Back> shardsBack) {
-  private static final Duration SAMPLE = Duration.ofSeconds(2);
-
   /**
    * How much longer each phase kept the last server waiting. They add up to the blackout from the
    * fault; no server waits for another, so the phases of different servers overlap.
@@ -75,9 +81,9 @@ public record RackLossFigures(
   public record Phases(double detectS, double fenceS, double splitS, double openS, double clientS) {
     static Phases of(Blackout blackout) {
       Duration detected = blackout.untilDetection();
-      Duration fenced = blackout.untilAll(Recovery::getFencedMicros);
+      Duration fenced = blackout.untilAll(Times::fencedNanos);
       Duration split = blackout.untilSplit();
-      Duration opened = blackout.untilAll(Recovery::getOpenedMicros);
+      Duration opened = blackout.untilAll(Times::openedNanos);
       return new Phases(
           seconds(detected),
           seconds(fenced.minus(detected)),
@@ -90,10 +96,10 @@ public record RackLossFigures(
   /** Each survivor's share of the work, in ascending order. */
   public record Survivors(List<Long> logBytesSplit, List<Long> editsReplayed) {
     static Survivors of(Blackout blackout) {
-      List<Blackout.Work> work = blackout.survivorsWork();
+      List<Work> work = blackout.survivorsWork();
       return new Survivors(
-          work.stream().map(Blackout.Work::logBytesSplit).sorted().toList(),
-          work.stream().map(Blackout.Work::editsReplayed).sorted().toList());
+          work.stream().map(Work::logBytesSplit).sorted().toList(),
+          work.stream().map(Work::editsReplayed).sorted().toList());
     }
   }
 
@@ -115,19 +121,45 @@ public record RackLossFigures(
 
   /**
    * What the building of the log cost all nodes, and the blackout cost the survivors, live load
-   * included. Work that a node puts off until after either is not counted.
+   * included. Work that a node puts off until after either is not counted. CPU and disk are known
+   * only of a local cluster.
    */
   public record Costs(
       long fillWritesPerS,
-      double fillDiskBytesPerClientByte,
-      double blackoutCpuS,
-      long blackoutDiskBytes) {
-    static Costs of(Usage fill, Usage blackout) {
+      @Nullable Double fillDiskBytesPerClientByte,
+      @Nullable Double blackoutCpuS,
+      @Nullable Long blackoutDiskBytes) {
+    static Costs of(Backlog.Built fill, Optional<Usage> blackout) {
       return new Costs(
-          fill.writesPerSecond(),
-          fill.diskBytesPerClientByte(),
-          seconds(blackout.cpu()),
-          blackout.diskBytes());
+          fill.writesPerS(),
+          fill.usage().map(Usage::diskBytesPerClientByte).orElse(null),
+          blackout.map(spent -> seconds(spent.cpu())).orElse(null),
+          blackout.map(Usage::diskBytes).orElse(null));
+    }
+  }
+
+  /**
+   * When a coordinator was first and last seen to be active, from the fault.
+   *
+   * @param orphansAway when it was last seen: zero shows that a kill missed the recovery
+   */
+  public record Active(
+      String name, long generation, double fromS, double untilS, long orphansAway) {
+    static Active of(Reign reign, Blackout blackout) {
+      return new Active(
+          reign.name(),
+          reign.generation(),
+          seconds(blackout.sinceFault(reign.fromNanos())),
+          seconds(blackout.sinceFault(reign.untilNanos())),
+          blackout.orphansAwayAt(reign.untilNanos()));
+    }
+  }
+
+  /** The requests that were due from when the lost nodes were told to return. */
+  public record Return(long requests, long failed, double p99Ms, double longestMs) {
+    static Return of(Latencies due) {
+      return new Return(
+          due.count(), due.failed(), millis(due.percentile(99)), millis(due.longest()));
     }
   }
 
@@ -136,36 +168,49 @@ public record RackLossFigures(
    *
    * @param withNoFaultMs how long the whole probe took in its last rehearsal
    * @param sentS after the fault; harmless unless it is later than the first shard's opening
+   * @param faultSpreadS from the loss of the first server to that of the last
+   * @param clockErrorMs the most by which any member's clock can have differed from the first's
    */
-  public record Probe(double withNoFaultMs, double sentS) {}
+  public record Probe(
+      double withNoFaultMs, double sentS, double faultSpreadS, double clockErrorMs) {}
 
   /**
    * What was asked for, so that a result can be told from another.
    *
+   * @param clients of each member
    * @param capacity if the live load was chosen as a part of it
    */
   public record Setup(
       String shape,
+      int servers,
       int shards,
       int logMb,
       Skew skew,
       Loss loss,
       boolean unsplit,
       int writesPerS,
+      int members,
       int clients,
       double warmUpS,
       double observeS,
       List<String> options,
       CapacityDrill.@Nullable Figures capacity) {
-    static Setup of(RackLossPlan plan, int writesPerS, CapacityDrill.@Nullable Figures capacity) {
+    static Setup of(
+        RackLossPlan plan,
+        LoadPlan load,
+        int servers,
+        int members,
+        CapacityDrill.@Nullable Figures capacity) {
       return new Setup(
           plan.shape().toString(),
-          plan.shape().shards(),
+          servers,
+          load.shards(),
           plan.log().mb(),
           plan.log().skew(),
           plan.loss(),
           plan.log().unsplit(),
-          writesPerS,
+          load.writesPerSecond(),
+          members,
           plan.clients(),
           seconds(plan.timing().warmUp()),
           seconds(plan.timing().observe()),
@@ -179,50 +224,57 @@ public record RackLossFigures(
 
   /** What the drill noted as it went, beside the load's record. */
   record Seen(
-      List<Node> lost,
+      List<String> lost,
       Backlog.Built backlog,
-      Duration rehearsal,
-      Blackout blackout,
+      Strike.Result strike,
       List<Aftermath.Repair> repair,
-      long returnNanos,
-      long healthyEvicted) {}
+      long healthyEvicted,
+      Duration clockError) {}
 
-  static RackLossFigures of(Setup setup, Seen seen, LoadReport report) {
-    Blackout blackout = seen.blackout();
-    List<RowRange> orphans = blackout.orphans().stream().map(Blackout.Orphan::rows).toList();
-    Latencies bystanders = report.bystanders(orphans, blackout.window());
-    var firstReads = new WaitTimes();
-    blackout.orphans().forEach(orphan -> orphan.firstRead().ifPresent(firstReads::record));
-    Duration untilProbed = Duration.ofNanos(blackout.probedNanos() - blackout.faultNanos());
+  static RackLossFigures of(Setup setup, Seen seen, Experience load) {
+    Blackout blackout = seen.strike().blackout();
+    List<Victim> victims = blackout.victims();
+    Latencies writes = load.writesBefore();
     return new RackLossFigures(
-        String.join(" ", seen.lost().stream().map(Node::name).toList()),
+        String.join(" ", seen.lost()),
         blackout.orphans().size(),
-        blackout.victims().stream().mapToLong(InspectReply::getUnflushedBytes).sum(),
-        blackout.victims().stream().mapToLong(InspectReply::getUnflushedEdits).sum(),
-        blackout.victims().stream().mapToLong(InspectReply::getUnsplitBytes).sum(),
+        victims.stream().mapToLong(Victim::unflushedBytes).sum(),
+        victims.stream().mapToLong(Victim::unflushedEdits).sum(),
+        victims.stream().mapToLong(Victim::unsplitBytes).sum(),
         seconds(blackout.window().length()),
         seconds(blackout.fromDetection()),
-        millis(bystanders.percentile(99)),
-        millis(bystanders.longest()),
+        seconds(blackout.slowestFromOwnDetection()),
+        millis(load.bystanders().percentile(99)),
+        millis(load.bystanders().longest()),
         seen.healthyEvicted(),
-        seconds(untilAllAnswered(blackout.window(), report)),
-        writesPerSecondUntil(blackout.faultNanos(), report),
-        millis(p99Until(blackout.faultNanos(), report)),
-        millis(p99Until(seen.returnNanos(), report)),
+        seconds(load.untilAllAnswered()),
+        Units.perSecond(writes.count() - writes.failed(), Experience.SAMPLE),
+        millis(load.before().percentile(99)),
+        millis(load.after().percentile(99)),
         Phases.of(blackout),
         Survivors.of(blackout),
         HotShards.of(seen.backlog().lostShares(), blackout),
-        firstReads.summary(),
-        Costs.of(seen.backlog().usage(), blackout.survivorsSpent()),
-        new Probe(millis(seen.rehearsal()), seconds(untilProbed)),
+        firstReads(blackout),
+        Costs.of(seen.backlog(), seen.strike().spent()),
+        seen.strike().calm(),
+        blackout.reigns().stream().map(reign -> Active.of(reign, blackout)).toList(),
+        Return.of(load.sinceReturn()),
+        new Probe(
+            millis(seen.strike().rehearsal()),
+            seconds(blackout.untilProbed()),
+            seconds(blackout.faultSpread()),
+            millis(seen.clockError())),
         setup,
-        Aftermath.of(
-            report.history(),
-            blackout.window(),
-            seen.returnNanos(),
-            setup.writesPerS(),
-            seen.repair()),
-        curve(blackout, setup.shards() - orphans.size()));
+        Aftermath.of(load.seconds(), blackout.window(), setup.writesPerS(), seen.repair()),
+        curve(blackout, setup.shards() - blackout.orphans().size()));
+  }
+
+  private static WaitTimes.Summary firstReads(Blackout blackout) {
+    var waits = new WaitTimes();
+    blackout.orphans().stream()
+        .flatMap(orphan -> Stream.ofNullable(orphan.firstReadNanos()))
+        .forEach(nanos -> waits.record(Duration.ofNanos(nanos)));
+    return waits.summary();
   }
 
   private static List<Back> curve(Blackout blackout, int neverLost) {
@@ -234,31 +286,5 @@ public record RackLossFigures(
                     seconds(blackout.untilBack(percent)),
                     neverLost + blackout.countOf(percent)))
         .toList();
-  }
-
-  private static Duration untilAllAnswered(Window blackout, LoadReport report) {
-    var last = new AtomicLong(blackout.to());
-    report
-        .history()
-        .forEach(
-            call -> {
-              if (blackout.overlaps(call)) {
-                last.accumulateAndGet(call.returned(), Math::max);
-              }
-            });
-    return Duration.ofNanos(last.get() - blackout.from());
-  }
-
-  private static Duration p99Until(long end, LoadReport report) {
-    return report.latencies(returnedJustBefore(end)).percentile(99);
-  }
-
-  private static long writesPerSecondUntil(long end, LoadReport report) {
-    Latencies writes = report.latencies(returnedJustBefore(end).and(call -> call.kind().writes()));
-    return Units.perSecond(writes.count() - writes.failed(), SAMPLE);
-  }
-
-  private static Predicate<Call> returnedJustBefore(long end) {
-    return call -> call.returned() < end && call.returned() >= end - SAMPLE.toNanos();
   }
 }

@@ -52,14 +52,18 @@ public record RackLossPlan(
   public enum Fault {
     /** Frozen, as by lost power: no connection is reset. */
     SILENT,
-    KILL
+    KILL,
+    /** By somebody else's hand. */
+    OUTSIDE
   }
 
   /** What becomes of the active coordinator. */
   public enum CoordinatorFate {
     SPARED,
     LOST_WITH_THE_RACK,
-    KILLED_IN_MID_RECOVERY
+    KILLED_IN_MID_RECOVERY,
+    /** Up to whoever causes the fault. The figures show what happened. */
+    NOT_KNOWN
   }
 
   /** The live load. */

@@ -1,10 +1,8 @@
 package io.refloat.drill.rackloss;
 
-import io.refloat.drill.stage.Stage;
+import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Units;
 import io.refloat.localcluster.CatalogView;
-import io.refloat.localcluster.Node;
-import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import java.time.Duration;
 import java.util.List;
@@ -21,17 +19,16 @@ final class RepairWatch implements AutoCloseable {
   /** The leader answers only when it has given up on any member that is silent. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final Stage stage;
+  private final Session session;
   private final List<Address> catalog;
   private final Queue<Reading> readings = new ConcurrentLinkedQueue<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   private record Reading(long nanos, long underReplicated) {}
 
-  RepairWatch(Stage stage, List<Node> survivors) {
-    this.stage = stage;
-    catalog =
-        survivors.stream().filter(node -> node.role() == Role.CATALOG).map(Node::address).toList();
+  RepairWatch(Session session, List<Address> catalog) {
+    this.session = session;
+    this.catalog = catalog;
     timer.scheduleWithFixedDelay(this::ask, 0, EVERY.toMillis(), TimeUnit.MILLISECONDS);
   }
 
@@ -47,8 +44,8 @@ final class RepairWatch implements AutoCloseable {
   }
 
   private void ask() {
-    CatalogView.ask(stage.network(), catalog, TIMEOUT)
-        .map(view -> new Reading(stage.load().now(), view.status().getUnderReplicated()))
+    CatalogView.ask(session.network(), catalog, TIMEOUT)
+        .map(view -> new Reading(session.load().now(), view.status().getUnderReplicated()))
         .ifPresent(readings::add);
   }
 

@@ -1,216 +1,174 @@
 package io.refloat.drill.rackloss;
 
+import static io.refloat.drill.stage.Units.seconds;
+
 import io.refloat.drill.DrillRun;
-import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.RowRange;
-import io.refloat.drill.load.Canaries;
-import io.refloat.drill.rackloss.Blackout.Orphan;
+import io.refloat.drill.members.Team;
 import io.refloat.drill.rackloss.RackLossDrill.Event;
-import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
-import io.refloat.drill.rackloss.RackLossPlan.Loss;
-import io.refloat.drill.stage.Stage;
+import io.refloat.drill.rackloss.RackLossFigures.Phases;
+import io.refloat.drill.rackloss.Recoveries.Work;
+import io.refloat.drill.stage.Effort;
+import io.refloat.drill.stage.Session;
+import io.refloat.drill.stage.Session.Holding;
 import io.refloat.drill.stage.Usage;
-import io.refloat.environment.Environment;
-import io.refloat.localcluster.Node;
-import io.refloat.localcluster.OsProcess;
-import io.refloat.localcluster.Role;
-import io.refloat.protocol.admin.Recovery;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.control.InspectReply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
- * The fault, and the measuring of its blackout. Every orphan's probe is sent once, as soon as its
- * server can no longer answer, and waits in the ordinary client like any request. Each answer is
- * timed as it arrives, so no figure depends on how often this class looks.
+ * The live load's warm-up, the fault, and the measuring of its blackout. Each member probes its
+ * part of the orphans, and the first also asks the cluster for its side of the story.
  */
 final class Strike {
   private static final Duration SHOW_EVERY = Duration.ofMillis(50);
   private static final int REHEARSALS = 5;
 
   private final DrillRun run;
-  private final Stage stage;
-  private final Loss loss;
-  private final List<Node> lost;
-  private final List<Node> servers;
+  private final Site site;
+  private final Session session;
+  private final Team team;
+  private final List<ServerStatus> doomed;
+  private final List<ServerStatus> surveyed;
   private final Consumer<Event> audience;
 
-  Strike(DrillRun run, Stage stage, Loss loss, List<Node> lost, Consumer<Event> audience) {
+  /**
+   * What was measured.
+   *
+   * @param rehearsal how long the probe took with no fault
+   * @param calm the survivors' work before the fault
+   * @param spent by the survivors, from just before the fault until just after the blackout
+   */
+  record Result(Duration rehearsal, Effort calm, Blackout blackout, Optional<Usage> spent) {}
+
+  Strike(DrillRun run, Site site, List<ServerStatus> servers, Consumer<Event> audience) {
     this.run = run;
-    this.stage = stage;
-    this.loss = loss;
-    this.lost = lost;
-    this.servers = lost.stream().filter(node -> node.role() == Role.SERVER).toList();
+    this.site = site;
     this.audience = audience;
+    session = site.session();
+    team = session.team();
+    doomed = servers.stream().filter(site::isDoomed).toList();
+    surveyed = servers.stream().filter(it -> team.isFirst() && !site.isDoomed(it)).toList();
   }
 
-  List<Node> survivors() {
-    return stage.cluster().layout().nodes().stream().filter(it -> !lost.contains(it)).toList();
+  /** The rehearsal's bursts come early, to leave a calm end to the warm-up. */
+  Result carryOut(Duration warmUp) throws InterruptedException, ExecutionException {
+    List<Address> watched = team.isFirst() ? session.coordinators() : List.of();
+    try (var coordinators = new CoordinatorWatch(session, watched)) {
+      session.load().startTraffic();
+      run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
+      Duration rehearsal = rehearse();
+      List<InspectReply> early = session.inspector().survey(surveyed);
+      run.pass(warmUp.minus(warmUp.dividedBy(3)), "live traffic before the fault");
+
+      List<Probe> probes = makeProbes();
+      List<InspectReply> before = session.inspector().survey(surveyed);
+      Effort calm = team.fromFirst("the calm", Effort.class, () -> Effort.between(early, before));
+      run.step("before the fault, " + calm);
+      List<Fall> own = awaitBack(probes, site.lose(probes));
+      Optional<Usage> spent = site.spentSinceFault();
+      return new Result(rehearsal, calm, blackoutOf(own, before, coordinators), spent);
+    }
   }
 
   /**
    * Runs the probe with no fault, and gives how long it took the last time. It reaches only servers
    * that are to be lost, so it warms this process and nothing that the recovery uses.
    */
-  Duration rehearse() {
-    // A harmless signal, since the first that a JVM sends has to link native code.
-    stage.cluster().resume(lost);
-    Duration took = Duration.ZERO;
+  private Duration rehearse() throws InterruptedException {
+    List<Probe> probes = makeProbes();
+    long took = 0;
     for (int round = 0; round < REHEARSALS; round++) {
-      var probe = new Probe();
-      long from = stage.load().now();
-      long to = probe.send().stream().mapToLong(it -> it.join().backNanos()).max().orElse(from);
-      took = Duration.ofNanos(to - from);
+      if (round > 0) {
+        probes.forEach(Probe::renew);
+      }
+      long from = session.load().now();
+      var sent = probes.stream().map(Probe::send).toList();
+      took =
+          sent.stream()
+              .flatMap(orphans -> orphans.join().stream())
+              .mapToLong(orphan -> orphan.backNanos() - from)
+              .max()
+              .orElse(0);
     }
-    return took;
+    return Duration.ofNanos(team.max("the rehearsal", took));
   }
 
-  Blackout carryOut() throws InterruptedException, ExecutionException {
-    var probe = new Probe();
-    Node coordinator = stage.activeCoordinator();
-    List<InspectReply> victims = servers.stream().map(stage::inspect).toList();
-    List<Node> counted =
-        survivors().stream().filter(it -> !(killsCoordinator() && it.equals(coordinator))).toList();
-    run.step("losing " + lost);
-    List<InspectReply> heirsBefore = inspectServers(counted);
-    Usage before = Usage.of(stage, counted);
-
-    long faultNanos = stage.load().now();
-    long faultMicros = Environment.system().wallMicros();
-    FutureTask<Boolean> fault = beginFault();
-    List<CompletableFuture<Orphan>> probes = probe.send();
-    long probedNanos = stage.load().now();
-    audience.accept(new Event.RackLost(lost.getFirst().rack(), lost, probes.size()));
-    if (killsCoordinator()) {
-      killOnceItRecovers(coordinator, victims);
+  /** For this member's part of the orphans, which lie on as few servers as can be. */
+  private List<Probe> makeProbes() throws InterruptedException {
+    List<Holding> holdings = session.holdingsOf(doomed);
+    long all = holdings.stream().mapToInt(holding -> holding.shards().size()).sum();
+    var probes = new ArrayList<Probe>();
+    long counted = 0;
+    for (int server = 0; server < doomed.size(); server++) {
+      var own = new ArrayList<RowRange>();
+      for (RowRange shard : holdings.get(server).shards()) {
+        if (counted++ * team.size() / all == team.member()) {
+          own.add(shard);
+        }
+      }
+      if (!own.isEmpty()) {
+        probes.add(new Probe(session.load(), doomed.get(server), own));
+      }
     }
-    List<Orphan> orphans = awaitBack(probes, faultNanos);
-    Usage spent = Usage.of(stage, counted).minus(before);
-    fault.get();
-    return new Blackout(
-        orphans,
-        victims,
-        faultNanos,
-        faultMicros,
-        probedNanos,
-        ended(victims),
-        spent,
-        Blackout.Work.between(heirsBefore, inspectServers(counted)));
-  }
-
-  private List<InspectReply> inspectServers(List<Node> nodes) {
-    return nodes.stream().filter(node -> node.role() == Role.SERVER).map(stage::inspect).toList();
-  }
-
-  private boolean killsCoordinator() {
-    return loss.coordinator() == CoordinatorFate.KILLED_IN_MID_RECOVERY;
-  }
-
-  /**
-   * Returns once no lost server can answer, since a probe that it answered would lie. The task ends
-   * when every process is quite still or gone, which can take longer than the recovery.
-   */
-  private FutureTask<Boolean> beginFault() throws InterruptedException {
-    var fault =
-        new FutureTask<>(
-            () -> {
-              switch (loss.fault()) {
-                case SILENT -> stage.cluster().pause(lost);
-                case KILL -> stage.cluster().kill(lost);
-              }
-              return true;
-            });
-    Thread.ofPlatform().name("fault").start(fault);
-    switch (loss.fault()) {
-      case SILENT ->
-          Stage.await("the fault has taken hold", () -> servers.stream().allMatch(this::isPaused));
-      case KILL -> servers.forEach(this::makeSureOfKill);
+    if (all == 0) {
+      throw new IllegalStateException("the servers to be lost have no shard of the drill's table");
     }
-    return fault;
+    return probes;
   }
 
-  /** A stop spreads from one thread to the others, and none runs on once the first shows it. */
-  private boolean isPaused(Node node) {
-    return stage.cluster().process(node).map(OsProcess::isPaused).orElse(true);
-  }
-
-  /** A kill reaches every thread before the call that sends it returns. */
-  private void makeSureOfKill(Node node) {
-    stage
-        .cluster()
-        .process(node)
-        .flatMap(process -> ProcessHandle.of(process.pid()))
-        .ifPresent(ProcessHandle::destroyForcibly);
-  }
-
-  private void killOnceItRecovers(Node coordinator, List<InspectReply> victims)
-      throws InterruptedException {
-    int offline =
-        Stage.awaitValue(
-            "the recovery has begun",
-            () ->
-                Optional.of(stage.admin().status())
-                    .filter(status -> !of(victims, status.getRecoveriesList()).isEmpty())
-                    .map(status -> status.getOfflineShards()));
-    stage.cluster().kill(List.of(coordinator));
-    audience.accept(new Event.CoordinatorKilled(coordinator, offline));
-  }
-
-  private List<Orphan> awaitBack(List<CompletableFuture<Orphan>> probes, long faultNanos)
-      throws InterruptedException {
-    int back;
-    do {
+  private List<Fall> awaitBack(List<Probe> probes, List<CompletableFuture<Fall>> falls)
+      throws InterruptedException, ExecutionException {
+    long from = session.load().now();
+    int orphans = probes.stream().mapToInt(Probe::shards).sum();
+    for (boolean over = false; !over; ) {
       Thread.sleep(SHOW_EVERY);
-      back = (int) probes.stream().filter(CompletableFuture::isDone).count();
-      Duration sinceFault = Duration.ofNanos(stage.load().now() - faultNanos);
-      run.progress("%,d of %,d shards are back".formatted(back, probes.size()));
-      audience.accept(new Event.ShardsBack(back, probes.size(), sinceFault));
-    } while (back < probes.size());
-    return probes.stream().map(CompletableFuture::join).toList();
-  }
-
-  private List<Recovery> ended(List<InspectReply> victims) throws InterruptedException {
-    return Stage.awaitValue(
-        "every recovery has ended",
-        () ->
-            Optional.of(of(victims, stage.admin().status().getRecoveriesList()))
-                .filter(found -> found.size() == victims.size())
-                .filter(found -> found.stream().allMatch(it -> it.getOpenedMicros() > 0)));
-  }
-
-  private static List<Recovery> of(List<InspectReply> victims, List<Recovery> recoveries) {
-    List<Long> incarnations = victims.stream().map(InspectReply::getIncarnation).toList();
-    return recoveries.stream().filter(it -> incarnations.contains(it.getIncarnation())).toList();
-  }
-
-  /** All that can be made ready for one probe of the lost servers' shards. */
-  private final class Probe {
-    private final List<RowRange> shards =
-        servers.stream().flatMap(server -> stage.shardsOf(server).stream()).toList();
-    private final Canaries canaries = stage.load().plantCanaries(shards);
-    private final List<Optional<Supplier<CompletableFuture<Duration>>>> reads =
-        shards.stream().map(stage.load()::prepareRead).toList();
-
-    List<CompletableFuture<Orphan>> send() {
-      List<CompletableFuture<Outage>> outages = canaries.probe();
-      return IntStream.range(0, shards.size())
-          .mapToObj(index -> outages.get(index).thenCompose(outage -> readFirst(index, outage)))
-          .toList();
+      over = falls.stream().allMatch(CompletableFuture::isDone);
+      for (CompletableFuture<Fall> fall : falls) {
+        if (fall.isCompletedExceptionally()) {
+          throw new ExecutionException(fall.exceptionNow().getMessage(), fall.exceptionNow());
+        }
+      }
+      int back = probes.stream().mapToInt(Probe::back).sum();
+      run.progress("%,d of %,d shards are back".formatted(back, orphans));
+      audience.accept(
+          new Event.ShardsBack(back, orphans, Duration.ofNanos(session.load().now() - from)));
     }
+    return falls.stream().map(CompletableFuture::join).toList();
+  }
 
-    private CompletableFuture<Orphan> readFirst(int index, Outage outage) {
-      return reads
-          .get(index)
-          .map(read -> read.get().thenApply(Optional::of))
-          .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
-          .thenApply(took -> new Orphan(outage.rows(), outage.window().to(), took));
+  private Blackout blackoutOf(List<Fall> own, List<InspectReply> before, CoordinatorWatch watch)
+      throws InterruptedException {
+    for (Fall fall : own) {
+      Duration away = Duration.ofNanos(fall.lastBackNanos() - fall.faultNanos());
+      run.step(
+          "%d shards of %s were back %.3f s after its loss"
+              .formatted(fall.orphans().size(), fall.victim().name(), seconds(away)));
     }
+    List<Fall> falls = team.gather("the end of the blackout", Fall.class, own);
+    Recoveries recoveries =
+        team.fromFirst(
+            "the recoveries",
+            Recoveries.class,
+            () -> Recoveries.await(session, Blackout.victimsOf(falls), watch));
+    List<Work> work =
+        Work.between(before, session.inspector().survey(surveyed), session.inspector());
+    var blackout =
+        new Blackout(falls, recoveries, team.gather("the survivors' work", Work.class, work));
+    run.step(
+        "BLACKOUT of %,d shards: %.3f s from the fault, %.3f s from detection; %s"
+            .formatted(
+                blackout.orphans().size(),
+                seconds(blackout.window().length()),
+                seconds(blackout.fromDetection()),
+                Phases.of(blackout)));
+    return blackout;
   }
 }

@@ -61,7 +61,14 @@ public enum Shape {
   }
 
   public LoadPlan load(long seed) {
-    return LoadPlan.of(seed, shards, writesPerSecond).withRowBytes(rowBytes);
+    return load(seed, servers);
+  }
+
+  /** For a cluster of another size, with as many shards and writes for each server. */
+  public LoadPlan load(long seed, int otherServers) {
+    int otherShards = Math.toIntExact((long) shards * otherServers / servers);
+    int otherWrites = Math.toIntExact((long) writesPerSecond * otherServers / servers);
+    return LoadPlan.of(seed, otherShards, otherWrites).withRowBytes(rowBytes);
   }
 
   /** The unflushed log of each lost server. */

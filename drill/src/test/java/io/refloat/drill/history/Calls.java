@@ -36,7 +36,7 @@ final class Calls {
   }
 
   static History history(Call... calls) {
-    Recorder recorder = Recorder.inMemory(Environment.system());
+    Recorder recorder = Recorder.inMemory(() -> 0);
     List.of(calls).forEach(recorder::add);
     return recorder.finish();
   }

@@ -27,7 +27,8 @@ final class CheckSpeed {
     Path file = Files.createTempFile("history", null);
     try {
       History history =
-          new CheckSpeed(Recorder.onDisk(environment, file)).record(Integer.parseInt(arguments[0]));
+          new CheckSpeed(Recorder.onDisk(() -> 0, environment, file))
+              .record(Integer.parseInt(arguments[0]));
       long start = environment.nanos();
       var violations = new ViolationLog();
       HistoryCheck.check(environment, Integer.parseInt(arguments[1]), history, violations);

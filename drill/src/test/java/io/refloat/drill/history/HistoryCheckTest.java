@@ -17,6 +17,7 @@ import static io.refloat.drill.history.Calls.violations;
 import static io.refloat.drill.history.Promise.EXACTLY_ONCE;
 import static io.refloat.drill.history.Promise.LATEST_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.refloat.environment.Environment;
 import java.nio.file.Path;
@@ -104,8 +105,37 @@ class HistoryCheckTest {
   }
 
   @Test
+  void thePartsOfACheckTogetherSeeEveryRowOnce() throws InterruptedException {
+    Recorder recorder = Recorder.inMemory(() -> 0);
+    for (long row = 1; row <= 5_000; row++) {
+      recorder.add(new Call(Call.Kind.GET, row, 7, 0, OK, 1, 1, 2));
+    }
+    History own = recorder.finish();
+    History fetched = History.paged(recorder.callsByPartition(), own::page);
+    var violations = new ViolationLog();
+    for (int part = 0; part < 20; part++) {
+      HistoryCheck.checkPart(Environment.system(), 2, fetched, part, 20, violations);
+    }
+    assertThat(violations.list()).hasSize(11).last().asString().contains("4990 more");
+  }
+
+  @Test
+  void aHistoryThatArrivesShortIsNoPass() {
+    Recorder recorder = Recorder.inMemory(() -> 0);
+    for (long time = 1; time <= 100_000; time++) {
+      recorder.add(new Call(Call.Kind.GET, 1, ABSENT, 0, OK, time, time, time));
+    }
+    History own = recorder.finish();
+    History.Pages onlyTheFirst =
+        (partition, number) -> number == 0 ? own.page(partition, 0) : new byte[0];
+    assertThatIllegalStateException()
+        .isThrownBy(() -> violations(History.paged(recorder.callsByPartition(), onlyTheFirst)))
+        .withMessageContaining("but 100000 were recorded");
+  }
+
+  @Test
   void findsTheOneLostRowAmongAMillionOnDisk(@TempDir Path folder) throws InterruptedException {
-    Recorder recorder = Recorder.onDisk(Environment.system(), folder.resolve("history"));
+    Recorder recorder = Recorder.onDisk(() -> 0, Environment.system(), folder.resolve("history"));
     Call scan = scan(0, -1, 3, 4);
     recorder.add(scan);
     for (long row = 1; row <= 1_000_000; row++) {

@@ -41,7 +41,7 @@ class RowCheckTest {
         RandomRows.disturb(random, calls);
       }
       boolean linearizable = someOrderFits(calls, Call.ABSENT);
-      assertThat(RowCheck.check(calls).isEmpty()).as("%s", calls).isEqualTo(linearizable);
+      assertThat(RowCheck.check(calls, 0).isEmpty()).as("%s", calls).isEqualTo(linearizable);
       bad += linearizable ? 0 : 1;
     }
     assertThat(bad).isBetween(HISTORIES / 20, HISTORIES / 2);
@@ -55,11 +55,11 @@ class RowCheckTest {
   @MethodSource("hotMixes")
   void decidesAHotRowWithTensOfThousandsOfCallsStalledAtOnce(List<Kind> kinds) {
     var calls = RandomRows.good(new SplittableRandom(2), kinds, 200_000, 30_000);
-    assertThat(RowCheck.check(calls)).isEmpty();
+    assertThat(RowCheck.check(calls, 0)).isEmpty();
 
     Call early = calls.stream().filter(it -> it.isRead() && it.value() > 0).findFirst().get();
     calls.add(Calls.get(early.value(), 300_000, 300_001));
-    Violation violation = RowCheck.check(calls).orElseThrow();
+    Violation violation = RowCheck.check(calls, 0).orElseThrow();
     assertThat(violation.promise()).isEqualTo(Promise.LATEST_WRITE);
     assertThat(violation.evidence()).hasSizeBetween(2, 6);
   }
@@ -75,7 +75,7 @@ class RowCheckTest {
       }
       value = round * 2_000 + 1_000;
     }
-    assertThat(RowCheck.check(calls)).isEmpty();
+    assertThat(RowCheck.check(calls, 0)).isEmpty();
   }
 
   @Test
@@ -87,7 +87,7 @@ class RowCheckTest {
     calls.add(Calls.call(DELETE, Call.ABSENT, 0, Outcome.OK, 0, 10));
     calls.add(Calls.get(1, 11, 12));
     calls.add(Calls.get(2, 13, 14));
-    assertThat(RowCheck.check(calls).map(Violation::promise)).contains(Promise.DECIDED);
+    assertThat(RowCheck.check(calls, 0).map(Violation::promise)).contains(Promise.DECIDED);
   }
 
   /** The definition of linearizability, sharing no code with the checks. */

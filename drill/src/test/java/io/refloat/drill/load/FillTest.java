@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FillTest {
   private final List<RowRange> shards = RowRange.ALL.cut(10);
@@ -25,9 +27,18 @@ class FillTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 20})
+  void everyRowIsSentOnceHoweverManyWrite(int writers) {
+    assertThat(IntStream.range(0, writers).flatMap(it -> numbersOf(fill.partOf(it, writers))))
+        .hasSize(10_000)
+        .doesNotHaveDuplicates()
+        .allMatch(number -> number >= 0 && number < 10_000);
+  }
+
   @Test
-  void everyRowIsSentOnce() {
-    assertThat(IntStream.range(0, fill.size()).map(fill::numberAtTurn).distinct()).hasSize(10_000);
+  void asManyWritersAsGroupsTakeOneEach() {
+    assertThat(numbersOf(fill.partOf(0, 2))).hasSize(5_000).allMatch(number -> number < 5_000);
   }
 
   @Test
@@ -53,5 +64,9 @@ class FillTest {
     var hot = new Fill(0, List.of(shares), 10_000);
     assertThat(hot.size()).isEqualTo(10_000);
     assertThat(hot.countIn(shares.largest())).isBetween(7_999, 8_001);
+  }
+
+  private static IntStream numbersOf(Fill.Part part) {
+    return IntStream.range(0, part.size()).map(part::numberAtTurn);
   }
 }

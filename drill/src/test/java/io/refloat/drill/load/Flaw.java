@@ -9,6 +9,8 @@ enum Flaw {
   LOSES_A_DELETE(Promise.LATEST_WRITE),
   IGNORES_A_CONDITION(Promise.LATEST_WRITE),
   READS_STALE(Promise.LATEST_WRITE),
+  /** Reads miss a put that replaced one of another member's, so no load alone can meet it. */
+  HIDES_A_RIVALS_PUT(Promise.LATEST_WRITE),
   SCAN_SKIPS_A_ROW(Promise.LATEST_WRITE),
   SCAN_REPEATS_A_ROW(Promise.COMPLETE_SCAN),
   DOUBLES_A_PUT(Promise.EXACTLY_ONCE),

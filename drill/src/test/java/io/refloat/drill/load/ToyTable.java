@@ -37,7 +37,20 @@ final class ToyTable {
   Row read(ByteString key) {
     var from = strikes.test(Flaw.READS_STALE) ? rowsBefore : rows;
     List<Cell> cells = from.getOrDefault(key.toStringUtf8(), List.of());
+    if (wasRacedFor(key, cells) && strikes.test(Flaw.HIDES_A_RIVALS_PUT)) {
+      cells = cells.subList(1, cells.size());
+    }
     return Row.newBuilder().setKey(key).addAllCells(cells).build();
+  }
+
+  private static boolean wasRacedFor(ByteString key, List<Cell> cells) {
+    return RowKeys.parse(key.toByteArray()).stream().anyMatch(RowKind.OVERWRITTEN::includes)
+        && cells.size() > 1
+        && writerOf(cells.get(0)) != writerOf(cells.get(1));
+  }
+
+  private static long writerOf(Cell cell) {
+    return cell.getValue().asReadOnlyByteBuffer().getLong() / 10 % TeamLoadTest.MEMBERS;
   }
 
   void dropCells(String family) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.drill.history.Call;
 import io.refloat.drill.history.Recorder;
 import io.refloat.drill.history.Window;
-import io.refloat.environment.Environment;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -70,14 +69,14 @@ class AftermathTest {
 
   /** Records 100 requests a second, however many were meant. */
   private static Aftermath aftermath(int meantPerS, IntUnaryOperator millisInSecond) {
-    Recorder recorder = Recorder.inMemory(Environment.system());
+    Recorder recorder = Recorder.inMemory(() -> 0);
     for (int millis = -10_000; millis < SECONDS * 1_000; millis += 10) {
       long due = FAULT + millis * MILLI;
       long returned = due + millisInSecond.applyAsInt(Math.floorDiv(millis, 1_000)) * MILLI;
       recorder.add(new Call(Call.Kind.GET, 1, 0, 0, Call.Outcome.OK, due, due, returned));
     }
     var blackout = new Window(FAULT, FAULT + 500 * MILLI);
-    return Aftermath.of(
-        recorder.finish(), blackout, FAULT + SECONDS * 1_000 * MILLI, meantPerS, List.of());
+    var seconds = Aftermath.secondsOf(recorder.finish(), blackout, FAULT + SECONDS * 1_000 * MILLI);
+    return Aftermath.of(seconds, blackout, meantPerS, List.of());
   }
 }

@@ -1,0 +1,73 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.history.Call;
+import io.refloat.drill.history.Latencies;
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.history.Window;
+import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.members.Team;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+
+/**
+ * How the live load of the whole team fared. Each member works it out from its own history, and the
+ * results are added.
+ *
+ * @param before the requests answered in the last {@link #SAMPLE} before the fault
+ * @param after the same, before the rack was brought back
+ * @param sinceReturn the requests that were due from then on
+ * @param untilAllAnswered from the fault until every request due in the blackout was answered
+ * @param seconds as {@link Aftermath} takes them
+ */
+record Experience(
+    Latencies bystanders,
+    Latencies before,
+    Latencies writesBefore,
+    Latencies after,
+    Latencies sinceReturn,
+    Duration untilAllAnswered,
+    List<Latencies> seconds) {
+  static final Duration SAMPLE = Duration.ofSeconds(2);
+
+  static Experience of(Team team, LoadReport own, Blackout blackout, long returnNanos)
+      throws InterruptedException {
+    Window window = blackout.window();
+    List<RowRange> orphans = blackout.orphans().stream().map(Fall.Orphan::rows).toList();
+    Predicate<Call> before = returnedJustBefore(window.from());
+    List<Latencies> sums =
+        team.sum(
+            "the latencies",
+            List.of(
+                own.bystanders(orphans, window),
+                own.latencies(before),
+                own.latencies(before.and(call -> call.kind().writes())),
+                own.latencies(returnedJustBefore(returnNanos)),
+                own.latencies(call -> call.due() >= returnNanos)));
+    return new Experience(
+        sums.get(0),
+        sums.get(1),
+        sums.get(2),
+        sums.get(3),
+        sums.get(4),
+        blackout.sinceFault(team.max("the last answer", lastAnswer(own, window))),
+        team.sum("each second", Aftermath.secondsOf(own.history(), window, returnNanos)));
+  }
+
+  private static long lastAnswer(LoadReport own, Window blackout) {
+    var last = new AtomicLong(blackout.to());
+    own.history()
+        .forEach(
+            call -> {
+              if (blackout.overlaps(call)) {
+                last.accumulateAndGet(call.returned(), Math::max);
+              }
+            });
+    return last.get();
+  }
+
+  private static Predicate<Call> returnedJustBefore(long end) {
+    return call -> call.returned() < end && call.returned() >= end - SAMPLE.toNanos();
+  }
+}

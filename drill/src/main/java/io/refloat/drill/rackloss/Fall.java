@@ -1,0 +1,39 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.history.RowRange;
+import io.refloat.protocol.control.InspectReply;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one member saw of the loss of one server. Times are on the load's clock.
+ *
+ * @param faultNanos the server was certainly not lost before this
+ * @param probedNanos when the last probe had been sent
+ * @param orphans those of its shards that this member probed
+ */
+record Fall(Victim victim, long faultNanos, long probedNanos, List<Orphan> orphans) {
+  /** A lost server, just before the fault. */
+  record Victim(
+      String name, long incarnation, long unflushedBytes, long unflushedEdits, long unsplitBytes) {
+    static Victim of(InspectReply server) {
+      return new Victim(
+          server.getName(),
+          server.getIncarnation(),
+          server.getUnflushedBytes(),
+          server.getUnflushedEdits(),
+          server.getUnsplitBytes());
+    }
+  }
+
+  /**
+   * One shard of a lost server.
+   *
+   * @param firstReadNanos what a read of a row from the log took, sent when the shard was back
+   */
+  record Orphan(RowRange rows, long backNanos, @Nullable Long firstReadNanos) {}
+
+  long lastBackNanos() {
+    return orphans.stream().mapToLong(Orphan::backNanos).max().orElse(faultNanos);
+  }
+}

@@ -1,0 +1,209 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.rackloss.Fall.Victim;
+import io.refloat.drill.rackloss.RackLossDrill.Event;
+import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
+import io.refloat.drill.rackloss.RackLossPlan.Fault;
+import io.refloat.drill.rackloss.RackLossPlan.Loss;
+import io.refloat.drill.stage.Session;
+import io.refloat.drill.stage.Stage;
+import io.refloat.drill.stage.Usage;
+import io.refloat.localcluster.Layout;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.OsProcess;
+import io.refloat.localcluster.Role;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.ServerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Takes nodes of a local cluster away by signals. The last rack is the one lost. With the
+ * coordinator it is the first, which also holds a member of the catalog. A server that is lost
+ * alone is the first of the last rack.
+ */
+final class LocalSite implements Site {
+  private static final Duration AFTER_THE_RETURN = Duration.ofSeconds(3);
+  private static final int TAKEOVERS_TO_TRY = 10;
+
+  private final DrillRun run;
+  private final Stage stage;
+  private final LocalCluster cluster;
+  private final Loss loss;
+  private final List<Node> lost;
+  private final Consumer<Event> audience;
+  private final FutureTask<Boolean> fault = new FutureTask<>(this::signal);
+  private Supplier<Optional<Usage>> spentSinceFault = Optional::empty;
+
+  LocalSite(DrillRun run, Stage stage, Loss loss, Consumer<Event> audience)
+      throws IOException, InterruptedException {
+    this.run = run;
+    this.stage = stage;
+    this.loss = loss;
+    this.audience = audience;
+    cluster = stage.cluster();
+    lost = chooseLost(cluster.layout(), loss);
+    placeActiveCoordinator();
+    // A harmless signal, since the first that a JVM sends has to link native code.
+    cluster.resume(lost);
+  }
+
+  static List<Node> chooseLost(Layout layout, Loss loss) {
+    int last = Math.min(layout.shape().racks(), layout.shape().servers());
+    List<Node> rack = layout.inRack("rack-" + (takesTheCoordinator(loss) ? 1 : last));
+    return switch (loss.extent()) {
+      case RACK -> rack;
+      case SERVER -> rack.stream().filter(node -> node.role() == Role.SERVER).limit(1).toList();
+    };
+  }
+
+  private static boolean takesTheCoordinator(Loss loss) {
+    return loss.coordinator() == CoordinatorFate.LOST_WITH_THE_RACK;
+  }
+
+  private void placeActiveCoordinator() throws IOException, InterruptedException {
+    boolean inside = takesTheCoordinator(loss);
+    for (int tries = 0; lost.contains(stage.activeCoordinator()) != inside; tries++) {
+      if (tries == TAKEOVERS_TO_TRY) {
+        throw new IllegalStateException("the drill needs coordinators in at least two racks");
+      }
+      List<Node> wrong = List.of(stage.activeCoordinator());
+      cluster.kill(wrong);
+      stage.activeCoordinator();
+      cluster.start(wrong);
+    }
+  }
+
+  @Override
+  public Session session() {
+    return stage;
+  }
+
+  @Override
+  public boolean isDoomed(ServerStatus server) {
+    return lostNodes().contains(server.getName());
+  }
+
+  @Override
+  public List<String> lostNodes() {
+    return lost.stream().map(Node::name).toList();
+  }
+
+  @Override
+  public List<Address> catalog() {
+    return survivors().stream().filter(it -> it.role() == Role.CATALOG).map(Node::address).toList();
+  }
+
+  private List<Node> survivors() {
+    return cluster.layout().nodes().stream().filter(node -> !lost.contains(node)).toList();
+  }
+
+  @Override
+  public Optional<Usage> usage() {
+    return Optional.of(Usage.of(stage));
+  }
+
+  @Override
+  public List<CompletableFuture<Fall>> lose(List<Probe> probes) throws InterruptedException {
+    Node coordinator = stage.activeCoordinator();
+    boolean killsCoordinator = loss.coordinator() == CoordinatorFate.KILLED_IN_MID_RECOVERY;
+    List<Victim> victims =
+        stage.inspector().requireAll(probes.stream().map(Probe::server).toList()).stream()
+            .map(Victim::of)
+            .toList();
+    List<Node> counted =
+        survivors().stream().filter(it -> !(killsCoordinator && it.equals(coordinator))).toList();
+    run.step("losing " + lost);
+    Usage before = Usage.of(stage, counted);
+    spentSinceFault = () -> Optional.of(Usage.of(stage, counted).minus(before));
+
+    long faultNanos = stage.load().now();
+    beginFault();
+    List<CompletableFuture<Fall>> falls =
+        IntStream.range(0, probes.size())
+            .mapToObj(index -> send(probes.get(index), victims.get(index), faultNanos))
+            .toList();
+    int orphans = probes.stream().mapToInt(Probe::shards).sum();
+    audience.accept(new Event.RackLost(lost.getFirst().rack(), lost, orphans));
+    if (killsCoordinator) {
+      killOnceItRecovers(coordinator, victims);
+    }
+    return falls;
+  }
+
+  private CompletableFuture<Fall> send(Probe probe, Victim victim, long faultNanos) {
+    var orphans = probe.send();
+    long probedNanos = stage.load().now();
+    return orphans.thenApply(back -> new Fall(victim, faultNanos, probedNanos, back));
+  }
+
+  /** Ends when every process is quite still or gone, which can take longer than the recovery. */
+  private boolean signal() throws InterruptedException {
+    if (loss.fault() == Fault.KILL) {
+      cluster.kill(lost);
+    } else {
+      cluster.pause(lost);
+    }
+    return true;
+  }
+
+  /** Returns once no lost server can answer, since a probe that it answered would lie. */
+  private void beginFault() throws InterruptedException {
+    Thread.ofPlatform().name("fault").start(fault);
+    List<Node> servers = lost.stream().filter(node -> node.role() == Role.SERVER).toList();
+    if (loss.fault() == Fault.KILL) {
+      servers.forEach(this::makeSureOfKill);
+    } else {
+      Stage.await("the fault has taken hold", () -> servers.stream().allMatch(this::isPaused));
+    }
+  }
+
+  /** A stop spreads from one thread to the others, and none runs on once the first shows it. */
+  private boolean isPaused(Node node) {
+    return cluster.process(node).map(OsProcess::isPaused).orElse(true);
+  }
+
+  /** A kill reaches every thread before the call that sends it returns. */
+  private void makeSureOfKill(Node node) {
+    cluster
+        .process(node)
+        .flatMap(process -> ProcessHandle.of(process.pid()))
+        .ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  private void killOnceItRecovers(Node coordinator, List<Victim> victims)
+      throws InterruptedException {
+    int offline =
+        Stage.awaitValue(
+            "the recovery has begun",
+            () ->
+                Optional.of(stage.admin().status())
+                    .filter(status -> !Recoveries.of(victims, status).isEmpty())
+                    .map(ClusterStatus::getOfflineShards));
+    cluster.kill(List.of(coordinator));
+    audience.accept(new Event.CoordinatorKilled(coordinator, offline));
+  }
+
+  @Override
+  public Optional<Usage> spentSinceFault() {
+    return spentSinceFault.get();
+  }
+
+  @Override
+  public void bringBack() throws IOException, InterruptedException, ExecutionException {
+    fault.get();
+    cluster.start(cluster.layout().nodes());
+    run.pass(AFTER_THE_RETURN, "the lost nodes are back");
+  }
+}

@@ -1,0 +1,75 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.rackloss.CoordinatorWatch.Reign;
+import io.refloat.drill.rackloss.Fall.Victim;
+import io.refloat.drill.stage.Effort;
+import io.refloat.drill.stage.Inspector;
+import io.refloat.drill.stage.Session;
+import io.refloat.drill.stage.Stage;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.Recovery;
+import io.refloat.protocol.control.InspectReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** What the cluster itself says of a loss, with every time on the load's clock. */
+record Recoveries(List<Times> servers, List<Reign> reigns) {
+  /** The recovery of one server, by the coordinator. */
+  record Times(String server, long detectedNanos, long fencedNanos, long openedNanos) {}
+
+  /**
+   * One survivor's part in the recovery, from its own counters.
+   *
+   * @param tailsReadNanos when it last had gathered its edits from a dead log; long ago if never
+   */
+  record Work(long logBytesSplit, long editsReplayed, long tailsReadNanos) {
+    static List<Work> between(List<InspectReply> before, List<InspectReply> after, Inspector by) {
+      var work = new ArrayList<Work>();
+      Effort.forEachPair(
+          before,
+          after,
+          (from, to) ->
+              work.add(
+                  new Work(
+                      to.getLogBytesSplit() - from.getLogBytesSplit(),
+                      to.getEditsReplayed() - from.getEditsReplayed(),
+                      by.nanosOf(to, to.getTailsReadMicros()))));
+      return work;
+    }
+  }
+
+  /** Waits until the recovery of every victim has ended. */
+  static Recoveries await(Session session, List<Victim> victims, CoordinatorWatch watch)
+      throws InterruptedException {
+    ClusterStatus status =
+        Stage.awaitValue(
+            "every recovery has ended",
+            () ->
+                Optional.of(session.admin().status())
+                    .filter(it -> haveEnded(victims, it) && watch.hasSeen(it.getGeneration())));
+    return new Recoveries(
+        of(victims, status).stream()
+            .map(
+                it ->
+                    new Times(
+                        it.getServer(),
+                        watch.nanosOf(it.getDetectedMicros()),
+                        watch.nanosOf(it.getFencedMicros()),
+                        watch.nanosOf(it.getOpenedMicros())))
+            .toList(),
+        watch.reigns());
+  }
+
+  static List<Recovery> of(List<Victim> victims, ClusterStatus status) {
+    List<Long> incarnations = victims.stream().map(Victim::incarnation).toList();
+    return status.getRecoveriesList().stream()
+        .filter(recovery -> incarnations.contains(recovery.getIncarnation()))
+        .toList();
+  }
+
+  private static boolean haveEnded(List<Victim> victims, ClusterStatus status) {
+    return of(victims, status).stream().filter(it -> it.getOpenedMicros() > 0).count()
+        == victims.size();
+  }
+}

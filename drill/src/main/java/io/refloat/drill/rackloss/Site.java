@@ -1,0 +1,40 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.stage.Session;
+import io.refloat.drill.stage.Usage;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.admin.ServerStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** All that differs between a fault that the drill causes and one for which it waits. */
+interface Site {
+  Session session();
+
+  /** Whether the server is one of those to be lost. */
+  boolean isDoomed(ServerStatus server);
+
+  /** The names of the nodes to be lost, as far as they are known. */
+  List<String> lostNodes();
+
+  /** The members of the catalog that can be asked about repair. */
+  List<Address> catalog();
+
+  /** What all nodes have spent so far, if their processes are within reach. */
+  Optional<Usage> usage();
+
+  /**
+   * Has the servers lost, and sends each probe as soon as its server can no longer answer. Each
+   * result comes when that probe's shards are back.
+   */
+  List<CompletableFuture<Fall>> lose(List<Probe> probes) throws InterruptedException;
+
+  /** What the survivors have spent since just before the fault, if they are within reach. */
+  Optional<Usage> spentSinceFault();
+
+  /** Has the lost nodes return, and lets the load run on for a little. */
+  void bringBack() throws IOException, InterruptedException, ExecutionException;
+}

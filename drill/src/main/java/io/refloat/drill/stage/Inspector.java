@@ -1,0 +1,76 @@
+package io.refloat.drill.stage;
+
+import io.refloat.drill.members.ClockFit;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.InspectReply;
+import io.refloat.protocol.control.InspectRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** Reads servers' counters, and learns their clocks as it does. Safe from any thread. */
+public final class Inspector {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private final Network network;
+  private final LongSupplier clock;
+  private final Map<String, ClockFit> clocks = new ConcurrentHashMap<>();
+
+  Inspector(Network network, LongSupplier clock) {
+    this.network = network;
+    this.clock = clock;
+  }
+
+  /** Gives nothing unless that very incarnation answers in time. */
+  public CompletableFuture<Optional<InspectReply>> ask(ServerStatus server, Duration timeout) {
+    var request = InspectRequest.getDefaultInstance();
+    long sent = clock.getAsLong();
+    return network
+        .call(Address.parse(server.getAddress()), HostingGrpc.getInspectMethod(), request, timeout)
+        .thenApply(
+            reply -> {
+              long wall = TimeUnit.MICROSECONDS.toNanos(reply.getWallMicros());
+              clockOf(reply).add(sent, wall, clock.getAsLong());
+              return Optional.of(reply)
+                  .filter(it -> it.getIncarnation() == server.getIncarnation());
+            })
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  /** Asks all at once, and leaves out those that are gone. */
+  public List<InspectReply> survey(List<ServerStatus> servers) {
+    var calls = servers.stream().map(server -> ask(server, TIMEOUT)).toList();
+    return calls.stream().flatMap(call -> call.join().stream()).toList();
+  }
+
+  /** Asks all at once, and fails if any is gone. */
+  public List<InspectReply> requireAll(List<ServerStatus> servers) {
+    List<InspectReply> replies = survey(servers);
+    List<String> answered = replies.stream().map(InspectReply::getName).toList();
+    Stream<String> names = servers.stream().map(ServerStatus::getName);
+    List<String> gone = names.filter(name -> !answered.contains(name)).toList();
+    if (!gone.isEmpty()) {
+      throw new IllegalStateException(
+          "before the fault, " + String.join(", ", gone) + " died or was declared dead");
+    }
+    return replies;
+  }
+
+  /** A time in a server's reply, on the load's clock. */
+  public long nanosOf(InspectReply reply, long wallMicros) {
+    return TimeUnit.MICROSECONDS.toNanos(wallMicros) - clockOf(reply).offsetNanos();
+  }
+
+  private ClockFit clockOf(InspectReply reply) {
+    return clocks.computeIfAbsent(reply.getName(), _ -> new ClockFit());
+  }
+}

@@ -1,0 +1,171 @@
+package io.refloat.drill.stage;
+
+import io.refloat.client.Admin;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.ShardInfo;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.history.RowRange;
+import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.members.Team;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.ServerStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * One member's clients of a running cluster, and a table of recorded load that is new to it. It
+ * knows the cluster only by its coordinators' addresses.
+ */
+public sealed class Session implements AutoCloseable permits Stage {
+  /** Open-loop load keeps coming through a blackout, and all of it must be able to wait. */
+  private static final ClientOptions CLIENT =
+      ClientOptions.DEFAULT.withMaxOutstandingBytes(Runtime.getRuntime().maxMemory() / 4);
+
+  private static final int TABLES_TO_TRY = 3;
+  private static final Comparator<ServerStatus> BY_NAME =
+      Comparator.comparingInt((ServerStatus server) -> server.getName().length())
+          .thenComparing(ServerStatus::getName);
+
+  private final DrillRun run;
+  private final List<Address> coordinators;
+  private final Team team;
+  private final Network network = new GrpcNetwork();
+  private final List<RefloatClient> clients;
+  private final Path history;
+  private final String table;
+  private final Load load;
+  private final Inspector inspector;
+
+  /** The shards of the load's table that a server has. */
+  public record Holding(String server, List<RowRange> shards) {}
+
+  /** Keeps the history in a file of its own in {@code folder}. */
+  Session(DrillRun run, List<Address> coordinators, Path folder, LoadPlan plan, Team team)
+      throws IOException, InterruptedException {
+    this.run = run;
+    this.coordinators = coordinators;
+    this.team = team;
+    clients =
+        Stream.generate(() -> RefloatClient.connect(coordinators, CLIENT))
+            .limit(plan.clients())
+            .toList();
+    history = Files.createTempFile(Files.createDirectories(folder), "history", ".bin");
+    run.step("creating a table of %,d shards".formatted(plan.shards()));
+    table = team.fromFirst("the new table", String.class, () -> createTable(plan));
+    LoadPlan named = plan.withTable(table).withHistoryFile(history);
+    load = Load.join(Environment.system(), clients, named, team);
+    inspector = new Inspector(network, load::now);
+  }
+
+  /** A server that is slow just then gets no shards, and nothing would give it any later. */
+  private String createTable(LoadPlan plan) {
+    for (int tries = 1; ; tries++) {
+      LoadPlan named = plan.withNewTableName();
+      Load.createTable(admin(), named);
+      List<ServerStatus> servers = liveServers();
+      int fair = plan.shards() / Math.max(servers.size(), 1);
+      long slighted = servers.stream().filter(server -> server.getShards() < fair / 2).count();
+      if (slighted == 0) {
+        return named.table();
+      }
+      run.step(slighted + " servers have less than half their share of the shards");
+      if (tries == TABLES_TO_TRY) {
+        return named.table();
+      }
+      admin().run(OperationRequest.dropTable(named.table()));
+    }
+  }
+
+  public Team team() {
+    return team;
+  }
+
+  public Load load() {
+    return load;
+  }
+
+  /** The name of the load's table. */
+  public String table() {
+    return table;
+  }
+
+  public Admin admin() {
+    return clients.getFirst().admin();
+  }
+
+  public List<Address> coordinators() {
+    return coordinators;
+  }
+
+  /** For calls that go round the client. */
+  public Network network() {
+    return network;
+  }
+
+  public Inspector inspector() {
+    return inspector;
+  }
+
+  /** The servers that the coordinator counts as live now, in order of name. */
+  public List<ServerStatus> liveServers() {
+    return admin().status().getServersList().stream()
+        .filter(server -> server.getState() == ServerStatus.State.LIVE)
+        .sorted(BY_NAME)
+        .toList();
+  }
+
+  /** How many of these incarnations are no longer live. */
+  public long countGone(List<ServerStatus> servers) {
+    List<Long> live = liveServers().stream().map(ServerStatus::getIncarnation).toList();
+    return servers.stream().filter(server -> !live.contains(server.getIncarnation())).count();
+  }
+
+  /** What each of {@code servers} has now. All members ask together, and are told the same. */
+  public List<Holding> holdingsOf(List<ServerStatus> servers) throws InterruptedException {
+    return team.gather("the map", Holding.class, team.isFirst() ? look(servers) : List.of());
+  }
+
+  private List<Holding> look(List<ServerStatus> servers) {
+    Map<String, List<RowRange>> byServer = new LinkedHashMap<>();
+    servers.forEach(server -> byServer.put(server.getName(), new ArrayList<>()));
+    for (ShardInfo shard : load.shards()) {
+      List<RowRange> held = shard.server() == null ? null : byServer.get(shard.server().getName());
+      if (held != null) {
+        held.add(Load.rowsOf(shard));
+      }
+    }
+    return byServer.entrySet().stream().map(it -> new Holding(it.getKey(), it.getValue())).toList();
+  }
+
+  /** Checks the whole record, and adds what is wrong with it to the drill's violations. */
+  public LoadReport verify() throws InterruptedException {
+    List<String> own = run.violations().list();
+    team.gather("the drill's own violations", String.class, own).stream()
+        .distinct()
+        .filter(violation -> !own.contains(violation))
+        .forEach(run.violations()::add);
+    return run.verify(load);
+  }
+
+  @Override
+  public void close() throws IOException {
+    load.close();
+    clients.forEach(RefloatClient::close);
+    network.close();
+    Files.deleteIfExists(history);
+  }
+}
