@@ -28,7 +28,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class Mender {
   private static final int AT_ONCE_ON_A_NODE = 3;
-  private static final int AT_ONCE = 128;
+
+  /** Below a node's own limit, so that most nodes that are drawn have room for one more. */
+  private static final int AT_ONCE_FOR_EACH_NODE = 2;
+
+  private static final int LEAST_AT_ONCE = 128;
+  private static final int SKIPS_IN_A_ROUND = 128;
   private static final int FAILURES_BEFORE_LEAVING_A_NODE = 3;
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
 
@@ -157,8 +162,9 @@ final class Mender {
 
   /** A segment whose node is busy goes to the back, and a run of such ends the round. */
   private void dispatch(SequencedSet<SegmentId> queue) {
-    int skips = Math.min(queue.size(), AT_ONCE);
-    while (skips > 0 && !queue.isEmpty() && inHand.size() < AT_ONCE) {
+    int skips = Math.min(queue.size(), SKIPS_IN_A_ROUND);
+    int atOnce = Math.max(LEAST_AT_ONCE, AT_ONCE_FOR_EACH_NODE * fleet.targets().size());
+    while (skips > 0 && !queue.isEmpty() && inHand.size() < atOnce) {
       Optional<Remedy> remedy = examine(queue.removeFirst());
       if (remedy.isEmpty()) {
         continue;
