@@ -20,6 +20,7 @@ import io.refloat.protocol.files.GenerationRequest;
 import io.refloat.protocol.files.ListReply;
 import io.refloat.protocol.files.ListRequest;
 import io.refloat.protocol.files.LocateReply;
+import io.refloat.protocol.files.LocateRequest;
 import io.refloat.protocol.files.LookupFilesReply;
 import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.protocol.files.LookupRequest;
@@ -38,22 +39,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogService {
   private static final int MAX_LISTED = 10_000;
+  private static final int MAX_WAIT_MILLIS = 2_000;
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(3);
 
   private final Member member;
   private final Network network;
   private final Environment environment;
+  private final HeldCalls untilLeading;
   private volatile @Nullable Leader current;
 
   CatalogService(Member member, Network network, Environment environment) {
     this.member = member;
     this.network = network;
     this.environment = environment;
+    this.untilLeading = new HeldCalls(environment);
   }
 
   /** Serves through {@code leader} until the result is closed. */
   Duties serve(Leader leader) {
     current = leader;
+    untilLeading.release();
     return () -> {
       current = null;
       leader.close();
@@ -61,13 +66,15 @@ final class CatalogService {
   }
 
   void addTo(Routes routes) {
-    routes.add(
-        CatalogAdminGrpc.getLocateMethod(), _ -> CompletableFuture.completedFuture(locate()));
+    routes.add(CatalogAdminGrpc.getLocateMethod(), this::locateOnceLeading);
     addRelay(routes, CatalogAdminGrpc.getLocateMethod());
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
     add(routes, CatalogAdminGrpc.getReplaceMethod(), Leader::replace);
     add(routes, CatalogGrpc.getHeartbeatMethod(), Leader::heartbeat);
-    add(routes, CatalogGrpc.getNodesMethod(), Leader::nodes);
+    add(
+        routes,
+        CatalogGrpc.getNodesMethod(),
+        (leader, request) -> leader.nodes(request, waitOf(request.getWaitMillis())));
 
     read(routes, CatalogGrpc.getLookupMethod(), CatalogService::lookup);
     read(routes, CatalogGrpc.getLookupFilesMethod(), CatalogService::lookupFiles);
@@ -151,6 +158,22 @@ final class CatalogService {
   private @Nullable Leader ready() {
     Leader leader = current;
     return leader != null && leader.isReady() ? leader : null;
+  }
+
+  private CompletableFuture<LocateReply> locateOnceLeading(LocateRequest request) {
+    if (request.getWaitMillis() == 0) {
+      return CompletableFuture.completedFuture(locate());
+    }
+    // Held first and looked at afterwards, so that no release falls in between.
+    CompletableFuture<Void> over = untilLeading.hold(waitOf(request.getWaitMillis()));
+    if (current != null) {
+      over.complete(null);
+    }
+    return over.thenApply(_ -> locate());
+  }
+
+  private static Duration waitOf(int unsignedMillis) {
+    return Duration.ofMillis(Math.min(Integer.toUnsignedLong(unsignedMillis), MAX_WAIT_MILLIS));
   }
 
   private LocateReply locate() {

@@ -6,7 +6,6 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
-import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
@@ -41,6 +40,7 @@ final class Leader implements AutoCloseable {
   private final Address self;
   private final Environment environment;
   private final Liveness liveness;
+  private final NodeNews news;
   private final Repair repair;
   private volatile boolean closed;
 
@@ -50,6 +50,7 @@ final class Leader implements AutoCloseable {
     this.self = settings.address();
     this.environment = environment;
     this.liveness = new Liveness(leadership);
+    this.news = new NodeNews(leadership.state(), liveness, environment);
     this.repair = new Repair(leadership, self, settings.replaceAfter(), network, environment);
     environment.start("catalog-leader", this::tickUntilClosed);
   }
@@ -87,15 +88,11 @@ final class Leader implements AutoCloseable {
     return NodeHeartbeatReply.getDefaultInstance();
   }
 
-  NodesReply nodes(NodesRequest request)
+  NodesReply nodes(NodesRequest request, Duration wait)
       throws InterruptedException, ExecutionException, TimeoutException {
-    CatalogState state = confirmedState();
-    NodeTable nodes = state.nodes();
-    var reply = NodesReply.newBuilder().setEra(state.namespace().era()).setVersion(nodes.version());
-    if (nodes.version() != request.getKnownVersion()) {
-      nodes.all().forEach(node -> reply.addNodes(Wire.of(node)));
-    }
-    return reply.addAllOverdue(liveness.overdue()).build();
+    news.await(request, wait);
+    confirmedState();
+    return news.replyTo(request);
   }
 
   CatalogStatus status() throws InterruptedException, ExecutionException, TimeoutException {
@@ -143,6 +140,7 @@ final class Leader implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    news.close();
     repair.close();
   }
 
@@ -161,6 +159,7 @@ final class Leader implements AutoCloseable {
         }
         environment.sleep(Liveness.TICK);
         liveness.tick();
+        news.tick();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -6,8 +6,8 @@ import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -31,7 +31,7 @@ final class Liveness {
 
   private final Leadership leadership;
   private final Map<String, Integer> silentTicks = new ConcurrentHashMap<>();
-  private volatile List<String> overdue = List.of();
+  private volatile Set<String> overdue = Set.of();
 
   Liveness(Leadership leadership) {
     this.leadership = leadership;
@@ -49,7 +49,7 @@ final class Liveness {
   /**
    * The nodes that had missed a heartbeat or more at the last tick, but were not taken for dead.
    */
-  List<String> overdue() {
+  Set<String> overdue() {
     return overdue;
   }
 
@@ -65,7 +65,7 @@ final class Liveness {
         }
       }
     }
-    overdue = List.copyOf(late);
+    overdue = Set.copyOf(late);
   }
 
   private CompletableFuture<?> record(NodeRecord node) {

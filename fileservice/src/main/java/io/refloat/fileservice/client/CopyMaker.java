@@ -129,7 +129,7 @@ final class CopyMaker {
     }
 
     OpenSegment run() {
-      if (placement.candidates(allowed).size() >= Placement.MIN_COPIES) {
+      if (Placement.Spread.of(placement.candidates(allowed)).copies() >= Placement.MIN_COPIES) {
         gather();
       }
       var segment = new OpenSegment(id, List.copyOf(grants), environment.nanos());

@@ -48,7 +48,7 @@ public final class FileService implements SharedStorage {
     nodes = new NodeDirectory(environment, network, catalog, patience);
     names = new Names(catalog, patience);
     lookups = new FileLookups(environment, names);
-    retries = new Retries(environment, nodes, patience);
+    retries = new Retries(environment, patience);
     sealer = new Sealer(nodes, names);
   }
 

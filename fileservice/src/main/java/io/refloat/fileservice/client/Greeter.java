@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Keeps a connection to every file node, made a few at a time. A recovery calls nodes that it has
- * never called before, and should not wait for their handshakes. For one thread.
+ * Keeps a connection to every file node. A recovery calls nodes that it has never called before,
+ * and should not wait for their handshakes. Each is greeted at a moment of its own, so that neither
+ * we, nor a node that all of its clients hear of at once, get them all together. For one thread.
  */
-final class Greeter {
-  private static final int AT_A_TIME = 4;
+final class Greeter implements AutoCloseable {
+  /** On average. */
+  private static final Duration BETWEEN_GREETINGS = Duration.ofMillis(40);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** gRPC closes a connection that has had no call for half an hour. */
@@ -22,18 +25,35 @@ final class Greeter {
   private final BiConsumer<Node, Duration> ping;
   private final Map<String, Greeting> latest = new HashMap<>();
 
-  private record Greeting(long boot, long atNanos) {}
+  private record Greeting(long boot, long plannedAtNanos, Environment.Alarm alarm) {}
 
   Greeter(Environment environment, BiConsumer<Node, Duration> ping) {
     this.environment = environment;
     this.ping = ping;
   }
 
-  void greetSome(Collection<Node> nodes) {
-    for (Node node : nodes.stream().filter(this::isDue).limit(AT_A_TIME).toList()) {
-      latest.put(node.name(), new Greeting(node.boot(), environment.nanos()));
-      ping.accept(node, TIMEOUT);
+  /** Plans a greeting for each of all the {@code nodes} that is due one. */
+  void greet(Collection<Node> nodes) {
+    long spreadNanos = BETWEEN_GREETINGS.toNanos() * nodes.size();
+    for (Node node : nodes.stream().filter(this::isDue).toList()) {
+      Duration delay = Duration.ofNanos(environment.random().nextLong(spreadNanos));
+      Environment.Alarm alarm = environment.after(delay, () -> greetNow(node));
+      Greeting earlier =
+          latest.put(node.name(), new Greeting(node.boot(), environment.nanos(), alarm));
+      if (earlier != null) {
+        earlier.alarm.cancel();
+      }
     }
+  }
+
+  @Override
+  public void close() {
+    latest.values().forEach(greeting -> greeting.alarm.cancel());
+  }
+
+  /** Making a channel takes too long for the thread of the alarms. */
+  private void greetNow(Node node) {
+    environment.start("greeter", () -> ping.accept(node, TIMEOUT));
   }
 
   private boolean isDue(Node node) {
@@ -41,6 +61,6 @@ final class Greeter {
     return node.alive()
         && (last == null
             || last.boot != node.boot()
-            || environment.nanos() - last.atNanos > AGAIN_AFTER.toNanos());
+            || environment.nanos() - last.plannedAtNanos > AGAIN_AFTER.toNanos());
   }
 }

@@ -2,7 +2,6 @@ package io.refloat.fileservice.client;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
-import io.refloat.environment.Signal;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
@@ -13,7 +12,6 @@ import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.FollowReply;
 import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.NodesReply;
-import io.refloat.protocol.files.NodesRequest;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import io.refloat.storage.StorageException;
@@ -23,12 +21,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class NodeDirectory implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeDirectory.class);
 
-  private static final Duration REFRESH_EVERY = Duration.ofMillis(500);
+  /** The catalog holds a call for news this long, or up to half as long again. */
+  private static final Duration HOLD = Duration.ofSeconds(1);
+
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
   private static final Duration REFRESH_PATIENCE = Duration.ofSeconds(1);
 
   /** After nodes have gone silent, the recovery of their rack's shards keeps the rest busy. */
@@ -51,12 +49,9 @@ final class NodeDirectory implements AutoCloseable {
   private final Suspects slowReaders;
   private final ReadPace readPace = new ReadPace();
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
-  private final Signal outdated;
   private final Thread refresher;
-  private volatile @Nullable View view;
+  private volatile NodeView view = NodeView.NONE;
   private volatile long calmFromNanos;
-
-  private record View(int era, long version, Map<String, Node> byName, Set<String> overdue) {}
 
   NodeDirectory(
       Environment environment, GrpcNetwork network, CatalogClient catalog, Duration patience) {
@@ -67,7 +62,6 @@ final class NodeDirectory implements AutoCloseable {
     this.slowWriters = new Suspects(environment);
     this.slowReaders = new Suspects(environment);
     this.calmFromNanos = environment.nanos();
-    this.outdated = new Signal(environment);
     this.refresher = environment.start("file-node-directory", this::keepFresh);
   }
 
@@ -94,11 +88,11 @@ final class NodeDirectory implements AutoCloseable {
   }
 
   SegmentId newId() {
-    return new SegmentId(view().era, ids.nextLong());
+    return new SegmentId(view().era(), ids.nextLong());
   }
 
   Collection<Node> all() {
-    return view().byName.values();
+    return view().byName().values();
   }
 
   /** The nodes that hold {@code copies}. */
@@ -107,14 +101,14 @@ final class NodeDirectory implements AutoCloseable {
     if (holders.size() == copies.size()) {
       return holders;
     }
-    refresh();
+    refresh(Duration.ZERO);
     return known(copies);
   }
 
   private List<Node> known(List<Copy> copies) {
     var nodes = new ArrayList<Node>(copies.size());
     for (Copy copy : copies) {
-      Node node = view().byName.get(copy.getNode());
+      Node node = view().byName().get(copy.getNode());
       if (node != null) {
         nodes.add(node);
       }
@@ -124,16 +118,16 @@ final class NodeDirectory implements AutoCloseable {
 
   /** Whether, as far as the catalog knows, the same process still runs and has room. */
   boolean isUnchanged(Node node) {
-    Node now = view().byName.get(node.name());
+    Node now = view().byName().get(node.name());
     return now != null && now.takesCopies() && now.boot() == node.boot();
   }
 
   /** Whether the catalog has not heard the node lately, even if it has yet to give it up. */
   boolean isSilent(Node node) {
-    return !node.alive() || view().overdue.contains(node.name());
+    return !node.alive() || view().overdue().contains(node.name());
   }
 
-  /** Whether no node has been overdue lately. */
+  /** Whether hardly any node has been overdue lately. */
   boolean isCalm() {
     return environment.nanos() - calmFromNanos >= 0;
   }
@@ -153,59 +147,54 @@ final class NodeDirectory implements AutoCloseable {
     return reads.computeIfAbsent(node.address(), at -> new ReadQueue(network, at)).read(request);
   }
 
-  /** A call has failed, perhaps because a node has moved. Never blocks. */
-  void refreshSoon() {
-    outdated.raise();
-  }
-
   @Override
   public void close() {
     refresher.interrupt();
   }
 
-  private View view() {
-    View known = view;
-    return known != null ? known : load(patience);
+  private NodeView view() {
+    if (view.version() == 0) {
+      load(Duration.ZERO, patience);
+    }
+    return view;
   }
 
-  private void refresh() {
+  private boolean refresh(Duration hold) {
     try {
-      load(REFRESH_PATIENCE);
+      load(hold, REFRESH_PATIENCE);
+      return true;
     } catch (StorageException e) {
       log.debug("Cannot refresh the list of file nodes: {}", e.getMessage());
+      return false;
     }
   }
 
-  private View load(Duration wait) {
-    View known = view;
-    var request =
-        NodesRequest.newBuilder().setKnownVersion(known == null ? 0 : known.version).build();
-    NodesReply reply = catalog.call(CatalogGrpc.getNodesMethod(), request, wait);
-    Map<String, Node> byName =
-        known != null && known.version == reply.getVersion()
-            ? known.byName
-            : reply.getNodesList().stream()
-                .map(Node::of)
-                .collect(Collectors.toMap(Node::name, node -> node));
-    var loaded =
-        new View(reply.getEra(), reply.getVersion(), byName, Set.copyOf(reply.getOverdueList()));
-    view = loaded;
-    if (!loaded.overdue.isEmpty()) {
+  private void load(Duration hold, Duration wait) {
+    NodeView known = view;
+    NodesReply reply =
+        catalog.callHeld(CatalogGrpc.getNodesMethod(), known.request(hold), hold, wait);
+    adopt(known, known.with(reply));
+  }
+
+  /** Calls overlap, and the reply to one must not undo a later reply to another. */
+  private synchronized void adopt(NodeView known, NodeView loaded) {
+    if (view.version() == known.version() || view.version() <= loaded.version()) {
+      view = loaded;
+    }
+    if (loaded.showsUnrest()) {
       calmFromNanos = environment.nanos() + UNREST.toNanos();
     }
-    return loaded;
   }
 
   private void keepFresh() {
-    var greeter = new Greeter(environment, this::ping);
-    try {
+    try (var greeter = new Greeter(environment, this::ping)) {
       while (!Thread.currentThread().isInterrupted()) {
-        refresh();
-        View known = view;
-        if (known != null) {
-          greeter.greetSome(known.byName.values());
+        // Or the calls of all clients, once answered together, would stay in step.
+        Duration hold = HOLD.plusNanos(environment.random().nextLong(HOLD.toNanos() / 2));
+        if (!refresh(view.version() == 0 ? Duration.ZERO : hold)) {
+          environment.sleep(PAUSE_AFTER_FAILURE);
         }
-        outdated.await(REFRESH_EVERY);
+        greeter.greet(view.byName().values());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,12 +1,23 @@
 package io.refloat.fileservice.client;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import io.refloat.fileservice.segment.Draw;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Chooses nodes for copies: over as many racks as there are, and otherwise at random. */
+/**
+ * Chooses nodes for copies: over as many racks as there are, and otherwise at random, with a
+ * leaning towards those that have room.
+ */
 record Placement(NodeDirectory nodes) {
   static final int COPIES = 3;
 
@@ -16,8 +27,19 @@ record Placement(NodeDirectory nodes) {
   /** How well some copies are spread. */
   record Spread(int copies, int racks) {
     static Spread of(Collection<Node> nodes) {
-      long racks = nodes.stream().map(Node::rack).distinct().limit(COPIES).count();
-      return new Spread(Math.min(nodes.size(), COPIES), (int) racks);
+      return of(nodes.stream());
+    }
+
+    /** Stops at the first few nodes, if they are spread as well as can be. */
+    static Spread of(Stream<Node> nodes) {
+      var racks = new HashSet<String>();
+      int copies = 0;
+      for (Iterator<Node> rest = nodes.iterator();
+          racks.size() < COPIES && rest.hasNext();
+          copies++) {
+        racks.add(rest.next().rack());
+      }
+      return new Spread(Math.min(copies, COPIES), racks.size());
     }
 
     boolean isBelow(Spread other) {
@@ -25,22 +47,29 @@ record Placement(NodeDirectory nodes) {
     }
   }
 
+  /**
+   * Lower is better. Leaving one rack comes before all else: a segment that can be lost whole can
+   * block a fence, even an empty spare.
+   */
+  private record Rank(boolean inTheOnlyRack, boolean suspect, long neighbours, long slowInRack) {
+    static final Comparator<Rank> ORDER =
+        Comparator.comparing(Rank::inTheOnlyRack)
+            .thenComparing(Rank::suspect)
+            .thenComparingLong(Rank::neighbours)
+            .thenComparingLong(Rank::slowInRack);
+  }
+
   /** The best node to join {@code chosen}, of those that {@code allowed} accepts. */
   Optional<Node> next(List<Node> chosen, Predicate<Node> allowed) {
-    List<Node> candidates =
-        candidates(
-            allowed.and(
-                node -> chosen.stream().noneMatch(other -> other.name().equals(node.name()))));
-    long salt = nodes.environment().random().nextLong() | 1;
-    // Leaving one rack comes before all else: a segment that can be lost whole can block a fence,
-    // even an empty spare.
-    return candidates.stream()
-        .min(
-            Comparator.<Node, Boolean>comparing(node -> neighbours(node, chosen) == chosen.size())
-                .thenComparing(this::isSuspect)
-                .thenComparingLong(node -> neighbours(node, chosen))
-                .thenComparingLong(node -> nodes.slowWriters().countInRack(node.rack()))
-                .thenComparingLong(node -> Long.rotateLeft(node.boot() * salt, 32) * salt));
+    List<String> taken = chosen.stream().map(Node::name).toList();
+    List<String> racks = chosen.stream().map(Node::rack).toList();
+    return candidates(allowed.and(node -> !taken.contains(node.name())))
+        .collect(groupingBy(node -> rankOf(node, racks)))
+        .entrySet()
+        .stream()
+        .min(Map.Entry.comparingByKey(Rank.ORDER))
+        .map(
+            best -> Draw.leaningToRoom(best.getValue(), Node::tight, nodes.environment().random()));
   }
 
   /** The best spread that allowed nodes in good standing could give. */
@@ -55,11 +84,16 @@ record Placement(NodeDirectory nodes) {
         || nodes.slowWriters().countInRack(node.rack()) > 1;
   }
 
-  List<Node> candidates(Predicate<Node> allowed) {
-    return nodes.all().stream().filter(Node::takesCopies).filter(allowed).toList();
+  Stream<Node> candidates(Predicate<Node> allowed) {
+    return nodes.all().stream().filter(Node::takesCopies).filter(allowed);
   }
 
-  private static long neighbours(Node node, List<Node> chosen) {
-    return chosen.stream().filter(other -> other.rack().equals(node.rack())).count();
+  private Rank rankOf(Node node, List<String> racksChosen) {
+    int neighbours = Collections.frequency(racksChosen, node.rack());
+    return new Rank(
+        neighbours == racksChosen.size(),
+        isSuspect(node),
+        neighbours,
+        nodes.slowWriters().countInRack(node.rack()));
   }
 }

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /** Tries again after passing trouble, for a bounded time. */
-record Retries(Environment environment, NodeDirectory nodes, Duration patience) {
+record Retries(Environment environment, Duration patience) {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(5), Duration.ofMillis(200));
 
   /** Repeats {@code attempt} while it is {@code UNAVAILABLE}. */
@@ -21,7 +21,6 @@ record Retries(Environment environment, NodeDirectory nodes, Duration patience) 
         if (e.reason() != Reason.UNAVAILABLE || environment.since(start).compareTo(patience) > 0) {
           throw e;
         }
-        nodes.refreshSoon();
         pause(failures, e);
       }
     }

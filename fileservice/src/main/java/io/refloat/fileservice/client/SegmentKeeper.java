@@ -30,7 +30,6 @@ final class SegmentKeeper {
   private static final int MAX_SPARES_A_ROUND = 6;
 
   private final Environment environment;
-  private final NodeDirectory nodes;
   private final Names names;
   private final CopyMaker maker;
   private final LogRef owner;
@@ -55,7 +54,6 @@ final class SegmentKeeper {
       Signal spareAdded,
       Consumer<StorageException> onFenced) {
     this.environment = nodes.environment();
-    this.nodes = nodes;
     this.names = names;
     this.maker = new CopyMaker(nodes);
     this.owner = owner;
@@ -120,7 +118,6 @@ final class SegmentKeeper {
       if (e.reason() == Reason.FENCED) {
         onFenced.accept(e);
       }
-      nodes.refreshSoon();
       log.debug("Cannot look after the segments of {}: {}", owner, e.getMessage());
       return false;
     }

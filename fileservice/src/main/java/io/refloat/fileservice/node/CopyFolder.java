@@ -124,8 +124,10 @@ final class CopyFolder implements AutoCloseable {
   }
 
   /** Unlimited if the folder has gone, since making a copy brings it back. */
-  long freeBytes() {
-    return Files.exists(copies) ? copies.toFile().getUsableSpace() : Long.MAX_VALUE;
+  Disk.Space space() {
+    return Files.exists(copies)
+        ? new Disk.Space(copies.toFile().getUsableSpace(), copies.toFile().getTotalSpace())
+        : new Disk.Space(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   @Override

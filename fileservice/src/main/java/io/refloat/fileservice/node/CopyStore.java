@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class CopyStore {
   private static final Logger log = LoggerFactory.getLogger(CopyStore.class);
 
-  /** Writers are turned away while there is still room to finish the segments that are open. */
-  private static final long RESERVE_BYTES = 64 << 20;
-
   private static final Duration SHUN_AFTER_FAILURE = Duration.ofSeconds(2);
 
   private final Environment environment;
@@ -186,8 +183,8 @@ final class CopyStore {
     shunnedUntilNanos = environment.nanos() + SHUN_AFTER_FAILURE.toNanos();
   }
 
-  boolean isWritable() {
-    return environment.nanos() - shunnedUntilNanos >= 0 && folder.freeBytes() > RESERVE_BYTES;
+  boolean hasFailedLately() {
+    return environment.nanos() - shunnedUntilNanos < 0;
   }
 
   /** The prefix of a copy that verifies, and whether frames are certainly lost beyond it. */

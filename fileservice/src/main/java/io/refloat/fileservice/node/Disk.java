@@ -20,4 +20,7 @@ public interface Disk {
   default void sync(FileChannel file) throws IOException {
     file.force(false);
   }
+
+  /** The size of a disk, and how much of that can still be written. */
+  record Space(long freeBytes, long totalBytes) {}
 }

@@ -31,6 +31,7 @@ final class Heartbeats {
   private final CopyFolder folder;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
   private boolean bound;
+  private Room room = Room.AMPLE;
 
   Heartbeats(Environment environment, CatalogClient catalog, CopyStore store, CopyFolder folder) {
     this.environment = environment;
@@ -60,8 +61,12 @@ final class Heartbeats {
 
   private void beat(NodeInfo self) {
     Map<SegmentId, Long> reports = Map.copyOf(unreported);
-    var heartbeat =
-        NodeHeartbeat.newBuilder().setNode(self.toBuilder().setWritable(store.isWritable()));
+    room = room.after(folder.space());
+    var heartbeat = NodeHeartbeat.newBuilder().setNode(self);
+    heartbeat
+        .getNodeBuilder()
+        .setWritable(room != Room.NONE && !store.hasFailedLately())
+        .setTight(room != Room.AMPLE);
     reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
     try {
       heartbeat.setCatalog(catalog.id(PATIENCE));

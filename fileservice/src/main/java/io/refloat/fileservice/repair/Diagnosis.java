@@ -2,6 +2,7 @@ package io.refloat.fileservice.repair;
 
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.segment.Draw;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -108,7 +109,7 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
             .toList();
     return candidates.isEmpty()
         ? Optional.empty()
-        : Optional.of(candidates.get(random.nextInt(candidates.size())));
+        : Optional.of(Draw.leaningToRoom(candidates, NodeRecord::tight, random));
   }
 
   /** Suspects come last, but do come: each may have the part that another lacks. */

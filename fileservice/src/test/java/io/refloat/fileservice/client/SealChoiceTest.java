@@ -55,7 +55,7 @@ class SealChoiceTest {
   }
 
   private Testimony says(Standing standing, int frames) {
-    var node = new Node("node-" + nodes++, "rack", new Address("host", 1), 1, true, true);
+    var node = new Node("node-" + nodes++, "rack", new Address("host", 1), 1, true, true, false);
     return new Testimony(node, standing, new FrameRange(frames * 100L, 0, frames));
   }
 }

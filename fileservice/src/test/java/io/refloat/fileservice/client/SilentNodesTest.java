@@ -11,13 +11,18 @@ import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a client knows of the file nodes before it needs them. */
 class SilentNodesTest extends FaultScenario {
+  private volatile NodeView view = NodeView.NONE;
+
   @Test
   void aNodeIsOverdueBeforeItIsDeadAndNoLongerOnceItIsBack() {
     LocalFileService service = start(1, 1);
@@ -28,18 +33,50 @@ class SilentNodesTest extends FaultScenario {
   }
 
   @Test
-  void everyLiveNodeIsGreetedOnceAFewAtATimeAndAgainAfterARestart() {
-    var greeted = new ArrayList<Node>();
-    var greeter = new Greeter(Environment.system(), (node, _) -> greeted.add(node));
-    List<Node> nodes = IntStream.range(0, 10).mapToObj(n -> node(n, 1, true)).toList();
-    greeter.greetSome(nodes);
-    assertThat(greeted).hasSizeLessThan(nodes.size());
-    nodes.forEach(_ -> greeter.greetSome(nodes));
-    assertThat(greeted).isEqualTo(nodes);
+  void aViewThatTakesInOnlyChangesStaysTheCatalogsOwn() {
+    LocalFileService service = start(3, 2);
+    for (LocalNode restarted : service.nodes()) {
+      restarted.start();
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () -> {
+                NodesRequest request = view.request(Duration.ofSeconds(1));
+                view = view.with(service.catalog().call(CatalogGrpc.getNodesMethod(), request));
+                assertThat(view).isEqualTo(NodeView.NONE.with(nodes(service)));
+                assertThat(view.byName().values())
+                    .hasSameSizeAs(service.nodes())
+                    .anyMatch(node -> node.address().equals(restarted.address()));
+              });
+    }
+  }
 
-    greeted.clear();
-    greeter.greetSome(List.of(node(0, 1, true), node(1, 2, true), node(11, 1, false)));
-    assertThat(greeted).containsExactly(node(1, 2, true));
+  @ParameterizedTest
+  @CsvSource({"30, 0, false", "30, 1, true", "600, 4, false", "600, 40, true"})
+  void unrestIsJudgedByTheShareOfNodesThatAreOverdue(int nodes, int overdue, boolean unrest) {
+    var reply = NodesReply.newBuilder().setVersion(1);
+    IntStream.range(0, nodes)
+        .forEach(n -> reply.addNodesBuilder().setName("n" + n).setAddress("host:1"));
+    IntStream.range(0, overdue).forEach(n -> reply.addOverdue("n" + n));
+
+    assertThat(NodeView.NONE.with(reply.build()).showsUnrest()).isEqualTo(unrest);
+  }
+
+  @Test
+  void everyLiveNodeIsGreetedOnceInAnOrderOfOurOwnAndAgainAfterARestart() {
+    var greeted = new CopyOnWriteArrayList<Node>();
+    try (var greeter = new Greeter(Environment.system(), (node, _) -> greeted.add(node))) {
+      List<Node> nodes = IntStream.range(0, 20).mapToObj(n -> node(n, 1, true)).toList();
+      greeter.greet(nodes);
+      greeter.greet(nodes);
+      await().atMost(PATIENCE).until(() -> greeted.containsAll(nodes));
+      assertThat(greeted).containsExactlyInAnyOrderElementsOf(nodes).isNotEqualTo(nodes);
+
+      greeted.clear();
+      greeter.greet(List.of(node(0, 1, true), node(1, 2, true), node(21, 1, false)));
+      await().atMost(PATIENCE).until(() -> !greeted.isEmpty());
+      assertThat(greeted).containsExactly(node(1, 2, true));
+    }
   }
 
   private static boolean isSeenOverdueWhenKilled(LocalFileService service, LocalNode node) {
@@ -64,6 +101,6 @@ class SilentNodesTest extends FaultScenario {
   }
 
   private static Node node(int number, long boot, boolean alive) {
-    return new Node("node-" + number, "rack", LocalNode.ANY_PORT, boot, alive, true);
+    return new Node("node-" + number, "rack", LocalNode.ANY_PORT, boot, alive, true, false);
   }
 }

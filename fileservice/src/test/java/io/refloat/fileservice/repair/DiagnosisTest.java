@@ -53,6 +53,7 @@ class DiagnosisTest {
               new Address("host", 1),
               1,
               !word.contains("!"),
+              false,
               alive);
       nodes.put(node.name(), node);
     }

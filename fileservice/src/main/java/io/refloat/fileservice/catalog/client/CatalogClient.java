@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Sends calls to whichever member leads the catalog. Safe to share between threads, and holds
  * nothing to release.
  *
- * <p>A silent leader costs no timeout: while a call is slow, the client keeps asking who leads, and
- * sends the call again as soon as someone else does.
+ * <p>A silent leader costs no timeout: while a call is slow, the client has the other members tell
+ * it if they come to lead, and sends the call again as soon as one does.
  */
 public final class CatalogClient {
   /** In place of an id: the first catalog that answers. */
@@ -56,12 +56,21 @@ public final class CatalogClient {
    * @throws IllegalArgumentException if the leader refused the request as malformed
    */
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration patience) {
-    var call = new Call<>(method, request, environment.nanos() + patience.toNanos());
+    return callHeld(method, request, Duration.ZERO, patience);
+  }
+
+  /** Like {@link #call}, for a request that lets the leader take {@code hold} over its answer. */
+  public <Q, R> R callHeld(
+      MethodDescriptor<Q, R> method, Q request, Duration hold, Duration patience) {
+    var call = new Call<>(method, request, hold, hold.plus(patience));
+    finder.tell(call.news);
     try {
       return call.run();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StorageException(Reason.UNAVAILABLE, "interrupted while calling the catalog", e);
+    } finally {
+      finder.stopTelling(call.news);
     }
   }
 
@@ -88,18 +97,25 @@ public final class CatalogClient {
             .setNewMember(newMember.toString())
             .build(),
         patience);
+    finder.learnOf(newMember);
   }
 
   private final class Call<Q, R> {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
+    private final Duration hold;
     private final long deadlineNanos;
+
+    /** Raised by a reply, and by another leader. */
+    private final Signal news = new Signal(environment);
+
     private @Nullable Throwable lastFailure;
 
-    Call(MethodDescriptor<Q, R> method, Q request, long deadlineNanos) {
+    Call(MethodDescriptor<Q, R> method, Q request, Duration hold, Duration patience) {
       this.method = method;
       this.request = request;
-      this.deadlineNanos = deadlineNanos;
+      this.hold = hold;
+      this.deadlineNanos = environment.nanos() + patience.toNanos();
     }
 
     R run() throws InterruptedException {
@@ -109,7 +125,10 @@ public final class CatalogClient {
         if (reply != null) {
           return reply;
         }
-        finder.awaitLeader(SLOW);
+        if (finder.leader() == null) {
+          finder.search();
+          news.await(SLOW);
+        }
       } while (hasTime());
       String why =
           finder
@@ -124,15 +143,17 @@ public final class CatalogClient {
     }
 
     private @Nullable R tryAt(Contact leader) throws InterruptedException {
+      long start = environment.nanos();
       CompletableFuture<R> reply =
-          network.call(leader.member(), leader.nameFor(method), request, ONE_TRY);
-      var over = new Signal(environment);
-      reply.whenComplete((value, failure) -> over.raise());
+          network.call(leader.member(), leader.nameFor(method), request, hold.plus(ONE_TRY));
+      reply.whenComplete((value, failure) -> news.raise());
       try {
-        over.await(SLOW);
         while (!reply.isDone() && hasTime() && !finder.knowsOtherThan(leader)) {
-          finder.search();
-          over.await(SLOW);
+          Duration untilSlow = hold.plus(SLOW).minus(environment.since(start));
+          if (!untilSlow.isPositive()) {
+            finder.search();
+          }
+          news.await(untilSlow.isPositive() ? untilSlow : SLOW);
         }
       } finally {
         reply.cancel(false);

@@ -8,11 +8,14 @@ import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.LocateReply;
 import io.refloat.protocol.files.LocateRequest;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderFinder {
   private static final Logger log = LoggerFactory.getLogger(LeaderFinder.class);
-  private static final Duration BETWEEN_SEARCHES = Duration.ofMillis(25);
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Inquiry.HOLD.plusSeconds(1);
 
   /** So that a client has heard of a new member before it needs it. */
   private static final Duration REFRESH_EVERY = Duration.ofSeconds(5);
@@ -36,9 +38,8 @@ final class LeaderFinder {
   private final Network network;
   private final Environment environment;
   private final List<Address> seeds;
-  private final Set<Address> beingAsked = new HashSet<>();
-  private final Set<Address> unreachable = new HashSet<>();
-  private final Set<Signal> waiting = new LinkedHashSet<>();
+  private final Map<Address, Inquiry> inquiries = new HashMap<>();
+  private final Set<Signal> watchers = new LinkedHashSet<>();
   private List<Address> learned = List.of();
   private int catalog;
   private @Nullable String wrongCatalog;
@@ -54,11 +55,13 @@ final class LeaderFinder {
     this.network = network;
     this.environment = environment;
     this.seeds = List.copyOf(seeds);
-    this.lastSearchNanos = environment.nanos() - BETWEEN_SEARCHES.toNanos();
+    this.lastSearchNanos = environment.nanos();
   }
 
   @Nullable Contact leader() {
-    askAllUnlessAskedWithin(REFRESH_EVERY);
+    if (isRefreshDue()) {
+      search();
+    }
     synchronized (this) {
       return leader;
     }
@@ -84,28 +87,31 @@ final class LeaderFinder {
     }
   }
 
-  /** Asks who leads, unless that was just done. */
-  void search() {
-    askAllUnlessAskedWithin(BETWEEN_SEARCHES);
+  /** Raises {@code news} whenever another leader is believed in, until {@link #stopTelling}. */
+  synchronized void tell(Signal news) {
+    watchers.add(news);
   }
 
-  /** Searches, and waits until some leader is believed in or {@code timeout} has passed. */
-  void awaitLeader(Duration timeout) throws InterruptedException {
-    var news = new Signal(environment);
-    synchronized (this) {
-      if (leader != null) {
-        return;
-      }
-      waiting.add(news);
-    }
-    try {
-      search();
-      news.await(timeout);
-    } finally {
-      synchronized (this) {
-        waiting.remove(news);
-      }
-    }
+  synchronized void stopTelling(Signal news) {
+    watchers.remove(news);
+  }
+
+  /** Asks who leads, of every member that may be asked again. Never blocks. */
+  void search() {
+    beginInquiries()
+        .forEach(
+            (member, hold) ->
+                network
+                    .call(
+                        member,
+                        CatalogAdminGrpc.getLocateMethod(),
+                        LocateRequest.newBuilder().setWaitMillis((int) hold.toMillis()).build(),
+                        PATIENCE)
+                    .whenComplete((reply, failure) -> heard(member, reply)));
+  }
+
+  synchronized void learnOf(Address member) {
+    learned = Stream.concat(learned.stream(), Stream.of(member)).distinct().toList();
   }
 
   synchronized Set<Address> members() {
@@ -114,34 +120,32 @@ final class LeaderFinder {
     return all;
   }
 
-  private void askAllUnlessAskedWithin(Duration interval) {
-    List<Address> toAsk;
-    synchronized (this) {
-      if (environment.since(lastSearchNanos).compareTo(interval) < 0) {
-        return;
+  private synchronized boolean isRefreshDue() {
+    return environment.since(lastSearchNanos).compareTo(REFRESH_EVERY) >= 0;
+  }
+
+  /** The members to ask now, and how long each may hold the call. */
+  private synchronized Map<Address, Duration> beginInquiries() {
+    lastSearchNanos = environment.nanos();
+    var holds = new LinkedHashMap<Address, Duration>();
+    for (Address member : members()) {
+      Inquiry inquiry = inquiryAt(member);
+      if (inquiry.isDue(leader != null && leader.member().equals(member))) {
+        holds.put(member, inquiry.begin());
       }
-      lastSearchNanos = environment.nanos();
-      toAsk = members().stream().filter(member -> !beingAsked.contains(member)).toList();
-      beingAsked.addAll(toAsk);
     }
-    for (Address member : toAsk) {
-      network
-          .call(
-              member,
-              CatalogAdminGrpc.getLocateMethod(),
-              LocateRequest.getDefaultInstance(),
-              PATIENCE)
-          .whenComplete((reply, failure) -> heard(member, reply));
-    }
+    return holds;
+  }
+
+  private synchronized Inquiry inquiryAt(Address member) {
+    return inquiries.computeIfAbsent(member, _ -> new Inquiry(environment));
   }
 
   private synchronized void heard(Address member, @Nullable LocateReply reply) {
-    beingAsked.remove(member);
+    inquiryAt(member).end(reply != null);
     if (reply == null) {
-      unreachable.add(member);
       return;
     }
-    unreachable.remove(member);
     boolean serves = reply.getLeading() || isNeededAsRelay(reply);
     if (serves && !acceptsCatalog(member, reply.getCatalog())) {
       doubt(member);
@@ -156,16 +160,22 @@ final class LeaderFinder {
     }
     if (serves) {
       term = reply.getTerm();
-      leader = new Contact(member, !reply.getLeading());
-      waiting.forEach(Signal::raise);
+      believeIn(new Contact(member, !reply.getLeading()));
+    }
+  }
+
+  private synchronized void believeIn(Contact contact) {
+    if (!contact.equals(leader)) {
+      leader = contact;
+      watchers.forEach(Signal::raise);
     }
   }
 
   private synchronized boolean isNeededAsRelay(LocateReply follower) {
-    return (leader == null || unreachable.contains(leader.member()))
+    return (leader == null || inquiryAt(leader.member()).isUnanswered())
         && follower.getCatalog() != CatalogClient.ANY_CATALOG
         && !follower.getLeader().isEmpty()
-        && unreachable.contains(Address.parse(follower.getLeader()));
+        && inquiryAt(Address.parse(follower.getLeader())).isUnanswered();
   }
 
   private synchronized boolean acceptsCatalog(Address member, int theirs) {

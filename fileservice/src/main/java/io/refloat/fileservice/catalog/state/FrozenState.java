@@ -111,7 +111,7 @@ public final class FrozenState implements AutoCloseable {
     }
     return new CatalogState(
         new IdRegister(totals.getFirstEra(), totals.getEra(), totals.getNames()),
-        new NodeTable(totals.getNodesVersion(), Collections.unmodifiableSortedMap(nodes)),
+        new NodeTable(totals.getNodesVersion(), Collections.unmodifiableNavigableMap(nodes)),
         generations);
   }
 

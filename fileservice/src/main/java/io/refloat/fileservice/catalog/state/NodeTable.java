@@ -2,13 +2,26 @@ package io.refloat.fileservice.catalog.state;
 
 import java.util.Collection;
 import java.util.Collections;
-import java.util.SortedMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Every file node that ever registered, by name. Immutable; {@code version} counts the changes. */
-public record NodeTable(long version, SortedMap<String, NodeRecord> byName) {
-  static final NodeTable EMPTY = new NodeTable(1, Collections.emptySortedMap());
+/**
+ * Every file node that ever registered, by name. Immutable; {@code version} counts the changes.
+ *
+ * @param lastChanged the node of each of the latest changes, newest first. No snapshot holds it
+ */
+public record NodeTable(
+    long version, NavigableMap<String, NodeRecord> byName, List<String> lastChanged) {
+  static final NodeTable EMPTY = new NodeTable(1, Collections.emptyNavigableMap());
+
+  /** A table that does not know how it came to be. */
+  public NodeTable(long version, NavigableMap<String, NodeRecord> byName) {
+    this(version, byName, List.of());
+  }
 
   public Collection<NodeRecord> all() {
     return byName.values();
@@ -18,10 +31,22 @@ public record NodeTable(long version, SortedMap<String, NodeRecord> byName) {
     return byName.get(name);
   }
 
+  /** The nodes that have changed since an earlier version, if that is still known. */
+  public Optional<List<NodeRecord>> changedSince(long earlier) {
+    long changes = version - earlier;
+    return changes < 0 || changes > lastChanged.size()
+        ? Optional.empty()
+        : Optional.of(lastChanged.stream().limit(changes).distinct().map(byName::get).toList());
+  }
+
   NodeTable with(NodeRecord node) {
     var changed = new TreeMap<>(byName);
-    return node.equals(changed.put(node.name(), node))
-        ? this
-        : new NodeTable(version + 1, Collections.unmodifiableSortedMap(changed));
+    if (node.equals(changed.put(node.name(), node))) {
+      return this;
+    }
+    // Whoever has missed more changes than there are nodes may as well have them all.
+    List<String> latest =
+        Stream.concat(Stream.of(node.name()), lastChanged.stream()).limit(changed.size()).toList();
+    return new NodeTable(version + 1, Collections.unmodifiableNavigableMap(changed), latest);
   }
 }

@@ -41,6 +41,7 @@ public final class Wire {
         Address.parse(node.getAddress()),
         node.getBoot(),
         node.getWritable(),
+        node.getTight(),
         node.getAlive());
   }
 
@@ -51,6 +52,7 @@ public final class Wire {
         .setAddress(node.address().toString())
         .setBoot(node.boot())
         .setWritable(node.writable())
+        .setTight(node.tight())
         .setAlive(node.alive())
         .build();
   }

@@ -81,7 +81,8 @@ class FrozenStateTest {
         .isEqualTo(expected.namespace().list("", "", Integer.MAX_VALUE));
     assertThat(actual.namespace().logsWithOpenSegments())
         .isEqualTo(expected.namespace().logsWithOpenSegments());
-    assertThat(actual.nodes()).isEqualTo(expected.nodes());
+    assertThat(actual.nodes().version()).isEqualTo(expected.nodes().version());
+    assertThat(actual.nodes().byName()).isEqualTo(expected.nodes().byName());
     assertThat(actual.generations()).isEqualTo(expected.generations());
     assertThat(blocksOf(actual)).isEqualTo(blocksOf(expected));
   }

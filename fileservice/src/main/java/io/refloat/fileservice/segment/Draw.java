@@ -1,0 +1,20 @@
+package io.refloat.fileservice.segment;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** How writers and repair choose among nodes that are equally good for a new copy. */
+public final class Draw {
+  private Draw() {}
+
+  /**
+   * Draws once more if the first has little room. So a few that are filling up get next to nothing.
+   * Leaving them out instead would, once most are, send the whole cluster's writes to the last few;
+   * this way none gets over twice its share.
+   */
+  public static <N> N leaningToRoom(List<N> nodes, Predicate<N> isTight, RandomGenerator random) {
+    N first = nodes.get(random.nextInt(nodes.size()));
+    return isTight.test(first) ? nodes.get(random.nextInt(nodes.size())) : first;
+  }
+}
