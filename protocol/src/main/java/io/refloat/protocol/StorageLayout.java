@@ -14,9 +14,6 @@ public final class StorageLayout {
   /** Every folder above. */
   public static final List<String> FOLDERS = List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES);
 
-  /** A counter that is never raised, and is read only to see whether storage answers. */
-  public static final String PROBED_COUNTER = "probe";
-
   private StorageLayout() {}
 
   /** The write-ahead log of one incarnation of a server. */

@@ -7,6 +7,7 @@ import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.storage.StorageProbe;
 import java.time.Duration;
 
 /**

@@ -23,6 +23,7 @@ import io.refloat.server.upkeep.Upkeep;
 import io.refloat.shard.ShardContext;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageProbe;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -74,7 +75,7 @@ final class Incarnation {
         new DataService.Desk(
             new Writes(shards, host, upkeep, lease, settings.largestValueBytes()),
             new Reads(shards, lease));
-    probe = new StorageProbe(process.storage(), lifetime);
+    probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats = new Heartbeats(number, process.coordinator(), host, shards, probe);
   }
 
@@ -83,10 +84,9 @@ final class Incarnation {
    * must take an entry first, or a server that was evicted for its log would get its shards back.
    */
   void live() throws InterruptedException {
-    try {
+    try (probe) {
       log.commitFresh()
           .thenRun(() -> lifetime.startDedicated("heartbeat", heartbeats::beatUntilOver));
-      lifetime.start("storage-probe", probe::probeUntilOver);
       lifetime.awaitEnd();
     } finally {
       lifetime.end("the server is stopping");

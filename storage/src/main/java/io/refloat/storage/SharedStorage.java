@@ -71,6 +71,14 @@ public interface SharedStorage extends AutoCloseable {
    */
   boolean advanceGeneration(String counter, long expected);
 
+  /**
+   * Fails unless calls by name are being answered. A client that has had an answer within the last
+   * second or two need not ask again.
+   */
+  default void probe() {
+    generation("probe");
+  }
+
   /** Lets go of this client's resources. What it has stored stays. */
   @Override
   void close();

@@ -9,7 +9,6 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.procedure.Transaction;
-import io.refloat.protocol.StorageLayout;
 import java.time.Duration;
 
 /** Feeds the {@link FailureDetector} during one term, and carries out its verdicts. */
@@ -60,7 +59,10 @@ public final class Vigil {
     askingCatalog = true;
     term.inBackground(
         "probe the catalog",
-        () -> term.storage().generation(StorageLayout.PROBED_COUNTER),
+        () -> {
+          term.storage().probe();
+          return true;
+        },
         (transaction, answer) -> {
           if (answer instanceof Answer.Replied) {
             detector.catalogAnswered();

@@ -155,6 +155,11 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public void probe() {
+    nodes.requireFresh();
+  }
+
+  @Override
   public void close() {
     writers.forEach(LogWriter::close);
     nodes.close();

@@ -31,9 +31,8 @@ import org.slf4j.LoggerFactory;
 final class NodeDirectory implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeDirectory.class);
 
-  /** The catalog holds a call for news this long, or up to half as long again. */
-  private static final Duration HOLD = Duration.ofSeconds(1);
-
+  private static final Duration SHORTEST_HOLD = Duration.ofSeconds(1);
+  private static final Duration LONGEST_HOLD = Duration.ofMillis(1_500);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
   private static final Duration REFRESH_PATIENCE = Duration.ofSeconds(1);
 
@@ -51,6 +50,7 @@ final class NodeDirectory implements AutoCloseable {
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
   private final Thread refresher;
   private volatile NodeView view = NodeView.NONE;
+  private volatile long loadedNanos;
   private volatile long calmFromNanos;
 
   NodeDirectory(
@@ -147,6 +147,13 @@ final class NodeDirectory implements AutoCloseable {
     return reads.computeIfAbsent(node.address(), at -> new ReadQueue(network, at)).read(request);
   }
 
+  /** Asks the catalog only if the call that it holds for us is late. */
+  void requireFresh() {
+    if (view.version() == 0 || environment.since(loadedNanos).compareTo(LONGEST_HOLD) > 0) {
+      load(Duration.ZERO, patience);
+    }
+  }
+
   @Override
   public void close() {
     refresher.interrupt();
@@ -181,6 +188,7 @@ final class NodeDirectory implements AutoCloseable {
     if (view.version() == known.version() || view.version() <= loaded.version()) {
       view = loaded;
     }
+    loadedNanos = environment.nanos();
     if (loaded.showsUnrest()) {
       calmFromNanos = environment.nanos() + UNREST.toNanos();
     }
@@ -190,7 +198,9 @@ final class NodeDirectory implements AutoCloseable {
     try (var greeter = new Greeter(environment, this::ping)) {
       while (!Thread.currentThread().isInterrupted()) {
         // Or the calls of all clients, once answered together, would stay in step.
-        Duration hold = HOLD.plusNanos(environment.random().nextLong(HOLD.toNanos() / 2));
+        Duration hold =
+            Duration.ofNanos(
+                environment.random().nextLong(SHORTEST_HOLD.toNanos(), LONGEST_HOLD.toNanos()));
         if (!refresh(view.version() == 0 ? Duration.ZERO : hold)) {
           environment.sleep(PAUSE_AFTER_FAILURE);
         }

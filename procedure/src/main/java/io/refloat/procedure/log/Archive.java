@@ -10,6 +10,7 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StorageProbe;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -32,6 +33,11 @@ public record Archive<S, C, E>(
   /** The highest generation that has been claimed. */
   public long latestGeneration() {
     return storage.generation(layout.counter());
+  }
+
+  /** Begins to watch whether its storage answers. */
+  public StorageProbe probe(Environment environment) {
+    return new StorageProbe(storage, environment);
   }
 
   /** Stores what a replica holds. It holds only acknowledged entries, so anyone may do this. */

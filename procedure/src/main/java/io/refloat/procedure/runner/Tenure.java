@@ -8,6 +8,7 @@ import io.refloat.procedure.core.Batch;
 import io.refloat.procedure.core.Core;
 import io.refloat.procedure.core.StateLostException;
 import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageProbe;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ final class Tenure<S, C, E> {
   private static final int WORK_PER_TURN = 512;
   private static final int FULL_BATCH_BYTES = 1 << 20;
   private static final int MAX_FALSE_STARTS = 5;
+
+  /** Longer than storage takes to get over the loss of a node of its own. */
+  private static final Duration STORAGE_PATIENCE = Duration.ofSeconds(5);
 
   private final Context<S, C, E> context;
   private final Environment environment;
@@ -47,8 +51,8 @@ final class Tenure<S, C, E> {
     this.signal = new Signal(environment);
     this.inbox = new Inbox<>(claim.generation(), signal::raise);
     this.leader = leaders.apply(inbox);
-    this.probe = new StorageProbe(context);
-    this.commits = new GroupCommit<>(context, claim, signal, probe::isCutOff);
+    this.probe = context.archive().probe(environment);
+    this.commits = new GroupCommit<>(context, claim, signal, this::isCutOff);
     this.clockOffset = claim.ledger().clock() - environment.nanos();
   }
 
@@ -70,6 +74,10 @@ final class Tenure<S, C, E> {
       inbox.close(ending);
       leader.end();
     }
+  }
+
+  private boolean isCutOff() {
+    return probe.unansweredFor().compareTo(STORAGE_PATIENCE) > 0;
   }
 
   /** Works until there is a reason to resign, and returns it. */

@@ -9,6 +9,7 @@ import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageProbe;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -22,13 +23,13 @@ import java.util.function.Supplier;
 final class HollowServer implements AutoCloseable {
   private static final Duration APPEND_EVERY = Duration.ofMillis(250);
   private static final Duration FILE_EVERY = Duration.ofSeconds(5);
-  private static final Duration PROBE_EVERY = Duration.ofSeconds(2);
 
   private final Environment environment = Environment.system();
   private final long incarnation;
   private final Violations violations;
   private final FileService storage;
   private final LogWriter log;
+  private final StorageProbe probe;
   private volatile long acknowledged;
   private volatile boolean stopped;
 
@@ -39,9 +40,9 @@ final class HollowServer implements AutoCloseable {
     this.violations = violations;
     this.storage = FileService.connect(catalog);
     this.log = storage.createLog(logPath());
+    this.probe = new StorageProbe(storage, environment);
     repeat(APPEND_EVERY, _ -> append(appends));
     repeat(FILE_EVERY, this::replaceFile);
-    repeat(PROBE_EVERY, _ -> storage.generation(StorageLayout.PROBED_COUNTER));
   }
 
   StoragePath logPath() {
@@ -55,6 +56,7 @@ final class HollowServer implements AutoCloseable {
   /** Asks nothing more, and leaves its log open. */
   void stop() {
     stopped = true;
+    probe.close();
   }
 
   @Override
