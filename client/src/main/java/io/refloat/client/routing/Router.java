@@ -198,7 +198,8 @@ public final class Router implements AutoCloseable {
     long heardNanos = environment.nanos();
     long bytes = call.bytes();
     boolean behind = reply != null && reply.serverIsBehind();
-    turns.take(
+    turns.takeTogether(
+        bytes,
         () -> {
           links.callEnded(call, bytes, behind);
           if (call.lane().kind == Kind.WRITE) {

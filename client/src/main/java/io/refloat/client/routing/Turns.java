@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -14,7 +15,8 @@ import java.util.concurrent.locks.ReentrantLock;
  *
  * <p>New requests do not wait for the lock, but are left for whoever has it. On a busy machine a
  * thread that has waited must wait again for a core, and all behind it with it; a lock taken for
- * each request then lets through a few thousand a second, however briefly it is held.
+ * each request then lets through a few thousand a second, however briefly it is held. For the same
+ * reason only one of the network's threads at a time waits with answers.
  */
 final class Turns {
   /** Beyond this, callers wait for the lock after all. */
@@ -27,6 +29,8 @@ final class Turns {
   private final Runnable endOfEach;
   private final Queue<Left> left = new ConcurrentLinkedQueue<>();
   private final AtomicLong leftBytes = new AtomicLong();
+  private final Queue<Runnable> together = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean oneIsWaiting = new AtomicBoolean();
   private List<Runnable> effects = new ArrayList<>();
 
   private record Left(Runnable event, long bytes) {}
@@ -53,6 +57,29 @@ final class Turns {
       take(() -> {});
     } else {
       runWhatIsLeft();
+    }
+  }
+
+  /**
+   * Runs an event in a turn of this thread, or of another that is already waiting here. Unlike one
+   * that is left, it never falls to an application's thread, on which callbacks could nest without
+   * end.
+   */
+  void takeTogether(long bytes, Runnable event) {
+    if (bytes > LARGEST_LEFT_EVENT_BYTES) {
+      take(event);
+      return;
+    }
+    together.add(event);
+    if (oneIsWaiting.compareAndSet(false, true)) {
+      take(this::runTogether);
+    }
+  }
+
+  private void runTogether() {
+    oneIsWaiting.set(false);
+    for (Runnable each = together.poll(); each != null; each = together.poll()) {
+      each.run();
     }
   }
 

@@ -16,14 +16,7 @@ class TurnsTest {
   void anEventDoesNotWaitForATurnThatIsUnderWayAndIsRunWhenThatEnds() throws InterruptedException {
     var begun = new CompletableFuture<Void>();
     var mayEnd = new CompletableFuture<Void>();
-    Thread holder =
-        start(
-            () ->
-                turns.take(
-                    () -> {
-                      begun.complete(null);
-                      mayEnd.join();
-                    }));
+    Thread holder = start(() -> turns.take(() -> holdUntil(begun, mayEnd)));
     begun.join();
 
     turns.takeOrLeave(1, () -> ran.add(1));
@@ -45,6 +38,43 @@ class TurnsTest {
     }
 
     assertThat(ran).hasSize(160_000);
+  }
+
+  @Test
+  void onlyTheFirstOfSeveralAnswersWaitsForATurnAndRunsTheOthersInIt() throws InterruptedException {
+    var begun = new CompletableFuture<Void>();
+    var mayEnd = new CompletableFuture<Void>();
+    start(() -> turns.take(() -> holdUntil(begun, mayEnd)));
+    begun.join();
+    var runners = new ArrayList<Thread>();
+    Runnable answer = () -> runners.add(Thread.currentThread());
+
+    Thread first = start(() -> turns.takeTogether(1, answer));
+    while (first.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    turns.takeTogether(1, answer);
+    mayEnd.complete(null);
+    first.join();
+
+    assertThat(runners).containsExactly(first, first);
+  }
+
+  @Test
+  void noAnswerOfManyThreadsIsLostOrRunBesideAnother() throws InterruptedException {
+    Runnable work =
+        () -> IntStream.range(0, 20_000).forEach(i -> turns.takeTogether(1, () -> ran.add(i)));
+
+    for (Thread thread : IntStream.range(0, 8).mapToObj(_ -> start(work)).toList()) {
+      thread.join();
+    }
+
+    assertThat(ran).hasSize(160_000);
+  }
+
+  private static void holdUntil(CompletableFuture<Void> begun, CompletableFuture<Void> mayEnd) {
+    begun.complete(null);
+    mayEnd.join();
   }
 
   private static Thread start(Runnable work) {
