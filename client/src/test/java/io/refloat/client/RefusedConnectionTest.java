@@ -14,15 +14,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusedConnectionTest {
   private boolean refusing = true;
   private int deepestStack;
 
   /** A stack that overflows inside gRPC leaves that channel useless for good. */
-  @Test
-  void aBacklogOfCallsThatFailAtOnceDoesNotDeepenTheStack() {
+  @ParameterizedTest
+  @ValueSource(ints = {500, 5_000})
+  void aBacklogOfCallsThatFailAtOnceDoesNotDeepenTheStack(int backlog) {
     Simulation.run(
         1,
         simulation -> {
@@ -31,7 +33,7 @@ class RefusedConnectionTest {
           Table table = cluster.connect(ClientOptions.DEFAULT, Refuser::new).table("t");
           List<CompletableFuture<List<Row>>> scans =
               Stream.generate(() -> table.scan(Scan.prefix("a")).nextPageAsync())
-                  .limit(500)
+                  .limit(backlog)
                   .toList();
           simulation.await("some have failed", ofSeconds(10), () -> deepestStack > 0);
 
