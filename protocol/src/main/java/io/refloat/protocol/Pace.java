@@ -17,6 +17,9 @@ public record Pace(long outstanding) {
   /** Well under the usual read lease, which each append renews. */
   public static final Duration LONGEST_GAP = Duration.ofMillis(30);
 
+  /** A server may be set to gather for up to this, and its clients then make fewer calls. */
+  public static final Duration LONGEST_BEAT = Duration.ofMillis(60);
+
   private static final long GAP_NANOS_PER_REQUEST = 25_000;
   private static final int UNPACED_REQUESTS = 40;
 
@@ -28,12 +31,12 @@ public record Pace(long outstanding) {
     return items >= WORTHWHILE_ITEMS || bytes >= WORTHWHILE_BYTES;
   }
 
-  public long gapNanos() {
+  public long gapNanos(Duration longest) {
     long paced = Math.max(outstanding - UNPACED_REQUESTS, 0);
-    return Math.min(paced * GAP_NANOS_PER_REQUEST, LONGEST_GAP.toNanos());
+    return Math.min(paced * GAP_NANOS_PER_REQUEST, longest.toNanos());
   }
 
   public boolean hasPassedSince(long thenNanos, long nowNanos) {
-    return nowNanos - thenNanos >= gapNanos();
+    return nowNanos - thenNanos >= gapNanos(LONGEST_GAP);
   }
 }

@@ -38,8 +38,8 @@ public record ServerSettings(
     require(
         lease.equals(Duration.ofMillis(lease.toMillis())), "the read lease is whole milliseconds");
     require(
-        !gather.isNegative() && gather.compareTo(Pace.LONGEST_GAP) <= 0,
-        "writes gather for between 0 and " + Pace.LONGEST_GAP.toMillis() + " ms");
+        !gather.isNegative() && gather.compareTo(Pace.LONGEST_BEAT) <= 0,
+        "writes gather for between 0 and " + Pace.LONGEST_BEAT.toMillis() + " ms");
     require(
         flush.memoryLimit() <= heapBytes * 3 / 4,
         "memory tables may grow to %d MiB, which is over three quarters of the heap of %d MiB"

@@ -52,6 +52,18 @@ class BeatTest {
   }
 
   @Test
+  void aLongerBeatMakesFewerAppends() {
+    Testbed.run(
+        SEEDS,
+        bed -> {
+          TestServer server = bed.server("a", it -> it.withGather(Duration.ofMillis(60)));
+
+          assertThat(new Callers(server, bed.newShardOn(server), 20, 200).keepCalling(1).appends)
+              .isBetween(9L, 13L);
+        });
+  }
+
+  @Test
   void aLargeCallDoesNotWaitForTheBeat() {
     Testbed.runWithShard(
         1,

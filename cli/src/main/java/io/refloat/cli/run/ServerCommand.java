@@ -52,7 +52,8 @@ final class ServerCommand extends NodeCommand {
       paramLabel = "N",
       description =
           "The longest that small writes wait to share an append, when several clients have hundreds"
-              + " of requests outstanding. Less costs more processor time. Default: 30, the most.")
+              + " of requests outstanding. Each client calls about this often, so more saves"
+              + " processor time at both ends. From 0 to 60. Default: 30.")
   private long gatherMillis = Pace.LONGEST_GAP.toMillis();
 
   @Option(

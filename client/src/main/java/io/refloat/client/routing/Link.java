@@ -19,7 +19,7 @@ final class Link {
   private static final long AHEAD_OF_THE_BEAT_NANOS = Duration.ofMillis(8).toNanos();
 
   /** After so long without a departure, a link knows nothing that a new one would need. */
-  private static final long MEMORY_NANOS = 3 * Pace.LONGEST_GAP.toNanos();
+  private static final long MEMORY_NANOS = 2 * Pace.LONGEST_BEAT.toNanos();
 
   final Address server;
 
@@ -68,7 +68,7 @@ final class Link {
   void nextAppendIn(long nanos, long nowNanos) {
     followsBeat = nanos > 0;
     writesDueNanos =
-        nowNanos + Math.min(nanos, Pace.LONGEST_GAP.toNanos()) - AHEAD_OF_THE_BEAT_NANOS;
+        nowNanos + Math.min(nanos, Pace.LONGEST_BEAT.toNanos()) - AHEAD_OF_THE_BEAT_NANOS;
   }
 
   /** Whether nothing is queued or in flight. */

@@ -109,14 +109,14 @@ class LinkTest {
   }
 
   @Test
-  void anAnswerThatIsLateOrAbsurdHoldsWritesUpNoLongerThanTheLongestGap() {
+  void anAnswerThatIsLateOrAbsurdHoldsWritesUpOnlyBriefly() {
     link.nextAppendIn(1_000 * MILLISECOND, 0);
     add(Kind.WRITE, 1, 0);
-    assertThat(link.takeCalls(30 * MILLISECOND, UNHURRIED)).hasSize(1);
-    add(Kind.WRITE, 2, 31 * MILLISECOND);
-
-    assertThat(link.takeCalls(59 * MILLISECOND, UNHURRIED)).isEmpty();
     assertThat(link.takeCalls(60 * MILLISECOND, UNHURRIED)).hasSize(1);
+    add(Kind.WRITE, 2, 61 * MILLISECOND);
+
+    assertThat(link.takeCalls(89 * MILLISECOND, UNHURRIED)).isEmpty();
+    assertThat(link.takeCalls(90 * MILLISECOND, UNHURRIED)).hasSize(1);
   }
 
   @Test

@@ -12,13 +12,13 @@ import java.time.Duration;
  */
 public final class Beat {
   private final Environment environment;
-  private final long longestGapNanos;
+  private final Duration longestGap;
   private final Crowd crowd;
   private volatile long nextNanos;
 
   public Beat(Duration longestGap, Environment environment) {
     this.environment = environment;
-    this.longestGapNanos = longestGap.toNanos();
+    this.longestGap = longestGap;
     this.nextNanos = environment.nanos();
     this.crowd = new Crowd(nextNanos);
   }
@@ -45,6 +45,6 @@ public final class Beat {
   }
 
   private long gapNanos() {
-    return Math.min(crowd.pace().gapNanos(), longestGapNanos);
+    return crowd.pace().gapNanos(longestGap);
   }
 }

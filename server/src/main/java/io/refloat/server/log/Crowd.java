@@ -10,11 +10,11 @@ import java.util.Map;
  * one. The busiest is left out: it paces itself, so that a server with one client adds no wait.
  */
 final class Crowd {
-  /** Each client that keeps a pace calls several times in this. */
+  /** Each client that keeps a pace calls at least once in this. */
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
 
   /** More than it takes for the longest gap, with one request each. */
-  private static final int MOST_CLIENTS = 2_048;
+  private static final int MOST_CLIENTS = 4_096;
 
   private final Map<Long, Long> outstandingByClient = new HashMap<>();
   private long windowStartNanos;
