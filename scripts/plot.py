@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""Draws the results of 'refloat drill rack-loss --json' as SVG.
+"""Draws the results of 'refloat drill rack-loss --json' or 'drill fleet --json' as SVG.
 
 It needs Matplotlib: 'apt install python3-matplotlib', or 'pip install matplotlib'.
 
   scripts/plot.py online   online.svg   --series A a-1.json a-2.json --series C c-*.json
   scripts/plot.py blackout blackout.svg --series A a-*mb.json --series C c-*mb.json
+  scripts/plot.py fleet    fleet.svg    --series now fleet-*.json
 
 'online' is the lost shards that are back against time, a line for each run. 'blackout' is the
-blackout against the size of the log: a dot for each run, and a line through the medians.
+blackout against the size of the log: a dot for each run, and a line through the medians. 'fleet'
+is each of the coordinator's costs against the size of the cluster, beside how the work grows.
 """
 
 import argparse
@@ -48,7 +50,49 @@ def draw_blackout(axes, runs, colour):
     return line
 
 
-PLOTS = {"online": draw_online, "blackout": draw_blackout}
+def phase(run, name):
+    return next(each for each in run["phases"] if each["phase"] == name)
+
+
+def cpu_ms_per_operation(run):
+    cost = phase(run, "operations")
+    return 1000 * cost["cpu_s"] / (cost["seconds"] * run["operations_per_s"])
+
+
+# Each with whether its work grows with the cluster.
+FLEET_COSTS = [
+    ("all servers join, s", True, lambda run: phase(run, "join")["seconds"]),
+    ("create one table, s", True, lambda run: phase(run, "create")["seconds"]),
+    ("record the files, CPU-s", True, lambda run: phase(run, "files")["cpu_s"]),
+    ("followers get the map, s", True, lambda run: phase(run, "follow")["seconds"]),
+    ("at rest, cores", True, lambda run: phase(run, "rest")["cpu_s"] / phase(run, "rest")["seconds"]),
+    ("reassign a rack, s", True, lambda run: run["reassign_s"]),
+    ("one operation, CPU-ms", False, cpu_ms_per_operation),
+    ("longest delay in operations, ms", False, lambda run: run["snapshot_delay_ms"]),
+    ("snapshot, MiB", True, lambda run: run["snapshot_mb"]),
+    ("live heap, MiB", True, lambda run: run["live_heap_mb"]),
+    ("takeover, s", True, lambda run: phase(run, "takeover")["seconds"]),
+    ("all servers restart, s", True, lambda run: phase(run, "restart_all")["seconds"]),
+]
+
+
+def draw_fleet(panels, runs, colour):
+    for axes, (title, grows, cost_of) in zip(panels, FLEET_COSTS):
+        by_size = defaultdict(list)
+        for run in runs:
+            by_size[run["shards"] / 1000].append(cost_of(run))
+            axes.plot(run["shards"] / 1000, cost_of(run), ".", color=colour)
+        sizes = sorted(by_size)
+        medians = [statistics.median(by_size[size]) for size in sizes]
+        (line,) = axes.plot(sizes, medians, color=colour)
+        work = [medians[0] * (size / sizes[0] if grows else 1) for size in sizes]
+        axes.plot(sizes, work, ":", color=colour)
+        axes.set_title(title, fontsize="medium")
+    panels[0].figure.supxlabel("thousands of shards (dotted: in step with the work)")
+    return line
+
+
+PLOTS = {"online": draw_online, "blackout": draw_blackout, "fleet": draw_fleet}
 
 
 def read_run(path):
@@ -84,17 +128,21 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    figure = Figure(figsize=(7, 4), layout="constrained")
-    axes = figure.subplots()
+    is_fleet = arguments.plot == "fleet"
+    figure = Figure(figsize=(11, 7) if is_fleet else (7, 4), layout="constrained")
+    panels = list(figure.subplots(3, 4).flat) if is_fleet else [figure.subplots()]
     for index, (label, *paths) in enumerate(arguments.series):
         runs = [read_run(path) for path in paths]
         try:
-            PLOTS[arguments.plot](axes, runs, f"C{index}").set_label(label)
+            line = PLOTS[arguments.plot](panels if is_fleet else panels[0], runs, f"C{index}")
+            line.set_label(label)
         except KeyError as field:
             sys.exit(f"plot: a result of '{label}' has no field {field}")
-    axes.set(title=arguments.title, xlim=(0, None), ylim=(0, None))
-    axes.grid(alpha=0.3)
-    axes.legend()
+    for axes in panels:
+        axes.set(xlim=(0, None), ylim=(0, None))
+        axes.grid(alpha=0.3)
+    figure.suptitle(arguments.title)
+    panels[-1].legend()
     # The same results give the same file, so that a plot in git changes only when they do.
     with matplotlib.rc_context({"svg.hashsalt": "refloat", "svg.fonttype": "none"}):
         figure.savefig(arguments.output, metadata={"Date": None})

@@ -14,11 +14,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** How to start another JVM on the same classes as this one. */
-final class Jvm {
+public final class Jvm {
   private Jvm() {}
 
   /** The program and its options. Most are written to {@code optionsFile}, to keep ps readable. */
-  static List<String> command(Path optionsFile) throws IOException {
+  public static List<String> command(Path optionsFile) throws IOException {
     String shared = Resources.toString(Resources.getResource(Jvm.class, "jvm.options"), UTF_8);
     Files.writeString(optionsFile, shared + "-cp " + quoted(classPath()) + "\n");
     var command = new ArrayList<String>();

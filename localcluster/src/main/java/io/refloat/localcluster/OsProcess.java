@@ -33,6 +33,11 @@ public final class OsProcess {
     return field("io", "write_bytes").map(Long::parseLong).orElse(0L);
   }
 
+  /** The bytes that it has written to sockets and files; 0 where the system does not say. */
+  public long bytesWritten() {
+    return field("io", "wchar").map(Long::parseLong).orElse(0L);
+  }
+
   /**
    * Whether it has let go of its ports and files. Its first thread is a zombie while the others are
    * still ending, and stays one for ever in a container where nobody collects orphans.

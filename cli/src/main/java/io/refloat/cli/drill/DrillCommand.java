@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       WitnessCommand.class,
       StuckLockCommand.class,
       CoordinatorRestartCommand.class,
+      FleetCommand.class,
       SteadyCommand.class,
       CapacityCommand.class,
       PausesCommand.class,

@@ -63,6 +63,18 @@ class StoreDrillsTest {
   }
 
   @Test
+  void aSmallFleetLosesARackItsCoordinatorAndThenEveryServer() throws IOException {
+    JsonNode result =
+        pass(
+            "drill fleet --servers 30 --shards 3000 --followers 20 --operate 2s --snapshots 0"
+                + " --jvm-option=-Xms256m --jvm-option=-Xmx256m");
+
+    assertThat(result.get("servers_hold_data").asBoolean(true)).isFalse();
+    assertThat(result.get("orphaned_shards").asInt()).isEqualTo(200);
+    assertThat(result.get("reassign_s").asDouble()).isPositive();
+  }
+
+  @Test
   void steadyLoadIsAllAccountedFor() throws IOException {
     assertThat(pass("drill steady --shape tiny --measure 1s").get("writes_per_s").asLong())
         .isPositive();

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -43,6 +44,7 @@ final class Followers implements AutoCloseable {
   private final LongAdder replies = new LongAdder();
   private final LongAdder bytes = new LongAdder();
   private final LongAdder stepsBack = new LongAdder();
+  private final AtomicLong lastNewsMicros = new AtomicLong();
   private volatile boolean closed;
 
   /** One version of the map. Equal maps have equal digests. */
@@ -99,6 +101,11 @@ final class Followers implements AutoCloseable {
     List<List<ByteString>> heard = followers.stream().map(Follower::pages).toList();
     var digests = new HashMap<List<ByteString>, Long>();
     return heard.stream().map(pages -> digests.computeIfAbsent(pages, MapDigest::of)).toList();
+  }
+
+  /** When, by the wall clock, any of them last heard of a change. */
+  long lastNewsMicros() {
+    return lastNewsMicros.get();
   }
 
   long replies() {
@@ -180,6 +187,8 @@ final class Followers implements AutoCloseable {
     private synchronized void take(MapUpdate news) {
       if (news.version() < version) {
         stepsBack.increment();
+      } else if (news.version() > version) {
+        lastNewsMicros.accumulateAndGet(environment.wallMicros(), Math::max);
       }
       if (news.whole()) {
         pages.clear();

@@ -13,7 +13,6 @@ import java.util.Optional;
 /** One epoch of a shard on a stand-in, whose files are only names. Its holder guards it. */
 final class EmptyShard {
   private static final int MOST_FILES = 8;
-  private static final long FLUSH_BYTES = 64 << 20;
 
   private final long id;
   private final long epoch;
@@ -61,7 +60,7 @@ final class EmptyShard {
         SortedFile.newBuilder()
             .setPath(StorageLayout.sortedFile(epoch, reports))
             .setRange(range)
-            .setBytes(FLUSH_BYTES)
+            .setBytes(StandIns.FILE_BYTES)
             .build();
     if (files.size() >= MOST_FILES) {
       change.addAllRemoved(files);

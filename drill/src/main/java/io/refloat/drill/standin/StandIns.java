@@ -1,5 +1,6 @@
 package io.refloat.drill.standin;
 
+import com.google.common.collect.Lists;
 import io.refloat.client.ShardInfo;
 import io.refloat.drill.standin.StandIn.Manner;
 import io.refloat.environment.Environment;
@@ -22,6 +23,11 @@ import java.util.random.RandomGenerator;
 /** A cluster's worth of stand-ins, each with a port of its own. For any thread. */
 public final class StandIns implements AutoCloseable {
   public static final int RACKS = 15;
+
+  /** What they say of each file. */
+  public static final long FILE_BYTES = 64_000_000;
+
+  private static final int REPORTING_AT_ONCE = 8;
 
   private final List<StandIn> all = new ArrayList<>();
   private final Map<String, StandIn> byName = new HashMap<>();
@@ -86,7 +92,12 @@ public final class StandIns implements AutoCloseable {
    * a shard's last report refuses its next, and then this throws.
    */
   public long reportAll() {
-    return all.stream().mapToLong(standIn -> standIn.report(Integer.MAX_VALUE).join()).sum();
+    long recorded = 0;
+    for (List<StandIn> some : Lists.partition(all, REPORTING_AT_ONCE)) {
+      var replies = some.stream().map(standIn -> standIn.report(Integer.MAX_VALUE)).toList();
+      recorded += replies.stream().mapToLong(CompletableFuture::join).sum();
+    }
+    return recorded;
   }
 
   /** What is wrong, unless the map has {@code due} shards and just those are open as it says. */

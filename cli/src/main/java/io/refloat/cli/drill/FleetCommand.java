@@ -1,0 +1,60 @@
+package io.refloat.cli.drill;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.fleet.FleetDrill;
+import io.refloat.drill.fleet.FleetPlan;
+import io.refloat.drill.stage.Shape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "fleet",
+    description = {
+      "Put real coordinators under a very large cluster: lose a rack, split, merge and move shards, freeze the active coordinator, and restart every server at once.",
+      "The servers are stand-ins that hold no data, so the writes that are counted and checked are operations and reports of files.",
+      "It takes about two minutes and 16 GiB."
+    },
+    footer = "refloat drill fleet --servers 2000 --shards 1000000 --json")
+final class FleetCommand extends DrillSubcommand {
+  @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "In 15 racks. Default: ${DEFAULT-VALUE}.")
+  private int servers = Shape.FULL.servers();
+
+  @Option(names = "--shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private int shards = Shape.FULL.shards();
+
+  @Option(
+      names = "--followers",
+      paramLabel = "N",
+      description = "The clients that follow the shard map. Default: ${DEFAULT-VALUE}.")
+  private int followers = 1_000;
+
+  @Option(
+      names = "--operate",
+      paramLabel = "TIME",
+      description = "Split, merge and move shards for at least this long. Default: 15s.")
+  private Duration operate = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--snapshots",
+      paramLabel = "N",
+      description = "And until so many snapshots have been written. Default: ${DEFAULT-VALUE}.")
+  private int snapshots = 2;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "For each coordinator's JVM, as in --jvm-option=-Xmx8g. Repeatable.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  @Override
+  protected Drill drill() {
+    return new FleetDrill(
+        new FleetPlan(servers, shards, followers, operate, snapshots, jvmOptions));
+  }
+}

@@ -1,0 +1,94 @@
+package io.refloat.drill.fleet;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Role;
+import io.refloat.localcluster.Tuning;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes a coordinator through the life of a very large cluster, and says what each part cost it.
+ * The coordinators, their log and the file service are real processes. The servers are stand-ins,
+ * and no file node is lost with their rack.
+ */
+public final class FleetDrill implements Drill {
+  private static final ClusterShape CLUSTER = new ClusterShape(5, 0, 6, 2);
+
+  /** The heap that a coordinator has to fit in. */
+  private static final List<String> HEAP = List.of("-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch");
+
+  private final FleetPlan plan;
+
+  /**
+   * What was measured.
+   *
+   * @param fileTerabytes what the files that the shards list would come to
+   * @param fenceS from detection until the last log had been fenced
+   * @param reassignS from detection until the last orphan's new server had been told to open it
+   * @param followersKnowS from detection until every follower knew that all of them were open
+   * @param operationsPerS the splits, merges and moves that completed, each with its flushes
+   * @param snapshots those written meanwhile
+   * @param snapshotDelayMs the longest that a query waited meanwhile, for whatever reason
+   * @param liveHeapMb of the active coordinator, after a full collection
+   */
+  public record Figures(
+      int servers,
+      boolean serversHoldData,
+      int shards,
+      long files,
+      double fileTerabytes,
+      int followers,
+      int orphanedShards,
+      double fenceS,
+      double reassignS,
+      double followersKnowS,
+      long operationsPerS,
+      int snapshots,
+      long snapshotMb,
+      double snapshotDelayMs,
+      long liveHeapMb,
+      int healthyEvicted,
+      List<String> jvmOptions,
+      List<Cost> phases) {}
+
+  /**
+   * What one phase cost the coordinator that was active at its end.
+   *
+   * @param cpuS on all threads, of which the next two are single ones
+   * @param pausedS by the garbage collector
+   */
+  public record Cost(
+      String phase,
+      double seconds,
+      double cpuS,
+      double coreCpuS,
+      double snapshotCpuS,
+      double pausedS,
+      double sentMb,
+      double longestQueryMs) {}
+
+  public FleetDrill(FleetPlan plan) {
+    this.plan = plan;
+  }
+
+  @Override
+  public Findings run(DrillRun run) throws Exception {
+    if (!run.shapeOr(() -> CLUSTER).equals(CLUSTER)) {
+      throw new IllegalStateException("it brings its own servers, so leave out --cluster");
+    }
+    var options = new ArrayList<>(HEAP);
+    options.addAll(plan.jvmOptions());
+    Tuning tuning =
+        Tuning.DEFAULTS
+            .withJvmOptions(node -> node.role() == Role.COORDINATOR, Gauges.JVM_OPTION)
+            .withJvmOptions(
+                node -> node.role() == Role.COORDINATOR, options.toArray(String[]::new));
+    LocalCluster cluster = run.startCluster(CLUSTER, tuning);
+    try (var voyage = new Voyage(run, plan, cluster)) {
+      return voyage.run(options);
+    }
+  }
+}

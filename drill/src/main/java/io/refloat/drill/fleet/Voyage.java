@@ -1,0 +1,276 @@
+package io.refloat.drill.fleet;
+
+import static io.refloat.drill.stage.Units.ratio;
+import static io.refloat.drill.stage.Units.seconds;
+
+import com.google.common.io.Closer;
+import io.refloat.client.Admin;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.fleet.FleetDrill.Cost;
+import io.refloat.drill.stage.Stage;
+import io.refloat.drill.standin.Churn;
+import io.refloat.drill.standin.StandIns;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.localcluster.CoordinatorView;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.storage.SharedStorage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One run of the {@link FleetDrill}, from top to bottom. */
+final class Voyage implements AutoCloseable {
+  /** Of 64 MB each, which makes Tidewell's 375 MB a shard. */
+  private static final int FILES_PER_SHARD = 6;
+
+  private static final int OPERATORS = 200;
+
+  private static final Duration LOOK_FOR_SNAPSHOTS_EVERY = Duration.ofMillis(250);
+  private static final Duration LONGEST_WAIT_FOR_SNAPSHOTS = Duration.ofMinutes(3);
+  private static final Duration REST = Duration.ofSeconds(5);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The brief's limit. */
+  private static final Duration LONGEST_OFFLINE = Duration.ofSeconds(60);
+
+  private final Closer closer = Closer.create();
+  private final GrpcNetwork network = new GrpcNetwork();
+  private final DrillRun run;
+  private final FleetPlan plan;
+  private final LocalCluster cluster;
+  private final SharedStorage storage;
+  private final Admin admin;
+  private final StandIns servers;
+  private final Churn churn;
+  private final Logbook logbook;
+
+  private record Loss(int orphans, Duration fenced, Duration reassigned, Duration known) {}
+
+  private record Operations(long perSecond, int snapshots, long snapshotBytes, double delayMs) {}
+
+  Voyage(DrillRun run, FleetPlan plan, LocalCluster cluster) {
+    this.run = run;
+    this.plan = plan;
+    this.cluster = cluster;
+    List<Address> coordinators = cluster.layout().coordinators();
+    storage = FileService.connect(cluster.layout().catalog());
+    closer.register(storage::close);
+    RefloatClient client =
+        RefloatClient.connect(coordinators, ClientOptions.DEFAULT, network, Environment.system());
+    closer.register(client::close);
+    admin = client.admin();
+    servers = StandIns.apart(plan.servers(), coordinators);
+    closer.register(servers::close);
+    var queries = new Queries(coordinators);
+    closer.register(queries::close);
+    churn = new Churn(admin, servers, plan.shards(), 0, run.seed());
+    logbook = new Logbook(run, queries);
+  }
+
+  Drill.Findings run(List<String> jvmOptions) throws Exception {
+    List<Node> coordinators = activeFirst();
+    long generation = admin.status().getGeneration();
+    try (var active = new Gauges(cluster.process(coordinators.getFirst()).orElseThrow());
+        var standby = new Gauges(cluster.process(coordinators.getLast()).orElseThrow());
+        var audience = new Audience(cluster, plan.followers(), Churn.TABLE)) {
+      long files = found(active, audience);
+      Loss loss = loseRack(active, audience);
+      Operations operations = operate(active);
+      check("after the operations", audience, generation);
+      takeOver(coordinators.getFirst(), standby);
+      check("after the takeover", audience, generation + 1);
+      restartServers(standby);
+      check("after all servers restarted", audience, generation + 1);
+      if (servers.evictions() > 0) {
+        run.violations().add(servers.evictions() + " healthy servers were evicted");
+      }
+      return new Drill.Findings(
+          churn.acknowledged() + files,
+          new FleetDrill.Figures(
+              plan.servers(),
+              false,
+              plan.shards(),
+              files,
+              ratio(files * StandIns.FILE_BYTES, 1_000_000_000_000L),
+              plan.followers(),
+              loss.orphans(),
+              seconds(loss.fenced()),
+              seconds(loss.reassigned()),
+              seconds(loss.known()),
+              operations.perSecond(),
+              operations.snapshots(),
+              operations.snapshotBytes() >> 20,
+              operations.delayMs(),
+              standby.liveHeapBytes() >> 20,
+              servers.evictions(),
+              jvmOptions,
+              logbook.costs()));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+
+  /** Brings in the servers, the table, its files and its followers. Returns the number of files. */
+  private long found(Gauges coordinator, Audience audience) throws Exception {
+    logbook.phase(
+        "join",
+        coordinator,
+        () -> {
+          servers.join();
+          awaitAllLive();
+        });
+    logbook.phase("create", coordinator, churn::createTable);
+    var files = new AtomicLong();
+    logbook.phase(
+        "files",
+        coordinator,
+        () ->
+            IntStream.range(0, FILES_PER_SHARD).forEach(_ -> files.addAndGet(servers.reportAll())));
+    logbook.phase(
+        "follow",
+        coordinator,
+        () -> {
+          audience.start();
+          audience.catchUp();
+        });
+    logbook.phase("rest", coordinator, () -> Thread.sleep(REST));
+    return files.get();
+  }
+
+  private Loss loseRack(Gauges coordinator, Audience audience) throws Exception {
+    try (var rack = new LostRack(servers, admin, storage)) {
+      requirePromise(logbook.phase("rack_loss", coordinator, rack::lose));
+      var loss =
+          new Loss(
+              rack.orphans(),
+              rack.fencing(),
+              rack.reassignment(),
+              rack.sinceDetection(audience.catchUp()));
+      rack.restart();
+      awaitAllLive();
+      return loss;
+    }
+  }
+
+  private Operations operate(Gauges coordinator) throws Exception {
+    var snapshots = new Snapshots(storage);
+    long before = churn.acknowledged();
+    Cost cost = logbook.phase("operations", coordinator, () -> churnThrough(snapshots));
+    return new Operations(
+        Math.round((churn.acknowledged() - before) / cost.seconds()),
+        snapshots.count(),
+        snapshots.bytesOfLatest(),
+        cost.longestQueryMs());
+  }
+
+  private void churnThrough(Snapshots snapshots) throws Exception {
+    var enough = new AtomicBoolean();
+    long start = System.nanoTime();
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      Future<?> churning =
+          thread.submit(
+              () -> {
+                churn.runUntil(OPERATORS, enough::get);
+                return null;
+              });
+      try {
+        while (!churning.isDone() && !hasSeenEnough(snapshots, Environment.system().since(start))) {
+          Thread.sleep(LOOK_FOR_SNAPSHOTS_EVERY);
+        }
+      } finally {
+        enough.set(true);
+      }
+      churning.get();
+    }
+  }
+
+  private boolean hasSeenEnough(Snapshots snapshots, Duration spent) {
+    if (spent.compareTo(plan.churn().plus(LONGEST_WAIT_FOR_SNAPSHOTS)) > 0) {
+      throw new IllegalStateException("too few snapshots came in " + spent.toSeconds() + " s");
+    }
+    return snapshots.count() >= plan.snapshots() && spent.compareTo(plan.churn()) >= 0;
+  }
+
+  /** Freezes the active coordinator until its successor has completed a split. */
+  private void takeOver(Node active, Gauges successor) throws Exception {
+    try {
+      logbook.phase(
+          "takeover",
+          successor,
+          () -> {
+            cluster.pause(List.of(active));
+            churn.probe();
+          });
+    } finally {
+      cluster.resume(List.of(active));
+    }
+  }
+
+  /** All start afresh at one instant, so that every shard is an orphan. */
+  private void restartServers(Gauges coordinator) throws Exception {
+    Logbook.Work restart =
+        () -> {
+          servers.join();
+          Stage.await("every shard has an heir", () -> servers.openShards() >= churn.shards());
+          Stage.await("every shard is open", () -> admin.status().getOfflineShards() == 0);
+        };
+    requirePromise(logbook.phase("restart_all", coordinator, restart));
+  }
+
+  private void requirePromise(Cost recovery) {
+    if (recovery.seconds() > LONGEST_OFFLINE.toSeconds()) {
+      run.violations()
+          .add("%s kept shards offline for %.1f s".formatted(recovery.phase(), recovery.seconds()));
+    }
+  }
+
+  private void check(String when, Audience audience, long generation) throws IOException {
+    run.step("checking the state " + when);
+    Consumer<String> wrong = what -> run.violations().add(when + ", " + what);
+    ClusterStatus status = admin.status();
+    if (status.getGeneration() != generation) {
+      wrong.accept("a healthy coordinator had been deposed");
+    }
+    if (servers.liveIn(status) != plan.servers()) {
+      wrong.accept("%d of %d servers are live".formatted(servers.liveIn(status), plan.servers()));
+    }
+    servers.disagreementWith(admin.shards(Churn.TABLE), churn.shards()).ifPresent(wrong);
+    long misled = audience.countMisled();
+    if (misled > 0) {
+      wrong.accept(misled + " followers had been sent a wrong or an older map");
+    }
+  }
+
+  private void awaitAllLive() throws InterruptedException {
+    Stage.await("the stand-ins are live", () -> servers.liveIn(admin.status()) == plan.servers());
+  }
+
+  private List<Node> activeFirst() {
+    Address active =
+        CoordinatorView.ask(network, cluster.layout().coordinators(), ASK_TIMEOUT)
+            .active()
+            .orElseThrow();
+    return cluster.layout().withRole(Role.COORDINATOR).stream()
+        .sorted(Comparator.comparing(node -> !node.address().equals(active)))
+        .toList();
+  }
+}
