@@ -124,7 +124,19 @@ An independent review ran the 22 bugs that the simulation checks, at `b8e10b5`, 
 | 71 | `split-does-not-wait` |
 | 222 | `manifest-of-the-dead` |
 
-- `lock-not-restored` has **no verdict**. It was stopped twice, after 12 and 15 minutes on a very busy machine. The bug had bitten: 125,000 threads
+- `lock-not-restored` had **no verdict** then. It was stopped twice, after 12 and 15 minutes on a very busy machine. The bug had bitten: 125,000 threads
   were waiting on commands. But the simulation had slowed so much that the watchdog's bound on records was not reached.
 - `manifest-of-the-dead` has become a rare catch. At `8696e14`, with design A still drawn, the first seed showed it.
-- The four bugs in the file service were not run again. Their patches still apply.
+
+The other five were run at `5645fcf`, side by side on an otherwise idle machine, and all were caught. Without a bug, `drill storage --shape small --seed 1`,
+`drill chaos --minutes 2 --seed 1` and the simulation's seeds 1 to 10 passed there.
+
+| bug | the drill ran for | what showed it |
+|---|---|---|
+| `lock-not-restored` | 21 s | seed 6: records without end |
+| `seal-leaves-the-token` | 27 s | 21 entries were read, but the log ends at 19 |
+| `old-file-disk-trusted` | 55 s | 41 entries acknowledged, but the log ends at 21 |
+| `old-catalog-disk-trusted` | 56 s | a counter went back from 39 to 36 |
+| `ack-before-sync` | 412 s | the coordinators stopped: their log was gone |
+
+The watchdog is no different, so with `lock-not-restored` another schedule may again crawl before it is caught.

@@ -100,3 +100,13 @@ before and is only met more often. The first two tries also had planted bugs run
 | the sweep's test, ported from design A | As strict: a stray file of a round stands in for a stray output of a split |
 | `e7e326d`, an assertion dropped from `LayoutTest` | No fault test. It follows a change of setting that was meant |
 | `db2a3b7`, faster JVMs for the two servers that `twentieth` fills | No check changed, and both are lost in the fault |
+
+A second reviewer, who wrote none of these either, read the first one's own changes:
+
+| change | verdict |
+|---|---|
+| `b861780`, the simulation's aimed deaths and its lease of 50 ms | As strict: no check, limit or excuse changed. Up to four faults a seed are added, and each takes the place of one draw of a storage error. Each other lease is drawn a fifth less often |
+| `8696e14`, chaos's aimed deaths, a server that does not split ahead, and a short tail of 16 KB | As strict: no check, limit or excuse changed. But the new faults are not wholly "on top", as its message says: they take time in the same loop, and count among the four at once. At a like load the other faults are no fewer, about 350 a run at `fa70730` against 340 at `9bfd9ec`. An heir that reads a longer tail by itself, as shipped up to 16 MB, is now met mostly in the simulation and in `rack-loss` |
+| `c59ff90`, the only change to `StorageBench` since `980cd63` | No fault test: it has no fault and no check. Every earlier measurement is made as before, and processor time is read outside the timed part |
+
+Both of the first two give an old seed other faults than it had. In chaos a seed never did fix the schedule, since what is drawn depends on timing.
