@@ -2,7 +2,8 @@
 
 Heirs, splitters, runs and manifests came to some 10,000 lines that had had little chaos and no review. A reviewer who wrote none
 of the product read them, and the changes that followed, and repeated [the first check](promise-check.md). Reading found no bug.
-Chaos found three, all about time. Two are fixed. **The third is not, so [the closing check](#the-closing-check) failed.** No run showed a lost write or a wrong answer.
+Chaos found three, all about time. All are fixed, the third at the second attempt, and **[the closing check](#the-closing-check) passed at `4bc3a9f`**, on its fourth try.
+No run showed a lost write or a wrong answer.
 
 ## Making the drills show that they reach the new paths
 
@@ -53,13 +54,15 @@ needed 12 s to start, and the catalog 43 s to have a leader again, where both us
 ## The closing check
 
 As before: five runs of `--minutes 24` side by side, three odd seeds and two even; 10,000 fresh seeds of the simulation beside them; and a run on
-[separate machines](promise-separate-machines.md#a-fourth-timetable-with-second-deaths). Each fix began it again, and no seed was run twice.
+[separate machines](promise-separate-machines.md#a-fourth-timetable-with-second-deaths). Each fix began it again. Every seed was fresh,
+but for the two that failed at `fa70730`, which were run once more after the fix.
 
 | commit | mean load average | chaos | simulation, from seed B | separate machines |
 |---|---|---|---|---|
 | `b8e10b5` | 190 | **1 failed**, 4 stopped after 16 minutes | 264795935: 2,000 passed, the rest stopped | passed |
 | `916d632` | 208 | **1 failed**, 4 stopped after 16 minutes | 1068167809: 6,000 passed, the rest stopped | passed |
-| **`fa70730`** | 164 | **2 of 5 failed** | 48446860: 10,000 passed | passed |
+| `fa70730` | 164 | **2 of 5 failed** | 48446860: 10,000 passed | passed |
+| **`4bc3a9f`** | 197 | **all 5 passed** | 513881112: **10,000 passed** | **passed** |
 
 | commit | seed | faults | operations completed, rolled back | acknowledged writes | longest wait | result |
 |---|---|---|---|---|---|---|
@@ -67,11 +70,18 @@ As before: five runs of `--minutes 24` side by side, three odd seeds and two eve
 | | 384121626, 250345141, 1585891841, 372310422 | 925 | | | 42.7 s | stopped |
 | `916d632` | 93138295 | 220 | 719, 274 | 500,957 | 65.2 s | **failed** at 846 s: finding 13, cold gets |
 | | 1705263872, 377420877, 346796733, 237103286 | 991 | | | 47.3 s | stopped |
-| **`fa70730`** | 763931925 | 152 | 951, 354 | 398,720 | 69.1 s | **failed** at 658 s: finding 13 |
+| `fa70730` | 763931925 | 152 | 951, 354 | 398,720 | 69.1 s | **failed** at 658 s: finding 13 |
 | | 235428019 | 411 | 2,422, 868 | 889,035 | 54.5 s | **failed**: 57 requests waited over 60 s, and those printed were gets |
 | | 1402765596 | 420 | 2,219, 880 | 878,209 | 30.1 s | passed |
 | | 1566473462 | 412 | 2,714, 1,049 | 877,159 | 44.5 s | passed |
 | | 778610779 | 443 | 2,714, 986 | 886,943 | 32.5 s | passed |
+| **`4bc3a9f`** | 763931925, again | 406 | 2,308, 903 | 885,671 | 31.8 s | passed |
+| | 235428019, again | 410 | 2,748, 942 | 880,030 | 34.0 s | passed |
+| | 1461756415 | 417 | 2,700, 1,061 | 886,496 | 26.4 s | passed |
+| | 199454038 | 442 | 2,459, 954 | 889,871 | 23.6 s | passed |
+| | 327320436 | 408 | 2,768, 1,039 | 890,738 | 27.1 s | passed |
+| | 1085990546, afterwards | 618 | 9,700, 3,211 | 926,788 | 14.7 s | passed |
+| | 1325899359, afterwards | 649 | 10,481, 3,349 | 920,007 | 14.3 s | passed |
 
 The findings are in [chaos-findings.md](chaos-findings.md). A stopped run has no verdict, and its history was not checked.
 
@@ -81,6 +91,20 @@ in a round and 68 in a load. The simulation had 241,927 faults and 47 million ac
 
 The machine was busier than at the last check that passed (127), and chaos now kills more servers. So we cannot say whether finding 13 is new, or was there
 before and is only met more often. The first two tries also had planted bugs running beside them, and the first had the project's tests.
+
+### The try that passed
+
+The machine was busier than when it last failed, with builds at the lowest priority beside it, and the longest wait fell from 69 s to 34. The five runs saw 793 recoveries,
+178 of them of a wholly unsplit log, with 5,662 runs opened and 2,127 stretches fetched, and 107 deaths in a round and 68 in a load. The simulation had
+243,675 faults and 47 million acknowledged writes: 33,614 recoveries from runs, 23,899 unsplit and 18,470 through splitters, with 4,714 deaths in a round and 5,560 in a load.
+
+To make two hours on fresh seeds, two more runs followed the five, under `nice -n 10`. Other development work shared the machine, at a mean load average of 103.
+
+A seed of chaos does not fix its schedule, since what is drawn depends on timing. So the two old seeds are no replay of their failures: the regression test is
+`ReadBacklogTest`. Waits of 20 to 30 s are still common on so busy a machine, and we did not work out what they are spent on.
+
+The fix was also read, and no bug was found. The lease is still confirmed after the last of a batch's reads. A read that gives up as too large
+does not fail others that wait for the same block, and a large row cannot be put off for ever by small ones. No fault test was loosened with it.
 
 ## Fault tests that were changed
 
@@ -109,4 +133,4 @@ A second reviewer, who wrote none of these either, read the first one's own chan
 | `8696e14`, chaos's aimed deaths, a server that does not split ahead, and a short tail of 16 KB | As strict: no check, limit or excuse changed. But the new faults are not wholly "on top", as its message says: they take time in the same loop, and count among the four at once. At a like load the other faults are no fewer, about 350 a run at `fa70730` against 340 at `9bfd9ec`. An heir that reads a longer tail by itself, as shipped up to 16 MB, is now met mostly in the simulation and in `rack-loss` |
 | `c59ff90`, the only change to `StorageBench` since `980cd63` | No fault test: it has no fault and no check. Every earlier measurement is made as before, and processor time is read outside the timed part |
 
-Both of the first two give an old seed other faults than it had. In chaos a seed never did fix the schedule, since what is drawn depends on timing.
+The first two give an old seed other faults than it had.

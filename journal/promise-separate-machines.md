@@ -78,6 +78,8 @@ Five servers split ahead as shipped, three with `--split-ahead-kb 64 --split-ahe
 |---|---|---|---|---|---|
 | `b8e10b5` | 389796148 | 2,063,175 | 4,879, 1,427 | 19.6 s | none |
 | `916d632` | 1876530384 | 2,064,631 | 4,530, 1,493 | 21.7 s | none |
-| **`fa70730`** | 738435563 | 2,055,712 | 3,809, 1,282 | 31.5 s | none |
+| `fa70730` | 738435563 | 2,055,712 | 3,809, 1,282 | 31.5 s | none |
+| **`4bc3a9f`** | 1009971939 | 2,052,335 | 4,191, 1,303 | 29.4 s | none |
 
-The three cost 14.4 core-hours. Both earlier commits passed here, and failed chaos on one machine.
+The four cost 19.6 core-hours. The first three commits passed here, and failed chaos on one machine. In the last run the delay was 30 to 60 ms,
+and the servers of 1 were killed at 285 s; for the others these were not noted.
