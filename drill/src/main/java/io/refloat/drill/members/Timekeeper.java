@@ -37,7 +37,7 @@ final class Timekeeper {
   }
 
   long nanos() {
-    return ownNanos() + fit.offsetNanos();
+    return fit.theirsAt(ownNanos());
   }
 
   Duration error() {

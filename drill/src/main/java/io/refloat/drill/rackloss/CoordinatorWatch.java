@@ -37,7 +37,7 @@ final class CoordinatorWatch implements AutoCloseable {
     }
 
     long nanosOf(long wallMicros) {
-      return TimeUnit.MICROSECONDS.toNanos(wallMicros) - clock.offsetNanos();
+      return clock.oursAt(TimeUnit.MICROSECONDS.toNanos(wallMicros));
     }
 
     long distanceTo(long wallMicros) {

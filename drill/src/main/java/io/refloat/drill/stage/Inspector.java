@@ -67,7 +67,7 @@ public final class Inspector {
 
   /** A time in a server's reply, on the load's clock. */
   public long nanosOf(InspectReply reply, long wallMicros) {
-    return TimeUnit.MICROSECONDS.toNanos(wallMicros) - clockOf(reply).offsetNanos();
+    return clockOf(reply).oursAt(TimeUnit.MICROSECONDS.toNanos(wallMicros));
   }
 
   private ClockFit clockOf(InspectReply reply) {
