@@ -66,6 +66,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Tools
 
 - [Instruments for a blackout of under a second](drill-instruments.md)
+- [One drill on many machines](drill-members.md)
 - [Starting quickly, and building only when needed](cli-launcher.md)
 - [A release, and many nodes on a real machine](deploy-machines.md)
 - [A local cluster: finding processes, choosing ports, leaving nothing behind](localcluster-processes.md)

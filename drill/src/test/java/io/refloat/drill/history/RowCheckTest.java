@@ -79,6 +79,21 @@ class RowCheckTest {
   }
 
   @Test
+  void decidesRacingCheckAndPutsThoughWideningHidesThatTheirValueWasKnown() {
+    var calls = new ArrayList<Call>();
+    calls.add(Calls.swap(Call.ABSENT, 1, Outcome.OK, 0, 12));
+    for (long rival = 2; rival <= 2_000; rival++) {
+      calls.add(Calls.swap(1, rival, rival == 1_000 ? Outcome.OK : Outcome.NOT_MET, 9, 20));
+    }
+    assertThat(RegisterCheck.canDecide(calls, 0)).isFalse();
+    assertThat(RegisterCheck.canDecide(calls, 4)).isTrue();
+    assertThat(RowCheck.check(calls, 4)).isEmpty();
+
+    calls.add(Calls.get(1, 21, 22));
+    assertThat(RowCheck.check(calls, 4).map(Violation::promise)).contains(Promise.LATEST_WRITE);
+  }
+
+  @Test
   void neverPassesARowThatItCannotDecide() {
     var calls = new ArrayList<Call>();
     for (int value = 1; value <= 40; value++) {
