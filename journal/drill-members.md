@@ -1,6 +1,6 @@
 # One drill on many machines
 
-The `full` shape needs 2 million writes a second, and one process had offered 100,000. `rack-loss` was also tied to
+The `full` shape needs 2 million writes a second, far more than one process can offer. `rack-loss` was also tied to
 one machine: it sent the signals, read `/proc`, and shared a clock with the coordinator. A minute at full size is costly, so
 the drill had to fail early, never hang, and give its figures before the long scan. [docs/deploying.md](../docs/deploying.md) has the commands.
 
