@@ -58,8 +58,8 @@ final class HostingService {
 
   private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {
     StretchCache stretches = living(request.getSplitterIncarnation()).stretches();
-    return InheritanceWire.encode(
-        stretches.take(InheritanceWire.decode(request), Heir.SPLITTER_ANSWERS_WITHIN));
+    var groups = stretches.take(InheritanceWire.decode(request), Heir.SPLITTER_ANSWERS_WITHIN);
+    return InheritanceWire.encode(groups, stretches.progress());
   }
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {

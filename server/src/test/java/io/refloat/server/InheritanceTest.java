@@ -134,6 +134,39 @@ class InheritanceTest {
         });
   }
 
+  /**
+   * A stretch takes two reads, so each splitter has one ready after 12 s and the other after 26.
+   */
+  @Test
+  void splittersThatAreAllSlowAreWaitedForAsLongAsTheyGetFurther() {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer heir = bed.server("heir");
+          TestServer[] splitters = {bed.server("first"), bed.server("second")};
+          Loss loss = lose(bed, "v", splitters);
+          for (TestServer splitter : splitters) {
+            var reads = new AtomicInteger();
+            splitter
+                .storage()
+                .inject(
+                    (call, _) ->
+                        call == Call.READ_LOG
+                            ? new Fate.Succeed(
+                                Duration.ofSeconds(reads.incrementAndGet() == 2 ? 20 : 6),
+                                Duration.ZERO)
+                            : Fate.PROMPT);
+          }
+
+          var opened = open(heir, loss.shards(), loss.log());
+          bed.sleep(Duration.ofSeconds(25));
+
+          assertThat(opened).as("the splitters need longer than a standstill may last").isNotDone();
+          assertThat(opened.join()).containsOnly(DONE);
+          assertThat(heir.inspect().getLogBytesSplit()).isZero();
+        });
+  }
+
   @Test
   void anHeirWhoseSplittersAllFallSilentReadsTheLogItselfInGoodTime() {
     Testbed.run(

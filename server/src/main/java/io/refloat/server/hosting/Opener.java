@@ -60,6 +60,7 @@ public final class Opener {
   /** A count that grows for as long as any shard's edits are being gathered or replayed. */
   long progress() {
     return counters.stretchesFetched().sum()
+        + counters.splittersAdvanced().sum()
         + counters.logBytesSplit().sum()
         + counters.editsReplayed().sum();
   }

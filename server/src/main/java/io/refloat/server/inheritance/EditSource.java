@@ -27,6 +27,9 @@ final class EditSource {
 
   private static final Duration JUDGE_EVERY = Duration.ofMillis(100);
 
+  /** Only a last resort: it is the {@link SplitterWatch} that ends a wait. */
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+
   private final DeadLog dead;
   private final Heir heir;
   private final Environment environment;
@@ -105,15 +108,13 @@ final class EditSource {
       throws InterruptedException {
     CompletableFuture<FetchEditsReply> call =
         heir.network()
-            .call(
-                splitter.address(),
-                HostingGrpc.getFetchEditsMethod(),
-                request,
-                SplitterWatch.LONGEST_SILENCE);
+            .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
     do {
       try {
         FetchEditsReply reply = environment.await(call, JUDGE_EVERY);
-        fetch.heard();
+        if (fetch.heard(reply.getProgress(), !reply.getWorking())) {
+          heir.counters().splittersAdvanced().increment();
+        }
         return Optional.of(reply);
       } catch (ExecutionException e) {
         fetch.leave(String.valueOf(e.getCause()));

@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.server.inheritance.DeadLog.Splitter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,21 +29,24 @@ final class SplitterWatch {
   /** Both limits grow by so many times what a fetch from the others usually takes. */
   private static final int TIMES_THE_USUAL = 3;
 
-  /** All may be gone at once, and the heir must then have time to read the log itself. */
-  private static final Duration MOST_GRACE = Duration.ofSeconds(10);
-
-  /** No call need last longer. */
-  static final Duration LONGEST_SILENCE = SILENCE.plus(MOST_GRACE);
+  // All may be gone or stuck at once, and the heir must then have time to read the log itself.
+  private static final Duration SILENCE_OF_ALL = Duration.ofSeconds(13);
+  private static final Duration STANDSTILL_OF_ALL = Duration.ofSeconds(20);
 
   private final Environment environment;
 
   // Guarded by this. Splitters are known by their incarnation.
   private final List<Fetch> underWay = new ArrayList<>();
   private final Map<Long, Long> lastFetchNanos = new TreeMap<>();
+  private final Map<Long, Long> progress = new HashMap<>();
   private final Set<Long> left = new HashSet<>();
+  private long anyHeardNanos;
+  private long anyAdvancedNanos;
 
   SplitterWatch(Environment environment) {
     this.environment = environment;
+    anyHeardNanos = environment.nanos();
+    anyAdvancedNanos = anyHeardNanos;
   }
 
   synchronized boolean hasLeft(Splitter splitter) {
@@ -64,7 +68,7 @@ final class SplitterWatch {
     slowest.keySet().removeIf(each -> each == splitter.incarnation() || left.contains(each));
     List<Long> others = slowest.values().stream().sorted().toList();
     long usual = others.isEmpty() ? 0 : others.get((others.size() - 1) / 2);
-    return Duration.ofNanos(Math.min(TIMES_THE_USUAL * usual, MOST_GRACE.toNanos()));
+    return Duration.ofNanos(TIMES_THE_USUAL * usual);
   }
 
   /** The calls for one stretch to one splitter, on one thread. */
@@ -77,18 +81,31 @@ final class SplitterWatch {
       this.splitter = splitter;
     }
 
-    void heard() {
-      heardNanos = environment.nanos();
+    /** Notes a reply, and says whether the splitter has got further. */
+    boolean heard(long count, boolean delivered) {
+      synchronized (SplitterWatch.this) {
+        heardNanos = environment.nanos();
+        anyHeardNanos = heardNanos;
+        boolean advanced = delivered || count > progress.getOrDefault(splitter.incarnation(), 0L);
+        progress.merge(splitter.incarnation(), count, Math::max);
+        anyAdvancedNanos = advanced ? heardNanos : anyAdvancedNanos;
+        return advanced;
+      }
     }
 
     boolean isWorthWaitingFor() {
-      Duration grace = graceFor(splitter);
-      if (environment.since(heardNanos).compareTo(SILENCE.plus(grace)) >= 0) {
-        leave("it is silent");
-      } else if (environment.since(startNanos).compareTo(PATIENCE.plus(grace)) >= 0) {
-        leave("it is too slow");
+      synchronized (SplitterWatch.this) {
+        Duration grace = graceFor(splitter);
+        if (hasWaited(heardNanos, SILENCE.plus(grace))
+            || hasWaited(anyHeardNanos, SILENCE_OF_ALL)) {
+          leave("it is silent");
+        } else if (hasWaited(startNanos, PATIENCE.plus(grace))) {
+          leave("it is too slow");
+        } else if (hasWaited(anyAdvancedNanos, STANDSTILL_OF_ALL)) {
+          leave("no splitter gets any further");
+        }
+        return !hasLeft(splitter);
       }
-      return !hasLeft(splitter);
     }
 
     /** Does without the splitter from now on, for every stretch. */
@@ -106,6 +123,12 @@ final class SplitterWatch {
         underWay.remove(this);
         lastFetchNanos.put(splitter.incarnation(), environment.nanos() - startNanos);
       }
+    }
+
+    /** Whatever was before this fetch began does not count. */
+    private boolean hasWaited(long sinceNanos, Duration limit) {
+      long now = environment.nanos();
+      return Math.min(now - sinceNanos, now - startNanos) >= limit.toNanos();
     }
   }
 }

@@ -96,6 +96,11 @@ public final class StretchCache {
     }
   }
 
+  /** A count that grows for as long as any stretch is being read. */
+  public long progress() {
+    return counters.logBytesSplit().sum();
+  }
+
   private synchronized Slot slotFor(Wanted wanted) {
     var key = new Key(wanted.dead(), wanted.stretch());
     Slot known = slots.get(key);

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * What a server process has done since it started, over all its incarnations.
  *
+ * @param splittersAdvanced how often a splitter that it waited for had got further
  * @param tailsReadMicros when, by the wall clock, it last had gathered its edits from a dead log
  */
 public record Counters(
@@ -15,11 +16,13 @@ public record Counters(
     LongAdder editsReplayed,
     LongAdder runsInherited,
     LongAdder stretchesFetched,
+    LongAdder splittersAdvanced,
     LongAdder changesApplied,
     LongAdder requestsRefused,
     AtomicLong tailsReadMicros) {
   public Counters() {
     this(
+        new LongAdder(),
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),
