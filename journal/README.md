@@ -63,6 +63,11 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [What clients waited for at `twentieth`: a machine that was already full](client-bystanders-and-backlog.md)
 - [Sixty-seven JVMs on 32 cores](localcluster-jvm-settings.md)
 
+## At full size
+
+- [A thousand clients follow the shard map](scale-shard-map.md)
+- [When every splitter is slow](scale-slow-splitters.md)
+
 ## Tools
 
 - [Instruments for a blackout of under a second](drill-instruments.md)
