@@ -29,7 +29,7 @@ going idle, it spins calls, appends and syncs as fast as the machine allows. Now
 | Waiting only for asynchronous callers | Treats the same work differently by how it was written | no |
 | **A gap that grows with what is outstanding** | An application with hundreds of requests out waits up to 10 ms more | yes |
 
-Pacing in the client cannot help when many clients each send little. That needs the like in the server's log, and is not built.
+Pacing in the client cannot help when many clients each send little. That needs the like in the server's log, which [came later](client-fan-in.md).
 
 ## Second guess: the cost of a gRPC call
 

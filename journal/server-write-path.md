@@ -21,6 +21,8 @@ entries grow by themselves when the server is busy.
 Two appends in flight is a guess: one would make a write wait for half of another's round trip, and more make
 smaller entries. One and four [did no better](steady-write-rate.md).
 
+Since then, the small writes of [many busy clients](client-fan-in.md) do wait for a timer.
+
 ## The lock
 
 At first every change took one lock to join the open entry. In a profile (`ServerBenchmark` under JFR) the sender
