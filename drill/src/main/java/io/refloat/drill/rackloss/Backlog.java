@@ -92,7 +92,7 @@ final class Backlog {
         "-Dio.netty.eventLoopThreads=4");
   }
 
-  Built build() throws InterruptedException {
+  Built build(WarmUp warmUp) throws InterruptedException {
     var random = new SplittableRandom(~run.seed());
     var shares = new ArrayList<Shares>();
     var lostShares = new ArrayList<Shares>();
@@ -109,7 +109,7 @@ final class Backlog {
     }
     Optional<Usage> before = site.usage();
     long from = session.load().now();
-    long written = fill(shares);
+    long written = fill(shares, warmUp);
     long took = session.team().max("the time of the fill", session.load().now() - from);
     return new Built(
         lostShares,
@@ -117,8 +117,11 @@ final class Backlog {
         before.flatMap(earlier -> site.usage().map(now -> now.minus(earlier))));
   }
 
-  /** Fills in rounds, each sized by what the rows so far have really taken in the log. */
-  private long fill(List<Shares> shares) throws InterruptedException {
+  /**
+   * Fills in rounds, each sized by what the rows so far have really taken in the log. On machines
+   * that are paid for, the warm-up overlaps the last of them.
+   */
+  private long fill(List<Shares> shares, WarmUp warmUp) throws InterruptedException {
     int rowBytes = plan.shape().load(run.seed()).rowBytes();
     long most = isOutside() ? wantedBytes() / rowBytes / FEWEST_ROUNDS_OUTSIDE : Long.MAX_VALUE;
     long flushes = session.team().fromFirst("the flushes", Long.class, () -> flushesOf(inspect()));
@@ -126,8 +129,14 @@ final class Backlog {
     long written = 0;
     for (int round = 0; round < ROUNDS && rows > 0; round++) {
       run.step("writing %,d rows to each of %d servers".formatted(rows, carriers.size()));
+      long from = session.load().now();
       written += session.load().fill(shares, rows, rowBytes, Writers.BATCHED);
       long lacking = session.team().fromFirst("the backlog", Long.class, () -> look(flushes));
+      if (isOutside()) {
+        long nanosPerRow =
+            session.team().max("the fill's pace", session.load().now() - from) / rows;
+        warmUp.beginIfFillEndsIn(Duration.ofNanos(nanosPerRow * Math.max(lacking, 0)));
+      }
       rows = Math.min(lacking, most);
     }
     return written;

@@ -101,11 +101,12 @@ public final class RackLossDrill implements Drill {
     List<ServerStatus> servers = session.liveServers();
     List<Long> incarnations = servers.stream().map(ServerStatus::getIncarnation).toList();
     team.agree("which servers are live", Integer.toHexString(incarnations.hashCode()));
-    Backlog.Built built = new Backlog(run, plan, site, servers).build();
+    var warmUp = new WarmUp(session.load(), plan.timing().warmUp());
+    Backlog.Built built = new Backlog(run, plan, site, servers).build(warmUp);
     Strike.Result strike;
     List<Aftermath.Repair> repair;
     try (var watch = new RepairWatch(session, team.isFirst() ? site.catalog() : List.of())) {
-      strike = new Strike(run, site, servers, audience).carryOut(plan.timing().warmUp());
+      strike = new Strike(run, site, servers, audience).carryOut(warmUp.afterTheFill());
       check(strike.blackout(), run.violations());
       run.pass(plan.timing().observe(), "live traffic without the lost nodes");
       long faultNanos = strike.blackout().faultNanos();

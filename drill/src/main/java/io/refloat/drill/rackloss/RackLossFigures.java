@@ -93,13 +93,32 @@ public record RackLossFigures(
     }
   }
 
-  /** Each survivor's share of the work, in ascending order. */
-  public record Survivors(List<Long> logBytesSplit, List<Long> editsReplayed) {
+  /** Each survivor's share of the work: in short, and then in full, in ascending order. */
+  public record Survivors(
+      Spread logBytesSplitSpread,
+      Spread editsReplayedSpread,
+      List<Long> logBytesSplit,
+      List<Long> editsReplayed) {
     static Survivors of(Blackout blackout) {
       List<Work> work = blackout.survivorsWork();
-      return new Survivors(
-          work.stream().map(Work::logBytesSplit).sorted().toList(),
-          work.stream().map(Work::editsReplayed).sorted().toList());
+      List<Long> split = work.stream().map(Work::logBytesSplit).sorted().toList();
+      List<Long> replayed = work.stream().map(Work::editsReplayed).sorted().toList();
+      return new Survivors(Spread.of(split), Spread.of(replayed), split, replayed);
+    }
+  }
+
+  /** How some work was spread over the survivors, of which {@code idle} had none. */
+  public record Spread(long min, long median, long max, long total, long idle) {
+    static Spread of(List<Long> ascending) {
+      if (ascending.isEmpty()) {
+        return new Spread(0, 0, 0, 0, 0);
+      }
+      return new Spread(
+          ascending.getFirst(),
+          ascending.get(ascending.size() / 2),
+          ascending.getLast(),
+          ascending.stream().mapToLong(Long::longValue).sum(),
+          ascending.stream().filter(share -> share == 0).count());
     }
   }
 

@@ -58,11 +58,10 @@ final class Strike {
     surveyed = servers.stream().filter(it -> team.isFirst() && !site.isDoomed(it)).toList();
   }
 
-  /** The rehearsal's bursts come early, to leave a calm end to the warm-up. */
+  /** Takes what is left of the warm-up. The rehearsal's bursts come early, to leave a calm end. */
   Result carryOut(Duration warmUp) throws InterruptedException, ExecutionException {
     List<Address> watched = team.isFirst() ? session.coordinators() : List.of();
     try (var coordinators = new CoordinatorWatch(session, watched)) {
-      session.load().startTraffic();
       run.pass(warmUp.dividedBy(3), "live traffic before the probe's rehearsal");
       Duration rehearsal = rehearse();
       List<InspectReply> early = session.inspector().survey(surveyed);

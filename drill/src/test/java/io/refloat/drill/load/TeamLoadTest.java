@@ -1,5 +1,6 @@
 package io.refloat.drill.load;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +117,21 @@ class TeamLoadTest {
               .singleElement()
               .asString()
               .contains("left out 1 acknowledged bulk rows", RowKeys.text(row));
+        });
+  }
+
+  @Test
+  void membersMayFillWhileTheirTrafficScansTheSameRows() {
+    run(
+        1,
+        null,
+        it -> {
+          it.load.startTraffic();
+          for (int round = 0; round < 10; round++) {
+            it.node.sleep(ofMillis(200L * it.team.member()));
+            it.fill();
+          }
+          assertThat(it.load.verify().violations()).isEmpty();
         });
   }
 

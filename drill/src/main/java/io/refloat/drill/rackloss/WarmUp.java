@@ -1,0 +1,44 @@
+package io.refloat.drill.rackloss;
+
+import io.refloat.drill.load.Load;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/** The live load before the fault. All but its end may run while the log is still being built. */
+final class WarmUp {
+  /** For the probe's rehearsal, and then the calm seconds with which the aftermath is compared. */
+  private static final Duration LEAST_AFTER_THE_FILL = Duration.ofSeconds(10);
+
+  private final Load load;
+  private final Duration length;
+  private final Duration mostDuringTheFill;
+  private OptionalLong beganNanos = OptionalLong.empty();
+
+  WarmUp(Load load, Duration length) {
+    this.load = load;
+    this.length = length;
+    Duration spare = length.minus(LEAST_AFTER_THE_FILL);
+    mostDuringTheFill = spare.isPositive() ? spare : Duration.ZERO;
+  }
+
+  /** Begins, unless the fill will go on for so long that the warm-up would be longer than asked. */
+  void beginIfFillEndsIn(Duration time) {
+    if (time.compareTo(mostDuringTheFill) < 0) {
+      begin();
+    }
+  }
+
+  /** Begins if it has not, and gives how much of it is left. */
+  Duration afterTheFill() {
+    Duration done = Duration.ofNanos(load.now() - begin());
+    return length.minus(done.compareTo(mostDuringTheFill) < 0 ? done : mostDuringTheFill);
+  }
+
+  private long begin() {
+    if (beganNanos.isEmpty()) {
+      load.startTraffic();
+      beganNanos = OptionalLong.of(load.now());
+    }
+    return beganNanos.getAsLong();
+  }
+}
