@@ -46,7 +46,7 @@ public record Machine(int cores, long memoryMib) {
         Math.min(cores, crowded ? 2 * leastLoops : Math.clamp(2L * cores / alike, 4, 8));
     long heapMib = heapMib(role, alike);
     var options =
-        commonOptions(processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
+        commonOptions(role, processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
     boolean resized = tuned.stream().anyMatch(option -> option.startsWith("-Xm"));
     // A virtual machine may take over a second of CPU for each GB that is first touched. In a
@@ -66,7 +66,7 @@ public record Machine(int cores, long memoryMib) {
   List<String> jvmOptions(Role role, MachinePlan plan, Path collectorLog) {
     int nodes = plan.nodes().size();
     int processors = Math.min(cores, Math.max(2 * cores / nodes, 4));
-    var options = commonOptions(processors, Math.clamp(cores / nodes, 2, 8));
+    var options = commonOptions(role, processors, Math.clamp(cores / nodes, 2, 8));
     long heapMib = heapMib(role, plan);
     options.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m", "-XX:+AlwaysPreTouch"));
     // By another thread, or a busy disk would lengthen the very pause that is being logged.
@@ -94,7 +94,7 @@ public record Machine(int cores, long memoryMib) {
     return nodesOf(shape) >= MANY_NODES ? List.of("nice", "-n", "10") : List.of();
   }
 
-  private static List<String> commonOptions(int processors, int eventLoops) {
+  private static List<String> commonOptions(Role role, int processors, int eventLoops) {
     var options = new ArrayList<String>();
     options.add("-XX:ActiveProcessorCount=" + processors);
     options.add("-Dio.netty.eventLoopThreads=" + eventLoops);
@@ -102,6 +102,12 @@ public record Machine(int cores, long memoryMib) {
     // An array of half a region gets fresh regions of its own, and their first touch is slow.
     options.add("-XX:G1HeapRegionSize=4m");
     options.add("-XX:MaxGCPauseMillis=50");
+    if (role == Role.COORDINATOR) {
+      // Little survives until a snapshot is loaded, and then all does. G1 learns that too late.
+      options.add("-XX:MaxNewSize=128m");
+      // That copy of the state is soon garbage, and is to be cleared away in small parts.
+      options.add("-XX:G1MixedGCCountTarget=32");
+    }
     // Elsewhere the JVM does not know this option, and would refuse to start.
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
     name = "fleet",
     description = {
       "Put real coordinators under a very large cluster: lose a rack, split, merge and move shards, freeze the active coordinator, and restart every server at once.",
-      "The servers are stand-ins that hold no data, so the writes that are counted and checked are operations and reports of files.",
+      "The servers are stand-ins that hold no data, so the writes that are counted and checked are operations.",
       "It takes about two minutes and 16 GiB."
     },
     footer = "refloat drill fleet --servers 2000 --shards 1000000 --json")

@@ -30,7 +30,8 @@ final class CoordinatorCommand extends NodeCommand {
   @Option(
       names = "--snapshot-every",
       paramLabel = "N",
-      description = "The records of the procedure log between two snapshots (${DEFAULT-VALUE}).")
+      description =
+          "The records of the procedure log between two snapshots, or for each 64 MiB of a larger one (${DEFAULT-VALUE}).")
   private long snapshotEvery = RunnerSettings.USUAL_SNAPSHOT_EVERY;
 
   @Option(

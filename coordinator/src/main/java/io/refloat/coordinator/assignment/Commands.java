@@ -76,9 +76,10 @@ final class Commands {
       Server server = state.servers().get(batch.getFirst().need.server());
       CommandRequest request = requestFor(state, server.incarnation(), batch, deadLogs);
       Answer.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
-      transaction.send(
-          new Effect.Start(
-              () -> term.call(server, HostingGrpc.getCommandMethod(), request, TIMEOUT, handler)));
+      Runnable call =
+          () -> term.call(server, HostingGrpc.getCommandMethod(), request, TIMEOUT, handler);
+      // Encoding and sending were a fifth of the core's work. Commands may arrive in any order.
+      transaction.send(new Effect.Start(() -> term.environment().start("command", call)));
     }
   }
 

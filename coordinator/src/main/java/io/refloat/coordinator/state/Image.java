@@ -24,12 +24,10 @@ public record Image(
     List<Manifest> manifests,
     List<DeadLog> deadLogs) {
 
-  /** Table by table, and within each from the oldest change to the newest. */
+  /** Those of any one table come from the oldest change to the newest. */
   public List<Shard> shardsByVersion() {
     return shards.stream()
-        .sorted(
-            Comparator.<Shard>comparingLong(shard -> shard.table().value())
-                .thenComparingLong(Shard::version))
+        .sorted(Comparator.comparingLong(Shard::version).thenComparing(Shard::id))
         .toList();
   }
 

@@ -17,8 +17,9 @@ import java.util.List;
 public final class FleetDrill implements Drill {
   private static final ClusterShape CLUSTER = new ClusterShape(5, 0, 6, 2);
 
-  /** The heap that a coordinator has to fit in. */
-  private static final List<String> HEAP = List.of("-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch");
+  /** The heap that it has to fit in, and otherwise what it gets on a machine of 8 cores. */
+  private static final List<String> COORDINATOR_JVM =
+      List.of("-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-Dio.netty.eventLoopThreads=8");
 
   private final FleetPlan plan;
 
@@ -68,6 +69,7 @@ public final class FleetDrill implements Drill {
       double snapshotCpuS,
       double pausedS,
       double sentMb,
+      double queryP50Ms,
       double longestQueryMs) {}
 
   public FleetDrill(FleetPlan plan) {
@@ -79,7 +81,7 @@ public final class FleetDrill implements Drill {
     if (!run.shapeOr(() -> CLUSTER).equals(CLUSTER)) {
       throw new IllegalStateException("it brings its own servers, so leave out --cluster");
     }
-    var options = new ArrayList<>(HEAP);
+    var options = new ArrayList<>(COORDINATOR_JVM);
     options.addAll(plan.jvmOptions());
     Tuning tuning =
         Tuning.DEFAULTS

@@ -1,10 +1,10 @@
 package io.refloat.drill.fleet;
 
-import static io.refloat.drill.stage.Units.millis;
 import static io.refloat.drill.stage.Units.ratio;
 import static io.refloat.drill.stage.Units.seconds;
 
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.WaitTimes;
 import io.refloat.drill.fleet.FleetDrill.Cost;
 import io.refloat.environment.Environment;
 import java.time.Duration;
@@ -33,12 +33,13 @@ final class Logbook {
 
   Cost phase(String name, Gauges coordinator, Work work) throws Exception {
     run.step("phase " + (costs.size() + 1) + ": " + name);
-    queries.longestLately();
+    queries.lately();
     Gauges.Reading before = coordinator.read();
     long start = System.nanoTime();
     work.run();
     Duration time = Environment.system().since(start);
     Gauges.Reading after = coordinator.read();
+    WaitTimes waits = queries.lately();
     costs.add(
         new Cost(
             name,
@@ -48,7 +49,8 @@ final class Logbook {
             seconds(after.snapshots().minus(before.snapshots())),
             seconds(after.paused().minus(before.paused())),
             ratio(after.sent() - before.sent(), 1 << 20),
-            millis(queries.longestLately())));
+            waits.percentileMs(50),
+            waits.longestMs()));
     log.info("{}", costs.getLast());
     return costs.getLast();
   }

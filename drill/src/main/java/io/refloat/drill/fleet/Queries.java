@@ -1,5 +1,6 @@
 package io.refloat.drill.fleet;
 
+import io.refloat.drill.WaitTimes;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
@@ -9,7 +10,6 @@ import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ListTablesRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,12 +32,11 @@ final class Queries implements AutoCloseable {
     ask();
   }
 
-  /** The longest wait of those asked since the last call. Throws if one got no answer. */
-  Duration longestLately() {
-    return takeWaits().stream()
-        .map(CompletableFuture::join)
-        .max(Comparator.naturalOrder())
-        .orElse(Duration.ZERO);
+  /** The waits of those asked since the last call. Throws if one got no answer. */
+  WaitTimes lately() {
+    var times = new WaitTimes();
+    takeWaits().forEach(wait -> times.record(wait.join()));
+    return times;
   }
 
   @Override

@@ -32,7 +32,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** One run of the {@link FleetDrill}, from top to bottom. */
 final class Voyage implements AutoCloseable {
@@ -101,7 +100,7 @@ final class Voyage implements AutoCloseable {
         run.violations().add(servers.evictions() + " healthy servers were evicted");
       }
       return new Drill.Findings(
-          churn.acknowledged() + files,
+          churn.acknowledged(),
           new FleetDrill.Figures(
               plan.servers(),
               false,
@@ -139,12 +138,8 @@ final class Voyage implements AutoCloseable {
           awaitAllLive();
         });
     logbook.phase("create", coordinator, churn::createTable);
-    var files = new AtomicLong();
-    logbook.phase(
-        "files",
-        coordinator,
-        () ->
-            IntStream.range(0, FILES_PER_SHARD).forEach(_ -> files.addAndGet(servers.reportAll())));
+    var reports = new AtomicLong();
+    logbook.phase("files", coordinator, () -> reports.set(servers.reportAll(FILES_PER_SHARD)));
     logbook.phase(
         "follow",
         coordinator,
@@ -153,7 +148,7 @@ final class Voyage implements AutoCloseable {
           audience.catchUp();
         });
     logbook.phase("rest", coordinator, () -> Thread.sleep(REST));
-    return files.get();
+    return reports.get() * FILES_PER_SHARD;
   }
 
   private Loss loseRack(Gauges coordinator, Audience audience) throws Exception {

@@ -72,7 +72,7 @@ final class Estate implements AutoCloseable {
 
   /** Checks that no report of a file was lost, and that the queued operations can still run. */
   void windUp() {
-    long recorded = servers.reportAll();
+    long recorded = servers.reportAll(1);
     if (recorded != servers.openShards()) {
       violations.add(
           "only %d of %d shards could report a flush".formatted(recorded, servers.openShards()));

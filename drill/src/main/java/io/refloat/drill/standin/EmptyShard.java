@@ -19,6 +19,7 @@ final class EmptyShard {
   private final KeyRange range;
   private final List<SortedFile> files;
   private long reports;
+  private long written;
   private boolean reporting;
 
   EmptyShard(ShardCommand open) {
@@ -42,8 +43,8 @@ final class EmptyShard {
         .build();
   }
 
-  /** A flush, or a compaction if it has many files. Empty while its last report is unanswered. */
-  Optional<FileChange> nextReport() {
+  /** New files, which replace the others if there are many. Empty while its last is unanswered. */
+  Optional<FileChange> nextReport(int newFiles) {
     if (reporting) {
       return Optional.empty();
     }
@@ -56,18 +57,20 @@ final class EmptyShard {
             .setNumber(reports)
             .setFlushedThrough(reports)
             .setInheritanceFlushed(true);
-    var file =
-        SortedFile.newBuilder()
-            .setPath(StorageLayout.sortedFile(epoch, reports))
-            .setRange(range)
-            .setBytes(StandIns.FILE_BYTES)
-            .build();
     if (files.size() >= MOST_FILES) {
       change.addAllRemoved(files);
       files.clear();
     }
-    files.add(file);
-    return Optional.of(change.addAdded(file).build());
+    for (int i = 0; i < newFiles; i++) {
+      files.add(
+          SortedFile.newBuilder()
+              .setPath(StorageLayout.sortedFile(epoch, ++written))
+              .setRange(range)
+              .setBytes(StandIns.FILE_BYTES)
+              .build());
+      change.addAdded(files.getLast());
+    }
+    return Optional.of(change.build());
   }
 
   void reported() {

@@ -81,16 +81,16 @@ public final class Holdings {
         .filter(command -> command.hasFlush() || command.hasClose())
         .map(command -> shards.get(command.getEpoch()))
         .filter(Objects::nonNull)
-        .flatMap(shard -> shard.nextReport().stream())
+        .flatMap(shard -> shard.nextReport(1).stream())
         .toList();
   }
 
-  synchronized List<FileChange> nextReports(int most) {
+  synchronized List<FileChange> nextReports(int most, int files) {
     var changes = new ArrayList<FileChange>();
     for (int left = Math.min(most, shards.size()); left > 0; left--) {
       Map.Entry<Long, EmptyShard> next = shards.firstEntry();
       shards.putLast(next.getKey(), next.getValue());
-      next.getValue().nextReport().ifPresent(changes::add);
+      next.getValue().nextReport(files).ifPresent(changes::add);
     }
     return changes;
   }

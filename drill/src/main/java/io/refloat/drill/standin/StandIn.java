@@ -113,10 +113,10 @@ public final class StandIn implements AutoCloseable {
     silent = true;
   }
 
-  /** Reports a new file for up to {@code most} shards in one call, and counts those recorded. */
-  CompletableFuture<Long> report(int most) {
+  /** Reports new files for up to {@code most} shards in one call, and counts those recorded. */
+  CompletableFuture<Long> report(int most, int files) {
     Holdings now = holdings;
-    return report(now, now.nextReports(most));
+    return report(now, now.nextReports(most, files));
   }
 
   @Override

@@ -84,17 +84,17 @@ public final class StandIns implements AutoCloseable {
 
   /** Has one shard report a flush or a compaction. Returns 1 if it was recorded, and else 0. */
   public long reportOne(RandomGenerator random) {
-    return any(random).report(1).join();
+    return any(random).report(1, 1).join();
   }
 
   /**
-   * Has every shard report, and returns how many reports were recorded. A coordinator that has lost
-   * a shard's last report refuses its next, and then this throws.
+   * Has every shard report so many files, and returns how many reports were recorded. A coordinator
+   * that has lost a shard's last report refuses its next, and then this throws.
    */
-  public long reportAll() {
+  public long reportAll(int files) {
     long recorded = 0;
     for (List<StandIn> some : Lists.partition(all, REPORTING_AT_ONCE)) {
-      var replies = some.stream().map(standIn -> standIn.report(Integer.MAX_VALUE)).toList();
+      var replies = some.stream().map(standIn -> standIn.report(Integer.MAX_VALUE, files)).toList();
       recorded += replies.stream().mapToLong(CompletableFuture::join).sum();
     }
     return recorded;

@@ -40,8 +40,11 @@ public record Archive<S, C, E>(
     return new StorageProbe(storage, environment);
   }
 
-  /** Stores what a replica holds. It holds only acknowledged entries, so anyone may do this. */
-  public void writeSnapshot(Replica<S, C, E> replica) {
+  /**
+   * Stores what a replica holds, and returns its size. It holds only acknowledged entries, so
+   * anyone may do this.
+   */
+  public long writeSnapshot(Replica<S, C, E> replica) {
     Position position = replica.position();
     try (FileWriter file = storage.createFile(layout.snapshot(position.index()))) {
       var blocks = new Blocks.Output(file);
@@ -52,8 +55,9 @@ public record Archive<S, C, E>(
       header.writeLong(position.index());
       header.writeUTF(position.writer());
       SnapshotFormat.write(replica.ledger(), blocks);
-      blocks.finish();
+      long bytes = blocks.finish();
       file.commit();
+      return bytes;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -55,8 +55,10 @@ final class Blocks {
       }
     }
 
-    void finish() {
+    /** Returns the size of the file. */
+    long finish() {
       writeBlock(true);
+      return offset;
     }
 
     private int makeRoom() {

@@ -15,8 +15,8 @@ import java.time.Duration;
  *     name on the log when it starts knows that the writer is dead, and takes over at once
  * @param layout where on shared storage the log is
  * @param suspectAfter how long a standby hears nothing before it takes over
- * @param snapshotEvery the records between snapshots, where a heartbeat or 512 bytes count as one
- *     more; or 0 to write none
+ * @param snapshotEvery the records between snapshots, or for each 64 MiB of a larger one, where a
+ *     heartbeat or 512 bytes count as one more; or 0 to write none
  * @param truncate whether what lies before the last snapshot but one is dropped
  */
 public record RunnerSettings(

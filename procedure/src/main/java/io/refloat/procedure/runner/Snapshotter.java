@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Snapshotter<S, C, E> implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Snapshotter.class);
   private static final int BYTES_PER_RECORD = 512;
+  private static final double LARGE_SNAPSHOT_BYTES = 64 << 20;
   private static final Duration READ_WAIT = Duration.ofMillis(100);
 
   /** The first snapshot covers what we inherited. It waits, since a takeover is a busy time. */
@@ -31,6 +32,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   private final Signal due;
   private final AtomicLong backlog = new AtomicLong();
   private final Thread thread;
+  private volatile long dueAt;
   private volatile long durableIndex;
   private volatile boolean closed;
 
@@ -39,6 +41,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
     this.archive = context.archive();
     this.generation = claim.generation();
     this.ownLog = claim.log();
+    this.dueAt = context.settings().snapshotEvery();
     this.due = new Signal(context.environment());
     this.thread = context.environment().startDedicated("procedure-snapshots", this::run);
   }
@@ -47,7 +50,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
   void onDurable(Batch<E> batch, long index) {
     durableIndex = index;
     long weight = Math.max(batch.records(), 1L) + batch.bytes().length / BYTES_PER_RECORD;
-    if (backlog.addAndGet(weight) >= context.settings().snapshotEvery()) {
+    if (backlog.addAndGet(weight) >= dueAt) {
       due.raise();
     }
   }
@@ -58,9 +61,13 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
     thread.interrupt();
   }
 
+  /** A snapshot costs in proportion to the state, so a large one has to last for more records. */
+  static long recordsUntilNext(long usual, long snapshotBytes) {
+    return Math.round(usual * Math.max(snapshotBytes / LARGE_SNAPSHOT_BYTES, 1));
+  }
+
   private void run() {
-    long every = context.settings().snapshotEvery();
-    if (every == 0) {
+    if (context.settings().snapshotEvery() == 0) {
       return;
     }
     try {
@@ -70,7 +77,7 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
         while (!trySnapshot()) {
           context.environment().sleep(FIRST_AFTER);
         }
-        while (backlog.get() < every && !closed) {
+        while (backlog.get() < dueAt && !closed) {
           due.await();
         }
       }
@@ -84,7 +91,8 @@ final class Snapshotter<S, C, E> implements AutoCloseable {
     try (var replica = new Replica<>(archive, _ -> {})) {
       Position base = replica.position();
       if (catchUp(replica) && replica.position().index() > base.index()) {
-        archive.writeSnapshot(replica);
+        dueAt =
+            recordsUntilNext(context.settings().snapshotEvery(), archive.writeSnapshot(replica));
         context.counters().snapshotsWritten.incrementAndGet();
         if (context.settings().truncate()) {
           archive.dropBefore(base, generation, ownLog);

@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
 final class Tenure<S, C, E> {
   private static final Logger log = LoggerFactory.getLogger(Tenure.class);
   private static final int WORK_PER_TURN = 512;
+
+  /** What is decided early in a run of heavy work need not wait for the rest. */
+  private static final long TURN_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final int FULL_BATCH_BYTES = 1 << 20;
   private static final int MAX_FALSE_STARTS = 5;
 
@@ -128,7 +132,8 @@ final class Tenure<S, C, E> {
 
   /** One turn, shared between requests and steps. True if it may go straight on. */
   private boolean work(Core<S, C, E> core) {
-    for (int done = 0; done < WORK_PER_TURN; done++) {
+    long end = environment.nanos() + TURN_NANOS;
+    for (int done = 0; done < WORK_PER_TURN && environment.nanos() - end < 0; done++) {
       boolean delivered = hasRoom(core) && inbox.deliver(core);
       boolean worked = hasRoom(core) && core.work();
       if (!delivered && !worked) {

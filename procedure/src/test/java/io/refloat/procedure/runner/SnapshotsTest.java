@@ -77,6 +77,12 @@ class SnapshotsTest {
   }
 
   @Test
+  void whatSnapshotsCostEachRecordDoesNotGrowWithALargeState() {
+    assertThat(Snapshotter.recordsUntilNext(OFTEN, 1 << 20)).isEqualTo(OFTEN);
+    assertThat(Snapshotter.recordsUntilNext(OFTEN, 640 << 20)).isEqualTo(10 * OFTEN);
+  }
+
+  @Test
   void aStateOfManyBlocksComesBackWhole() {
     Simulation.run(
         1,
