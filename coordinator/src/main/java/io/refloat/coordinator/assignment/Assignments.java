@@ -45,6 +45,7 @@ public final class Assignments {
   private final Set<ShardId> resting = new HashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
   private Set<ShardId> unplaced = new LinkedHashSet<>();
+  private boolean placedThisTurn;
 
   public Assignments(
       Term term,
@@ -89,7 +90,7 @@ public final class Assignments {
         transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, toClose));
       }
       if (toPlace) {
-        place(transaction, muster.candidates(transaction.state(), term.nanos()));
+        placeNowOrNextTurn(transaction);
       }
     }
     commands.sendDue(transaction);
@@ -163,6 +164,23 @@ public final class Assignments {
           changed(shard);
           settle(later);
         });
+  }
+
+  /** A placement looks at every server, so a rack's dead servers must not have one each. */
+  private void placeNowOrNextTurn(Transaction<ClusterState, Change, Effect> transaction) {
+    if (placedThisTurn || unplaced.isEmpty()) {
+      return;
+    }
+    place(transaction, muster.candidates(transaction.state(), term.nanos()));
+    if (unplaced.isEmpty()) {
+      placedThisTurn = true;
+      transaction.after(
+          Duration.ZERO,
+          later -> {
+            placedThisTurn = false;
+            placeNowOrNextTurn(later);
+          });
+    }
   }
 
   private void place(Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {

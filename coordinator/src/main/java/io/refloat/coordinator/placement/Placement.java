@@ -84,8 +84,9 @@ public final class Placement {
           .computeIfAbsent(isOrphan ? shard.server() : Incarnation.NONE, _ -> new ArrayList<>())
           .add(shard);
     }
+    long orphans = Math.max(expectedOrphans(), 1);
     byDeadOwner.forEach(
-        (dead, group) -> placeAmong(lightest(heirsFor(dead, group.size())), group, shunned));
+        (dead, group) -> placeAmong(lightest(heirsFor(dead, group.size(), orphans)), group, shunned));
     var placed = new LinkedHashMap<Incarnation, List<ShardId>>();
     for (Candidate candidate : candidates) {
       if (!candidate.given.isEmpty()) {
@@ -100,11 +101,11 @@ public final class Placement {
    * call and a record of its own, and every heir would look through every log. So each takes
    * survivors in proportion to its share of the orphans.
    */
-  private long heirsFor(Incarnation dead, int shards) {
+  private long heirsFor(Incarnation dead, int shards, long allOrphans) {
     if (dead.equals(Incarnation.NONE)) {
       return candidates.size();
     }
-    long share = Math.ceilDiv((long) candidates.size() * shards, Math.max(expectedOrphans(), 1));
+    long share = Math.ceilDiv((long) candidates.size() * shards, allOrphans);
     return state
         .deadLog(dead)
         .map(
