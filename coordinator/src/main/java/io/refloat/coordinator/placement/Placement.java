@@ -86,7 +86,8 @@ public final class Placement {
     }
     long orphans = Math.max(expectedOrphans(), 1);
     byDeadOwner.forEach(
-        (dead, group) -> placeAmong(lightest(heirsFor(dead, group.size(), orphans)), group, shunned));
+        (dead, group) ->
+            placeAmong(lightest(heirsFor(dead, group.size(), orphans)), group, shunned));
     var placed = new LinkedHashMap<Incarnation, List<ShardId>>();
     for (Candidate candidate : candidates) {
       if (!candidate.given.isEmpty()) {
