@@ -45,11 +45,12 @@ None had a violation. **We have no fair pair**: other work took half of the mach
 
 We aimed for 20 cores, where one client takes about 16, and **missed**: servers took 16, file nodes 4 and the drill 6. These JVMs have no
 optimising compiler. On separate machines, with it, 30 servers and 20 clients, a server appended 34 or 35 times a second. It used
-0.48 cores after a minute of load in one run, and 0.58 and 0.64 in two others. The profile is flat, and the compiler is its largest item.
+0.48 cores after a minute of load in one run, and 0.58 and 0.64 in two others. (The first run, on small machines with cold JVMs,
+was overloaded before its fault.) The profile is flat, and the compiler is its largest item.
 
 ## The price
 
-- The median write on those machines took 30 to 38 ms, and p99 73 to 80. We had expected a p99 near 45. Calls that arrive just after
+- The median write on those machines took 30 to 38 ms, and p99 73 to 80; with half the processors, about 45 and 100. We had expected a p99 near 45. Calls that arrive just after
   their beat would explain it, but we did not count them.
 - Hundreds of threads that each await their answer, in several processes, look like a crowd. Writes a second in virtual time, where
   processors are free (a throwaway loop, 12 servers):
