@@ -113,6 +113,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private void tick(Transaction<ClusterState, Change, Effect> transaction) {
     assignments.tick(transaction);
     vigil.tick(transaction);
-    transaction.after(FailureDetector.TICK, this::tick);
+    // A timer would overtake the signs of life that wait for a busy core, and find servers silent.
+    transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
   }
 }

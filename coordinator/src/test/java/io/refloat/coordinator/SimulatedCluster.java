@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.coordinator.world.SlowCore;
 import io.refloat.coordinator.world.World;
 import io.refloat.coordinator.world.WorldStorage;
 import io.refloat.protocol.ActiveCoordinator;
@@ -44,7 +45,8 @@ final class SimulatedCluster {
   private static final Duration STORAGE_LATENCY = Duration.ofMillis(1);
 
   /** One coordinator's process. */
-  record Member(SimulatedNode node, MemoryStorage storage, Coordinator coordinator) {}
+  record Member(
+      SimulatedNode node, SlowCore environment, MemoryStorage storage, Coordinator coordinator) {}
 
   final Simulation simulation;
   final World world;
@@ -251,8 +253,12 @@ final class SimulatedCluster {
     own.inject(Faults.random(node, STORAGE_LATENCY, 0));
     var settings = CoordinatorSettings.of(address.host(), "r" + index % RACKS, address);
     var shared = new WorldStorage(world, own);
+    var environment = new SlowCore(node);
     return new Member(
-        node, own, node.call(() -> Coordinator.start(settings, node, node.network(), shared)));
+        node,
+        environment,
+        own,
+        node.call(() -> Coordinator.start(settings, environment, node.network(), shared)));
   }
 
   private SimulatedServer launchServer(int index) {

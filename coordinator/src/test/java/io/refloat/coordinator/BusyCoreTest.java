@@ -1,0 +1,36 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.SimulatedCluster.Member;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BusyCoreTest {
+  @Test
+  void serversAreNotTakenForSilentWhileTheirSignsOfLifeWaitBehindOtherWork() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          Member active = cluster.active();
+          long generation = cluster.status().getGeneration();
+          Duration start = cluster.simulation.elapsed();
+
+          active.environment().turn = Duration.ofMillis(100);
+          Stream.generate(active.coordinator()::image)
+              .limit(30_000)
+              .toList()
+              .forEach(CompletableFuture::join);
+          active.environment().turn = Duration.ZERO;
+
+          assertThat(cluster.simulation.elapsed().minus(start))
+              .isGreaterThan(Duration.ofSeconds(5));
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package io.refloat.coordinator.world;
+
+import io.refloat.environment.Environment;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/** A coordinator's environment in which the core's turns can take time, as they do in no other. */
+public final class SlowCore implements Environment {
+  public Duration turn = Duration.ZERO;
+
+  private final Environment node;
+
+  public SlowCore(Environment node) {
+    this.node = node;
+  }
+
+  /** The core asks this once in each turn. */
+  @Override
+  public long wallMicros() {
+    if (turn.isPositive() && Thread.currentThread().getName().contains("procedure-core")) {
+      try {
+        node.sleep(turn);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    return node.wallMicros();
+  }
+
+  @Override
+  public long nanos() {
+    return node.nanos();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return node.random();
+  }
+
+  @Override
+  public Alarm after(Duration delay, Runnable action) {
+    return node.after(delay, action);
+  }
+
+  @Override
+  public Thread start(String name, Runnable work) {
+    return node.start(name, work);
+  }
+
+  @Override
+  public Thread startDedicated(String name, Runnable work) {
+    return node.startDedicated(name, work);
+  }
+}
