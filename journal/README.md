@@ -19,6 +19,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [A catalog member whose disk has gone back in time](catalog-old-disks.md)
 - [How the catalog uses Apache Ratis](catalog-ratis.md)
 - [Repair](catalog-repair.md)
+- [The catalog among 600 file nodes and 600 servers](catalog-among-600.md)
 
 ## Procedures and the coordinator
 

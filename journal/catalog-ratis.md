@@ -26,7 +26,7 @@ changes before it is read (`FreezableMap`). Every block has a checksum, and the 
 the log has left behind instead copies the leader's files, by the code that rejoining needs anyway.
 
 Timeouts are 250-450 ms. A client does not wait for one of its own: after 50 ms it asks every member
-who leads, and sends the call again as soon as the answer changes. Whenever Ratis stops, for whatever
+who leads, and sends the call again as soon as the answer changes ([held calls](catalog-among-600.md) keep that cheap). Whenever Ratis stops, for whatever
 reason, the member rejoins and starts it again.
 
 Liveness is counted in the leader's ticks, not in time, and only a change of mind is logged. A new or

@@ -33,7 +33,7 @@ The catalog takes a node for dead after 2 s, which is just when a recovery begin
 *overdue*, by 500 to 750 ms, which clients hear within another 500. Reads ask them last, a fence with a witness does not
 wait for them, and new copies avoid them. Being wrong costs only time. If detection of servers ever takes under 1.25 s,
 this comes too late for some. Each client also connects to every node, eight a second: 600 connections each at Tidewell,
-whose memory we have not measured.
+whose memory we had not measured. Both were [changed later](catalog-among-600.md).
 
 ## Leaving a silent copy early
 
