@@ -31,6 +31,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Deciding that a server is dead](coordinator-failure-detection.md)
 - [Sharing out a recovery](coordinator-recovery.md)
 - [Coordinator: how long a restart takes](coordinator-restart.md)
+- [The coordinator under 600 and 2,000 servers](coordinator-at-scale.md)
+- [Opens that take long: what the coordinator sends, and when it gives up](coordinator-slow-opens.md)
 - [The coordinator's state](coordinator-state.md)
 
 ## Servers, shards and the client
