@@ -69,6 +69,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 ## At full size
 
+- [Thirty servers, then 120, then 600](scale-steps.md)
 - [A thousand clients follow the shard map](scale-shard-map.md)
 - [When every splitter is slow](scale-slow-splitters.md)
 
