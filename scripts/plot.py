@@ -142,7 +142,7 @@ def main():
         axes.set(xlim=(0, None), ylim=(0, None))
         axes.grid(alpha=0.3)
     figure.suptitle(arguments.title)
-    panels[-1].legend()
+    panels[-1].legend(loc="lower right" if arguments.plot == "online" else "best", fontsize="small")
     # The same results give the same file, so that a plot in git changes only when they do.
     with matplotlib.rc_context({"svg.hashsalt": "refloat", "svg.fonttype": "none"}):
         figure.savefig(arguments.output, metadata={"Date": None})
