@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.ScanReply;
@@ -186,6 +187,45 @@ class ReadBacklogTest {
           assertThat(server.writeAll(increments).join())
               .map(outcome -> outcome.hasRefusal() ? -1 : outcome.getCounters(0))
               .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
+        });
+  }
+
+  @Test
+  void rowsThatTakeLongToComeCostTheirBatchNeitherItsPutsNorItsIncrements() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          var batch = new ArrayList<Change>();
+          for (int i = 0; i < 10; i++) {
+            server.write(bed.changes.increment(shard, "r" + i, 1));
+            server.put(shard, "r" + i + "-filler", "v".repeat(20_000));
+          }
+          for (int i = 0; i < 500; i++) {
+            batch.add(
+                i % 50 == 0
+                    ? bed.changes.increment(shard, "r" + i / 50, 1)
+                    : bed.changes.put(shard, "p" + i, "v"));
+          }
+          bed.move(shard, server, server);
+          slowFetchesOf(server, ofMillis(600));
+
+          assertThat(server.writeAll(batch).join()).noneMatch(Outcome::hasRefusal);
+        });
+  }
+
+  @Test
+  void aPutDoesNotOvertakeAnIncrementOfItsOwnRow() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          server.write(bed.changes.increment(shard, "r", 1));
+          bed.move(shard, server, server);
+          var batch =
+              List.of(bed.changes.increment(shard, "r", 1), bed.changes.put(shard, "r", "text"));
+
+          assertThat(server.writeAll(batch).join().getFirst().getCountersList())
+              .containsExactly(2L);
+          assertThat(server.valueOf(shard, "r")).isEqualTo("text");
         });
   }
 

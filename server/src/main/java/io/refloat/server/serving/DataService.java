@@ -14,7 +14,6 @@ import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.server.life.Counters;
 import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * The door for clients: gives each request that there is room for a thread, and refuses the rest.
  */
 public final class DataService {
-  /** So few are read one after another. */
-  private static final int FEW_ROWS = 4;
-
   private static final int SMALL_READS_PER_TURN = 16;
 
   private final Supplier<@Nullable Desk> current;
@@ -78,21 +74,13 @@ public final class DataService {
     return answer(
             request,
             writing,
-            desk -> write(desk, request, limit),
+            desk -> desk.writes().write(request, limit, writePrefetcher),
             refusal ->
                 WriteReply.newBuilder()
                     .addAllOutcomes(
                         Collections.nCopies(request.getChangesCount(), ReplyWire.refused(refusal)))
                     .build())
         .thenApply(tally::count);
-  }
-
-  private WriteReply write(Desk desk, WriteRequest request, TimeLimit limit) {
-    List<Runnable> fetches = desk.reads().fetchesFor(request);
-    if (fetches.size() > FEW_ROWS) {
-      writePrefetcher.runWhatFits(fetches);
-    }
-    return desk.writes().write(request, limit);
   }
 
   private CompletableFuture<ReadReply> read(ReadRequest request) {

@@ -1,9 +1,7 @@
 package io.refloat.server.serving;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.refloat.protocol.GrpcNetwork;
-import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.ReadReply;
@@ -11,22 +9,16 @@ import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
-import io.refloat.protocol.data.WriteRequest;
-import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
-import io.refloat.server.hosting.ShardId;
 import io.refloat.server.log.ReadLease;
 import io.refloat.shard.ReadSize;
-import io.refloat.shard.Shard;
 import io.refloat.shard.cells.SmallRead;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import io.refloat.storage.StorageException;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -94,7 +86,7 @@ public final class Reads {
   }
 
   boolean mayWaitForStorage(Get get) {
-    return withFiles(get.getShardId()).isPresent();
+    return Route.ifReadsStorage(shards, get.getShardId()).isPresent();
   }
 
   private static <T> Optional<T> ifSmall(Supplier<T> read) {
@@ -107,35 +99,6 @@ public final class Reads {
 
   private Unconfirmed<ScanReply> replyOf(ScanReply page) {
     return new Unconfirmed<>(page, isFinal(page.getRefusal()));
-  }
-
-  /** What would cache each row that a change reads: for a condition or an increment. */
-  List<Runnable> fetchesFor(WriteRequest request) {
-    var fetches = new ArrayList<Runnable>();
-    var rows = new HashSet<ByteString>();
-    for (Change change : request.getChangesList()) {
-      if (readsItsRow(change)) {
-        withFiles(change.getShardId())
-            .filter(_ -> rows.add(change.getRow()))
-            .ifPresent(
-                shard -> fetches.add(() -> shard.prefetchRow(change.getRow().toByteArray())));
-      }
-    }
-    return fetches;
-  }
-
-  private static boolean readsItsRow(Change change) {
-    boolean reads = change.hasCondition();
-    for (int i = 0; i < change.getMutationsCount(); i++) {
-      reads |= change.getMutations(i).hasIncrement();
-    }
-    return reads;
-  }
-
-  private Optional<Shard> withFiles(long shardId) {
-    return Optional.ofNullable(shards.find(new ShardId(shardId)))
-        .map(HostedShard::serving)
-        .filter(Shard::readsStorage);
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */

@@ -36,15 +36,6 @@ final class SideBySide {
     return begun.size();
   }
 
-  /** Never waits for room, and so takes no longer than the slowest read would have alone. */
-  void runWhatFits(List<Runnable> reads) {
-    var begun = new ArrayList<CompletableFuture<Void>>();
-    for (int i = 0; i < reads.size() && room.tryAcquire(); i++) {
-      begun.add(begin(reads.get(i), threads));
-    }
-    begun.forEach(CompletableFuture::join);
-  }
-
   private CompletableFuture<Void> begin(Runnable read, Executor where) {
     return CompletableFuture.runAsync(read, where).exceptionally(_ -> null).thenRun(room::release);
   }

@@ -16,6 +16,11 @@ record TimeLimit(Environment environment, long arrivedNanos) {
     return new TimeLimit(environment, environment.nanos());
   }
 
+  /** As long again, from now. */
+  TimeLimit renewed() {
+    return fromNow(environment);
+  }
+
   /** Whether to begin a batch's item. The first always is, so that each request gets somewhere. */
   boolean allows(int index) {
     return index == 0 || !hasPassed();

@@ -2,6 +2,7 @@ package io.refloat.server.serving;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.refloat.protocol.Pace;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Refusal;
@@ -13,13 +14,18 @@ import io.refloat.server.log.Beat;
 import io.refloat.server.log.ReadLease;
 import io.refloat.server.log.WriteAheadLog;
 import io.refloat.server.upkeep.Upkeep;
+import io.refloat.shard.Shard;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Outcome;
 import io.refloat.storage.StorageException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,6 +33,14 @@ import java.util.concurrent.CompletableFuture;
  * log; commits them together; and waits until the log has made each durable and applied it.
  */
 public final class Writes {
+  /** So few rows are read one after another. */
+  private static final int FEW_ROWS = 4;
+
+  /** Few enough that the smallest cache still has a slice's rows when they are read. */
+  private static final int SLICE = 32;
+
+  private static final Attempt LATE = new Refused(Refusals.OUT_OF_TIME);
+
   private final HostedShards shards;
   private final Host host;
   private final Upkeep upkeep;
@@ -41,10 +55,11 @@ public final class Writes {
     this.largestValue = largestValue;
   }
 
-  WriteReply write(WriteRequest request, TimeLimit limit) {
-    var attempts = new ArrayList<Attempt>(request.getChangesCount());
-    for (int i = 0; i < request.getChangesCount(); i++) {
-      attempts.add(limit.allows(i) ? begin(request, i) : new Refused(Refusals.OUT_OF_TIME));
+  WriteReply write(WriteRequest request, TimeLimit limit, SideBySide prefetcher) {
+    var attempts = new ArrayList<Attempt>(Collections.nCopies(request.getChangesCount(), LATE));
+    List<Integer> slow = beginThoseThatNeedNoStorage(request, limit, attempts);
+    if (!slow.isEmpty()) {
+      beginInSlices(request, slow, limit.renewed(), prefetcher, attempts);
     }
     commit(request);
     // A replaced server may not have heard of a new family, so its verdict needs the lease.
@@ -60,6 +75,69 @@ public final class Writes {
           });
     }
     return reply.setNextAppendMicros(nextAppendMicros()).build();
+  }
+
+  /**
+   * Returns the indexes of the others: those that may wait for their row, and later changes to the
+   * same rows. Left in their places, a few of them could use up the time of the whole batch.
+   */
+  private List<Integer> beginThoseThatNeedNoStorage(
+      WriteRequest request, TimeLimit limit, List<Attempt> attempts) {
+    var slow = new ArrayList<Integer>();
+    var slowRows = new HashSet<ByteString>();
+    for (int i = 0; i < request.getChangesCount(); i++) {
+      ByteString row = request.getChanges(i).getRow();
+      if (!limit.allows(i)) {
+        break;
+      } else if (shardToRead(request, i).isPresent()
+          || (!slow.isEmpty() && slowRows.contains(row))) {
+        slow.add(i);
+        slowRows.add(row);
+      } else {
+        attempts.set(i, begin(request, i));
+      }
+    }
+    return slow;
+  }
+
+  /** However long a slice's rows took to come, it has time to use them. */
+  private void beginInSlices(
+      WriteRequest request,
+      List<Integer> indexes,
+      TimeLimit limit,
+      SideBySide prefetcher,
+      List<Attempt> attempts) {
+    for (int from = 0; from < indexes.size() && limit.allows(from); from += SLICE) {
+      List<Integer> slice = indexes.subList(from, Math.min(from + SLICE, indexes.size()));
+      List<Runnable> fetches = fetchesFor(request, slice);
+      if (fetches.size() > FEW_ROWS) {
+        prefetcher.run(fetches, limit);
+      }
+      TimeLimit ofSlice = limit.renewed();
+      for (int i = 0; i < slice.size() && ofSlice.allows(i); i++) {
+        attempts.set(slice.get(i), begin(request, slice.get(i)));
+      }
+    }
+  }
+
+  private List<Runnable> fetchesFor(WriteRequest request, List<Integer> indexes) {
+    var byRow = new LinkedHashMap<ByteString, Runnable>();
+    for (int index : indexes) {
+      ByteString row = request.getChanges(index).getRow();
+      shardToRead(request, index)
+          .ifPresent(shard -> byRow.put(row, () -> shard.prefetchRow(row.toByteArray())));
+    }
+    return List.copyOf(byRow.values());
+  }
+
+  /** Present if the change reads its row, for a condition or an increment, perhaps from storage. */
+  private Optional<Shard> shardToRead(WriteRequest request, int index) {
+    var change = request.getChanges(index);
+    boolean reads = change.hasCondition();
+    for (int i = 0; i < change.getMutationsCount(); i++) {
+      reads |= change.getMutations(i).hasIncrement();
+    }
+    return reads ? Route.ifReadsStorage(shards, change.getShardId()) : Optional.empty();
   }
 
   private void commit(WriteRequest request) {
