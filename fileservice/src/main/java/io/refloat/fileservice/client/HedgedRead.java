@@ -29,9 +29,6 @@ final class HedgedRead {
   /** Under half a region of G1's, so that a reply is an ordinary short-lived array. */
   static final int MAX_BYTES = 1536 << 10;
 
-  /** A read that has taken this many times too long is hedged, whatever that costs. */
-  private static final int HOPELESS = 5;
-
   private final NodeDirectory nodes;
   private final Segment source;
   private final SegmentId segment;
@@ -69,13 +66,13 @@ final class HedgedRead {
 
   /** Fails with {@code CORRUPT} only if every copy is missing or damaged. */
   Found await() {
-    Duration hedge = nodes.readPace().hedgeAfter(bytes());
-    int overdue = 0;
+    Duration hedge = nodes.readPace().hedgeAfter(Math.min(part.limit - part.offset, MAX_BYTES));
     while (!answers.isExhausted()) {
-      Duration untilDue =
-          hedge.multipliedBy(overdue + 1).minus(nodes.environment().since(lastAskedNanos));
       Optional<Answer<Node, ReadReply>> answer =
-          answers.next(unasked.isEmpty() ? ReadQueue.TIMEOUT : untilDue);
+          answers.next(
+              unasked.isEmpty()
+                  ? ReadQueue.TIMEOUT
+                  : hedge.minus(nodes.environment().since(lastAskedNanos)));
       Optional<Found> found = answer.flatMap(this::verify);
       if (found.isPresent()) {
         calls.forEach(call -> call.cancel(false));
@@ -84,24 +81,11 @@ final class HedgedRead {
       if (answer.isEmpty()) {
         answers.awaited().forEach(nodes.slowReaders()::add);
       }
-      if (answer.isPresent() || ++overdue >= HOPELESS || isWorthHedging()) {
-        overdue = 0;
-        askNext();
-      }
+      askNext();
     }
     throw new StorageException(
         copiesNotKnownBad == 0 ? Reason.CORRUPT : Reason.UNAVAILABLE,
         "cannot read segment " + segment + " at " + part.offset + ": " + failures);
-  }
-
-  private long bytes() {
-    return Math.min(part.limit - part.offset, MAX_BYTES);
-  }
-
-  private boolean isWorthHedging() {
-    return unasked.isEmpty()
-        || answers.awaited().stream().allMatch(nodes::isSilent)
-        || nodes.readPace().affordHedge(bytes());
   }
 
   /** Each segment has its favourite copy, which spreads the load and still suits the page cache. */
@@ -143,7 +127,7 @@ final class HedgedRead {
     long start = nodes.environment().nanos();
     lastAskedNanos = start;
     CompletableFuture<ReadReply> call = nodes.read(node, request.build());
-    call.thenRun(() -> nodes.readPace().record(nodes.environment().since(start), bytes()));
+    call.thenRun(() -> nodes.readPace().record(nodes.environment().since(start)));
     calls.add(call);
     answers.expect(node, call);
   }
