@@ -58,7 +58,7 @@ nodes at once, and needed 75 s for all. Each greeting now has a random moment wi
 
 ## Hedging on a slow network
 
-A read that is late asks a second copy, which only adds to the wait when the network is the cause. Hedges now have an allowance: a tenth of the bytes
+A read that is late asks a second copy, which only adds to the wait when the network is the cause. For a while hedges had an allowance: a tenth of the bytes
 read, with 8 MB saved up. A node that the catalog calls overdue, or a read that is five times late, is hedged regardless.
 In a throwaway program, four clients read 590 MB from 24 real nodes through one link (`tc`, htb), twice at each speed:
 
@@ -69,6 +69,9 @@ In a throwaway program, four clients read 590 MB from 24 real nodes through one 
 
 We had feared three times the bytes; `ReadPace` already followed the typical read. The excess is still over a tenth, in part because each new client begins
 with its allowance whole.
+
+**The allowance is removed again** (added in `cf59a41`, gone in `e9b0331`). With two of five file nodes on lossy links, far more than a tenth of reads need a second copy, and
+[a chaos run](promise-check-scale.md) then took over 60 s. We only suspect it, from reading. But a gain of 12% in one run is not worth a doubt about a promise.
 
 ## Disks that fill up
 

@@ -39,3 +39,13 @@ fails just when it matters: the longer the queue, the longer a block must surviv
 then spent a round making the cache keep that promise a little better. The test above needs a second to write off that
 idea, and we wrote it only after two 24-minute failures. The cache still keeps its arrivals, for two short hand-overs that
 remain: a row's blocks from several files, and the rows that a batch of increments is about to read.
+
+## The same cliff for writes
+
+We fixed the gets and did not look at their twin. [The next check](promise-check-scale.md) failed on it. A batch of writes has one second, and
+that ran while the rows of its increments were fetched. With storage slower than that, one change of 500 was applied and the rest refused, plain puts
+too, and the client sent the same batch again: about two writes a second.
+
+Now the changes that need no storage go first, unless an earlier change to their row must wait. The rest are fetched and applied in slices of 32, and a
+slice's time begins when its rows have come. In `ReadBacklogTest`, with reads of 1.2 s, all 500 are applied. Only starting the limit after the fetch (not built)
+would have left the puts behind rows that are read one by one.
