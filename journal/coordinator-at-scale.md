@@ -38,8 +38,8 @@ coordinator's outgoing calls would be the cure on a smaller machine (not built).
 **The core sent commands itself.** Sizing, encoding and sending were a fifth of its samples in run 3. Each call now has a
 virtual thread. A turn also ends after 10 ms, so that the first heirs' commands leave while later ones are being placed.
 
-**Placement looked at every server, for each dead one**: a fifth of the core's samples in run 4's recovery, and the only cost
-seen to grow as a square. The first placement of a turn is made at once, and the rest share the next.
+**Placement looked at every server, for each dead one**: a fifth of the core's samples in run 4's recovery, and it grows
+as a square. The first placement of a turn is made at once, and the rest share the next.
 
 **Pauses.** A snapshot is made from a second copy of the state. Little survives a young collection until that is loaded, so G1
 had grown the young generation to 1 GB, and then copied 300 MB in a pause of 97 ms. With 128 MB of it, such pauses at a million
@@ -49,7 +49,15 @@ Writing snapshots from the live state would avoid the copy, and lose the proof t
 **Snapshots cost state times rate.** One came every 100,000 records whatever its size. Past 64 MiB they now come less often in
 proportion. Nothing changes at Tidewell's size.
 
-These gains are shown by profiles and collection logs. They were not timed one by one.
+They were timed together, three times in turn with the commit before, and not one by one. The longest delay during operations
+fell from 120-129 ms to 62-75, and during a rack's recovery from 426-539 ms to 294-318. Operations went from 2,124-2,554 a second
+to 2,272-2,791, which is within the noise.
+
+**I was wrong that the two changes to the core would bring reassignment under 0.5 s.** It went from 0.55-0.68 s to 0.61-0.77. The
+last fence is now recorded only 20 to 45 ms before the last command arrives, so sending no longer counts, and the time goes in
+working through the 40 fenced logs. My guess, not profiled, is that shorter turns let the followers' news and the heirs' answers
+in between, and that the code is cold. By this figure those two changes have not earned their place; they came too late to be
+timed without each other.
 
 ## A cure that broke the detector
 
