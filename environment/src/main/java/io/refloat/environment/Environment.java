@@ -21,6 +21,16 @@ public interface Environment {
     return SystemEnvironment.INSTANCE;
   }
 
+  /** The same, for a node whose metrics are kept. */
+  static Environment system(Metrics metrics) {
+    return new SystemEnvironment(metrics);
+  }
+
+  /** Where this node records what it does. */
+  default Metrics metrics() {
+    return Metrics.NONE;
+  }
+
   /** The monotonic clock. Only differences mean anything. */
   long nanos();
 

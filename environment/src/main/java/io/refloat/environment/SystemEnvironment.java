@@ -12,14 +12,22 @@ import org.slf4j.LoggerFactory;
 
 /** The real world. */
 final class SystemEnvironment implements Environment {
-  static final SystemEnvironment INSTANCE = new SystemEnvironment();
+  static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE);
 
   private final ThreadFactory cheapThreads = virtualThreadsIfPresent();
   private final ScheduledThreadPoolExecutor alarms =
       new ScheduledThreadPoolExecutor(1, work -> named("refloat-alarms", daemon(work)));
 
-  private SystemEnvironment() {
+  private final Metrics metrics;
+
+  SystemEnvironment(Metrics metrics) {
+    this.metrics = metrics;
     alarms.setRemoveOnCancelPolicy(true);
+  }
+
+  @Override
+  public Metrics metrics() {
+    return metrics;
   }
 
   @Override

@@ -23,6 +23,7 @@ public final class SimulatedNode implements Environment {
   private final SimulatedNetwork network;
   private final Thread.Builder.OfVirtual threads = threadsRunBy(this::schedule);
   private final List<Runnable> heldByPause = new ArrayList<>();
+  private final RecordedMetrics metrics = new RecordedMetrics();
   private final long monotonicOrigin;
   private long wallOffsetMicros;
   private boolean paused;
@@ -81,6 +82,11 @@ public final class SimulatedNode implements Environment {
   /** Moves the wall clock, either way. */
   public void jumpClock(Duration by) {
     wallOffsetMicros += TimeUnit.MICROSECONDS.convert(by);
+  }
+
+  @Override
+  public RecordedMetrics metrics() {
+    return metrics;
   }
 
   @Override
