@@ -70,7 +70,8 @@ public final class Coordinator implements AutoCloseable {
             environment,
             storage,
             new ClusterDomain(),
-            engine -> lead(new Term(engine, environment, network, storage), started),
+            engine ->
+                lead(new Term(engine, environment, network, storage, settings.timeouts()), started),
             settings.log(address));
     started.complete(runner);
     lookout = new Lookout(runner, address, environment, network);

@@ -46,7 +46,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
     this.term = term;
     this.onEnd = onEnd;
-    var detector = new FailureDetector(settings.silenceLimit(), term.nanos());
+    var detector = new FailureDetector(term.timeouts().silence(), term.nanos());
     var muster = new Muster(detector);
     var leases = new Leases(term.environment());
     vigil = new Vigil(term, detector);

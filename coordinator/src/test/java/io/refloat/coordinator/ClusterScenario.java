@@ -105,7 +105,9 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   public Leader<ClusterState, Change, Effect> lead(Engine<ClusterState, Change, Effect> next) {
     engine = next;
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
-    leadership = new Leadership(new Term(next, outside, outside, storage), settings, () -> {});
+    leadership =
+        new Leadership(
+            new Term(next, outside, outside, storage, settings.timeouts()), settings, () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);
     return leadership;

@@ -158,7 +158,8 @@ class LargeClusterTest {
   private Leadership lead(Engine<ClusterState, Change, Effect> engine) {
     var storage = new WorldStorage(outside.world, new MemoryStorage(outside));
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
-    return new Leadership(new Term(engine, outside, servers, storage), settings, () -> {});
+    return new Leadership(
+        new Term(engine, outside, servers, storage, settings.timeouts()), settings, () -> {});
   }
 
   private static void timed(String what, Runnable work) {

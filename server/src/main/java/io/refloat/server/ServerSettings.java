@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Pace;
 import io.refloat.server.ahead.AheadPace;
@@ -24,7 +25,8 @@ public record ServerSettings(
     Duration gather,
     long heapBytes,
     FlushThresholds flush,
-    AheadPace ahead) {
+    AheadPace ahead,
+    Timeouts timeouts) {
   public static final Duration DEFAULT_LEASE = Duration.ofMillis(50);
 
   private static final Duration MAX_LEASE = Duration.ofSeconds(10);
@@ -56,15 +58,18 @@ public record ServerSettings(
         Pace.LONGEST_GAP,
         heap,
         FlushThresholds.forHeap(heap),
-        AheadPace.DEFAULT);
+        AheadPace.DEFAULT,
+        Timeouts.DEFAULT);
   }
 
   public ServerSettings withLease(Duration lease) {
-    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
   }
 
   public ServerSettings withGather(Duration gather) {
-    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
   }
 
   /** Also resets the flush thresholds to those that suit this heap. */
@@ -76,15 +81,23 @@ public record ServerSettings(
         gather,
         heapBytes,
         FlushThresholds.forHeap(heapBytes),
-        ahead);
+        ahead,
+        timeouts);
   }
 
   public ServerSettings withFlush(FlushThresholds flush) {
-    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
   }
 
   public ServerSettings withAhead(AheadPace ahead) {
-    return new ServerSettings(identity, coordinators, lease, gather, heapBytes, flush, ahead);
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+  }
+
+  public ServerSettings withTimeouts(Timeouts timeouts) {
+    return new ServerSettings(
+        identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
   }
 
   long blockCacheBytes() {

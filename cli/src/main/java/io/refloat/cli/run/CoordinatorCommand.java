@@ -7,7 +7,6 @@ import io.refloat.fileservice.client.FileService;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.SharedStorage;
-import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,12 +19,6 @@ import picocli.CommandLine.Option;
             + " --catalog a:7100,b:7100,c:7100")
 final class CoordinatorCommand extends NodeCommand {
   @Mixin private CatalogOption catalog;
-
-  @Option(
-      names = "--silence-ms",
-      paramLabel = "N",
-      description = "How long a server may be silent before it is recovered (${DEFAULT-VALUE}).")
-  private int silenceMillis = CoordinatorSettings.USUAL_SILENCE_MILLIS;
 
   @Option(
       names = "--snapshot-every",
@@ -52,7 +45,7 @@ final class CoordinatorCommand extends NodeCommand {
     var settings =
         CoordinatorSettings.of(name, rack, listen)
             .withAdvertised(advertised())
-            .withSilenceLimit(Duration.ofMillis(silenceMillis))
+            .withTimeouts(timeouts.get())
             .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     SharedStorage storage = process.own(FileService.connect(catalog.members));

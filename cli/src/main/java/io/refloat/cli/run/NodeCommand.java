@@ -9,6 +9,7 @@ import io.refloat.protocol.Limits;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What running a node of any role involves: who it is, where it listens, and how it ends. */
@@ -43,6 +44,8 @@ abstract class NodeCommand extends Subcommand {
       description = "Where others reach it, if that is not where it listens.")
   private @Nullable Address advertise;
 
+  @Mixin TimeoutOptions timeouts;
+
   /** Starts the node's parts, handing each to {@code process} to be closed, and returns. */
   abstract void start(GrpcNetwork network, NodeProcess process) throws Exception;
 
@@ -58,6 +61,7 @@ abstract class NodeCommand extends Subcommand {
     if (EVERY_INTERFACE.contains(advertised().host()) || advertised().port() == 0) {
       throw new CommandFailure("others cannot reach " + advertised() + "; give --advertise");
     }
+    var _ = timeouts.get();
     Logging.forNode();
     var process = new NodeProcess(name);
     start(process.own(new GrpcNetwork()), process);

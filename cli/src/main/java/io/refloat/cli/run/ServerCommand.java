@@ -113,6 +113,7 @@ final class ServerCommand extends NodeCommand {
       var usual = ServerSettings.of(new Identity(name, rack, listen, advertised()), coordinators);
       FlushThresholds flush = usual.flush();
       return usual
+          .withTimeouts(timeouts.get())
           .withLease(Duration.ofMillis(leaseMillis))
           .withGather(Duration.ofMillis(gatherMillis))
           .withAhead(new AheadPace((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))

@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.procedure.Engine;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.control.Addressee;
@@ -21,7 +22,8 @@ public record Term(
     Engine<ClusterState, Change, Effect> engine,
     Environment environment,
     Network network,
-    SharedStorage storage) {
+    SharedStorage storage,
+    Timeouts timeouts) {
 
   /** The monotonic clock. */
   public long nanos() {

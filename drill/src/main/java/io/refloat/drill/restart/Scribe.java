@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.drill.Violations;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -37,7 +38,7 @@ final class Scribe implements AutoCloseable {
   Scribe(LocalCluster cluster, Node node, Shortcut network) {
     var settings =
         CoordinatorSettings.of(node.name(), node.rack(), node.address())
-            .withSilenceLimit(SILENCE_LIMIT)
+            .withTimeouts(Timeouts.DEFAULT.withSilence(SILENCE_LIMIT))
             .withSnapshotEvery(0);
     storage = withoutSortedFiles(FileService.connect(cluster.layout().catalog()));
     coordinator = Coordinator.start(settings, Environment.system(), network, storage);

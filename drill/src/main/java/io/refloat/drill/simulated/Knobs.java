@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
@@ -49,6 +50,11 @@ record Knobs(
         new AheadPace(
             oneOf(random, 0, 1, 1, 4_096), Duration.ofMillis(oneOf(random, 30, 200, 1_000))),
         oneOf(random, 0, 8, 16_384) << 10);
+  }
+
+  /** The limits on time of every node. */
+  Timeouts timeouts() {
+    return Timeouts.DEFAULT.withSilence(silenceLimit);
   }
 
   private static int oneOf(RandomGenerator random, int... choices) {

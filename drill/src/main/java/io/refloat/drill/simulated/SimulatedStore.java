@@ -80,7 +80,7 @@ final class SimulatedStore {
   private Coordinator startCoordinator(SimulatedNode node, SharedStorage storage) {
     var settings =
         CoordinatorSettings.of(node.host(), rackOf(node.host()), new Address(node.host(), PORT))
-            .withSilenceLimit(knobs.silenceLimit())
+            .withTimeouts(knobs.timeouts())
             .withShortTailBytes(knobs.shortTailBytes())
             .withSnapshotEvery(knobs.snapshotEvery());
     Coordinator coordinator = Coordinator.start(settings, node, wiretap.on(node), storage);
@@ -93,6 +93,7 @@ final class SimulatedStore {
     var identity = new Identity(node.host(), rackOf(node.host()), new Address(node.host(), PORT));
     var settings =
         ServerSettings.of(identity, addresses())
+            .withTimeouts(knobs.timeouts())
             .withHeap(HEAP_BYTES)
             .withFlush(knobs.flush())
             .withAhead(knobs.ahead())

@@ -1,0 +1,61 @@
+package io.refloat.cli.run;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.environment.Timeouts;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The base values of {@link Timeouts}. Every role takes all of them, so one set fits any node. */
+final class TimeoutOptions {
+  @Option(
+      names = "--silence-ms",
+      paramLabel = "N",
+      description =
+          "How long a node may be silent before it counts as dead. Give every node the same"
+              + " limits on time (${DEFAULT-VALUE}).")
+  private long silence = Timeouts.DEFAULT.silence().toMillis();
+
+  @Option(
+      names = "--takeover-ms",
+      paramLabel = "N",
+      description =
+          "How long the active coordinator may be silent before a standby takes over"
+              + " (${DEFAULT-VALUE}).")
+  private long takeover = Timeouts.DEFAULT.takeover().toMillis();
+
+  @Option(
+      names = "--stall-ms",
+      paramLabel = "N",
+      description =
+          "How long a node that still answers may fail at work that its peers manage, such as"
+              + " writing its log (${DEFAULT-VALUE}).")
+  private long stall = Timeouts.DEFAULT.stall().toMillis();
+
+  @Option(
+      names = "--call-ms",
+      paramLabel = "N",
+      description = "How long one try at a call between nodes may take (${DEFAULT-VALUE}).")
+  private long call = Timeouts.DEFAULT.call().toMillis();
+
+  @Option(
+      names = "--open-ms",
+      paramLabel = "N",
+      description =
+          "How long a server has to open a shard before another is given it (${DEFAULT-VALUE}).")
+  private long open = Timeouts.DEFAULT.open().toMillis();
+
+  Timeouts get() {
+    try {
+      return new Timeouts(
+          Duration.ofMillis(silence),
+          Duration.ofMillis(takeover),
+          Duration.ofMillis(stall),
+          Duration.ofMillis(call),
+          Duration.ofMillis(open));
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(requireNonNullElse(e.getMessage(), e.toString()));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.refloat.environment;
+
+import java.time.Duration;
+
+/**
+ * The limits on time by which nodes judge each other. An operator sets the few base values, the
+ * same on every node, and the simulation draws them. Every other limit is derived here, so that
+ * those which depend on each other cannot drift apart. None of them is needed for a right answer: a
+ * limit that is too short costs needless failovers, and one that is too long costs waiting.
+ *
+ * @param silence how long a node may say nothing before it counts as dead
+ * @param takeover how long a standby hears nothing from the active coordinator before it takes over
+ * @param stall how long a node that still answers may fail at work that its peers manage
+ * @param call how long one try at a call between nodes may take
+ * @param open how long the first server that is given a shard has to open it
+ */
+public record Timeouts(
+    Duration silence, Duration takeover, Duration stall, Duration call, Duration open) {
+  private static final Duration LONGEST = Duration.ofDays(1);
+
+  /** They forgive a pause of 1 s, and end any single fault's outage within 10 s. */
+  public static final Timeouts DEFAULT =
+      new Timeouts(
+          Duration.ofSeconds(2),
+          Duration.ofMillis(1_500),
+          Duration.ofSeconds(3),
+          Duration.ofSeconds(3),
+          Duration.ofSeconds(30));
+
+  public Timeouts {
+    check("silence", silence, 1_000);
+    check("takeover", takeover, 500);
+    check("stall", stall, 1_000);
+    check("call", call, 2_000);
+    check("open", open, 1_000);
+  }
+
+  public Timeouts withSilence(Duration limit) {
+    return new Timeouts(limit, takeover, stall, call, open);
+  }
+
+  public Timeouts withStall(Duration limit) {
+    return new Timeouts(silence, takeover, limit, call, open);
+  }
+
+  /** How often a server says that it lives. */
+  public Duration heartbeat() {
+    return silence.dividedBy(8);
+  }
+
+  /** A sign of life or an append that has kept us waiting this long is late, and gives no work. */
+  public Duration late() {
+    return silence.dividedBy(2);
+  }
+
+  private static void check(String name, Duration limit, long leastMillis) {
+    if (limit.compareTo(LONGEST) > 0 || limit.toMillis() < leastMillis) {
+      throw new IllegalArgumentException(
+          "the %s limit must be at least %d ms, and at most a day".formatted(name, leastMillis));
+    }
+  }
+}
