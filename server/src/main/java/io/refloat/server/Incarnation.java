@@ -59,6 +59,7 @@ final class Incarnation {
             process.environment(),
             process.storage(),
             new BlockCache(settings.blockCacheBytes()),
+            process.budget(),
             settings.shardSettings());
     memory = new MemoryGauge(shards, log, settings.flush().memoryLimit());
     upkeep =

@@ -100,6 +100,11 @@ public record ServerSettings(
         identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
   }
 
+  /** For all work in progress. */
+  long budgetBytes() {
+    return spareBytes() / 3;
+  }
+
   long blockCacheBytes() {
     return spareBytes() / 8;
   }

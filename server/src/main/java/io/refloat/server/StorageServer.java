@@ -7,6 +7,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.server.life.Counters;
 import io.refloat.server.serving.DataService;
+import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,10 @@ public final class StorageServer implements AutoCloseable {
   public static StorageServer start(
       ServerSettings settings, Environment environment, Network network, SharedStorage storage) {
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
+    var budget = new MemoryBudget(environment, settings.budgetBytes());
     return new StorageServer(
-        new Surroundings(settings, environment, network, storage, coordinator, new Counters()));
+        new Surroundings(
+            settings, environment, network, storage, coordinator, budget, new Counters()));
   }
 
   /** Where others reach this server. */

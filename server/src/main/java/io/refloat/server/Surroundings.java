@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Network;
 import io.refloat.server.life.Counters;
+import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
 
 /** What a process gives to each of its incarnations. None of it holds the state of any shard. */
@@ -13,4 +14,5 @@ record Surroundings(
     Network network,
     SharedStorage storage,
     ActiveCoordinator coordinator,
+    MemoryBudget budget,
     Counters counters) {}

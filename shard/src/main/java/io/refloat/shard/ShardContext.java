@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.environment.Environment;
+import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.KeyRange;
@@ -9,7 +10,11 @@ import io.refloat.storage.SharedStorage;
 
 /** What all the shards of one server share. */
 public record ShardContext(
-    Environment environment, SharedStorage storage, BlockCache cache, ShardSettings settings) {
+    Environment environment,
+    SharedStorage storage,
+    BlockCache cache,
+    MemoryBudget budget,
+    ShardSettings settings) {
   History newHistory() {
     return new History(settings.retryMemoryBytes());
   }

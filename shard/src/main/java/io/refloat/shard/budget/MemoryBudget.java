@@ -1,0 +1,277 @@
+package io.refloat.shard.budget;
+
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Environment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of a server's work in progress. What stays when the work is over (memtables, the block
+ * cache, the dedup tables) has limits of its own. Safe to use from any thread.
+ *
+ * <p>Half of the budget is divided equally among the {@link Use uses}, so that none can starve
+ * another. The other half is common, and goes to those who wait for it in order of priority.
+ *
+ * <p>Work may wait for more while it holds some. That cannot deadlock, because the oldest
+ * reservation of each use never waits. It ends, and then another is the oldest. The price is that
+ * each use may exceed the budget by one reservation, so work must keep its own below {@link
+ * #capacity}, and must never wait for other work of the same use while it holds one.
+ */
+public final class MemoryBudget {
+  /** What memory is for, from the highest priority to the lowest. */
+  public enum Use {
+    RECOVERY,
+    FLUSH,
+    COMPACTION,
+    /** The bodies of requests, until they are answered. */
+    REQUEST,
+    /** The first few blocks and cells of a read, until its reply has been sent. */
+    READ,
+    /** The rest of a read. It is apart, so that small reads never queue behind large ones. */
+    LARGE_READ
+  }
+
+  private final long capacity;
+  private final long ownShare;
+  private final long commonShare;
+
+  // Guarded by this, as are the reservations.
+  private final List<Account> accounts = Stream.of(Use.values()).map(_ -> new Account()).toList();
+
+  private static final class Account {
+    final SequencedSet<Reservation> holders = new LinkedHashSet<>();
+    final Deque<Waiter> waiters = new ArrayDeque<>();
+    long used;
+  }
+
+  private record Waiter(Reservation reservation, long bytes, CompletableFuture<Boolean> granted) {}
+
+  public MemoryBudget(Environment environment, long capacityBytes) {
+    capacity = capacityBytes;
+    commonShare = capacityBytes / 2;
+    ownShare = commonShare / Use.values().length;
+    for (Use use : Use.values()) {
+      String name = use.name().toLowerCase(Locale.ROOT);
+      var metrics = environment.metrics();
+      metrics.gauge(
+          "refloat_memory_budget_used_bytes",
+          "Memory that work in progress has reserved.",
+          () -> used(use),
+          "use",
+          name);
+      metrics.gauge(
+          "refloat_memory_budget_waiting",
+          "Pieces of work that are waiting for memory.",
+          () -> waiting(use),
+          "use",
+          name);
+    }
+  }
+
+  /** The whole budget, which is also the most that one piece of work should ask for. */
+  public long capacity() {
+    return capacity;
+  }
+
+  /** A reservation that holds nothing yet. */
+  public Reservation open(Use use) {
+    return new Reservation(accountOf(use));
+  }
+
+  /** Waits for {@code bytes}, for as long as it takes. */
+  public Reservation reserve(Use use, long bytes) throws InterruptedException {
+    Reservation reservation = open(use);
+    reservation.grow(bytes);
+    return reservation;
+  }
+
+  /** Never waits. Null if there is no room now. */
+  public @Nullable Reservation tryReserve(Use use, long bytes) {
+    Reservation reservation = open(use);
+    return reservation.tryGrow(bytes) ? reservation : null;
+  }
+
+  public synchronized long used(Use use) {
+    return accountOf(use).used;
+  }
+
+  /** How much more could be reserved for {@code use} now, without going over the budget. */
+  public synchronized long available(Use use) {
+    Account account = accountOf(use);
+    return account.waiters.isEmpty() ? roomFor(account) : 0;
+  }
+
+  private synchronized int waiting(Use use) {
+    return accountOf(use).waiters.size();
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private Account accountOf(Use use) {
+    return accounts.get(use.ordinal());
+  }
+
+  private long roomFor(Account account) {
+    long common = commonShare;
+    boolean higher = true;
+    boolean promised = false;
+    for (Account other : accounts) {
+      higher &= !other.equals(account);
+      promised |= higher && !other.waiters.isEmpty();
+      common -= Math.max(other.used - ownShare, 0);
+    }
+    return Math.max(ownShare - account.used, 0) + (promised ? 0 : Math.max(common, 0));
+  }
+
+  /** Returns those who must be woken, once the lock has been released. */
+  private List<Waiter> grantWhatFits() {
+    List<Waiter> granted = List.of();
+    for (Account account : accounts) {
+      for (Waiter next = nextToGrant(account); next != null; next = nextToGrant(account)) {
+        account.waiters.remove(next);
+        next.reservation().add(next.bytes());
+        granted = granted.isEmpty() ? new ArrayList<>() : granted;
+        granted.add(next);
+      }
+    }
+    return granted;
+  }
+
+  private @Nullable Waiter nextToGrant(Account account) {
+    Waiter first = account.waiters.peekFirst();
+    if (first == null || first.bytes() <= roomFor(account)) {
+      return first;
+    }
+    return account.waiters.stream()
+        .filter(waiter -> waiter.reservation().isOldest())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void release(Runnable change) {
+    List<Waiter> granted;
+    synchronized (this) {
+      change.run();
+      granted = grantWhatFits();
+    }
+    granted.forEach(waiter -> waiter.granted().complete(true));
+  }
+
+  /** Memory that one piece of work holds, until it is closed. */
+  public final class Reservation implements AutoCloseable {
+    private final Account account;
+    private long bytes;
+
+    private Reservation(Account account) {
+      this.account = account;
+    }
+
+    public long bytes() {
+      synchronized (MemoryBudget.this) {
+        return bytes;
+      }
+    }
+
+    /** Takes {@code more} if that needs no waiting. */
+    public boolean tryGrow(long more) {
+      synchronized (MemoryBudget.this) {
+        boolean fits = isOldest() || (account.waiters.isEmpty() && more <= roomFor(account));
+        if (fits) {
+          add(more);
+        }
+        return fits;
+      }
+    }
+
+    /** Waits for {@code more}, for as long as it takes. */
+    public void grow(long more) throws InterruptedException {
+      Waiter waiter = queueUnlessItFits(more);
+      if (waiter != null) {
+        await(waiter);
+      }
+    }
+
+    /** Waits for {@code more}. Returns false, and takes nothing, if the deadline passes first. */
+    public boolean grow(long more, Deadline deadline) throws InterruptedException {
+      Waiter waiter = queueUnlessItFits(more);
+      if (waiter == null) {
+        return true;
+      }
+      var alarm = deadline.environment().after(deadline.remaining(), () -> withdraw(waiter));
+      try {
+        return await(waiter);
+      } finally {
+        alarm.cancel();
+      }
+    }
+
+    /** Gives back all that it holds beyond {@code kept}. */
+    public void shrinkTo(long kept) {
+      release(() -> add(Math.min(kept - bytes, 0)));
+    }
+
+    /** Gives everything back. Does nothing the second time. */
+    @Override
+    public void close() {
+      shrinkTo(0);
+    }
+
+    private @Nullable Waiter queueUnlessItFits(long more) {
+      synchronized (MemoryBudget.this) {
+        if (tryGrow(more)) {
+          return null;
+        }
+        var waiter = new Waiter(this, more, new CompletableFuture<>());
+        account.waiters.add(waiter);
+        return waiter;
+      }
+    }
+
+    private boolean await(Waiter waiter) throws InterruptedException {
+      try {
+        return waiter.granted().get();
+      } catch (InterruptedException e) {
+        withdraw(waiter);
+        if (waiter.granted().join()) {
+          release(() -> add(-Math.min(waiter.bytes(), bytes)));
+        }
+        throw e;
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("a grant never fails", e);
+      }
+    }
+
+    private void withdraw(Waiter waiter) {
+      boolean wasWaiting;
+      synchronized (MemoryBudget.this) {
+        wasWaiting = account.waiters.remove(waiter);
+      }
+      if (wasWaiting) {
+        release(() -> {});
+        waiter.granted().complete(false);
+      }
+    }
+
+    private boolean isOldest() {
+      return account.holders.isEmpty() || equals(account.holders.getFirst());
+    }
+
+    private void add(long more) {
+      bytes += more;
+      account.used += more;
+      if (bytes > 0) {
+        account.holders.add(this);
+      } else {
+        account.holders.remove(this);
+      }
+    }
+  }
+}

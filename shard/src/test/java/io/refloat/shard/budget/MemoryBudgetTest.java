@@ -1,0 +1,91 @@
+package io.refloat.shard.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Environment;
+import io.refloat.shard.budget.MemoryBudget.Reservation;
+import io.refloat.shard.budget.MemoryBudget.Use;
+import java.time.Duration;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static final long OWN = 100;
+  private static final long COMMON = OWN * Use.values().length;
+
+  private final Environment environment = Environment.system();
+  private final MemoryBudget budget = new MemoryBudget(environment, 2 * COMMON);
+
+  @Test
+  void aUseGetsItsOwnShareAndTheCommonOneButNobodyElses() throws Exception {
+    budget.reserve(Use.READ, 1);
+    assertThat(budget.tryReserve(Use.READ, OWN + COMMON - 1)).isNotNull();
+    assertThat(budget.tryReserve(Use.READ, 1)).isNull();
+    assertThat(budget.available(Use.FLUSH)).isEqualTo(OWN);
+  }
+
+  @Test
+  void theCommonShareGoesToTheHighestPriorityThatWaits() throws Exception {
+    budget.reserve(Use.RECOVERY, OWN);
+    budget.reserve(Use.READ, OWN);
+    Reservation hog = budget.reserve(Use.REQUEST, OWN + COMMON);
+    Thread read = waitingFor(Use.READ, COMMON);
+    Thread recovery = waitingFor(Use.RECOVERY, COMMON);
+
+    hog.close();
+    recovery.join();
+
+    assertThat(budget.used(Use.READ)).isEqualTo(OWN);
+    read.interrupt();
+    read.join();
+    assertThat(budget.used(Use.READ)).isEqualTo(OWN);
+  }
+
+  @Test
+  void aWaitEndsAtItsDeadlineAndTakesNothing() throws Exception {
+    budget.reserve(Use.READ, OWN + COMMON);
+    var deadline = Deadline.after(environment, Duration.ofMillis(1));
+    assertThat(budget.open(Use.READ).grow(1, deadline)).isFalse();
+    assertThat(budget.used(Use.READ)).isEqualTo(OWN + COMMON);
+  }
+
+  @Test
+  void workThatWaitsForMoreWhileItHoldsSomeNeverDeadlocks() throws Exception {
+    var threads = new ArrayList<Thread>();
+    for (int i = 0; i < 64; i++) {
+      threads.add(environment.start("work", this::growToTheWholeBudget));
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    assertThat(budget.used(Use.COMPACTION)).isZero();
+  }
+
+  private void growToTheWholeBudget() {
+    try (Reservation held = budget.open(Use.COMPACTION)) {
+      while (held.bytes() < budget.capacity()) {
+        held.grow(OWN);
+        environment.sleep(Duration.ZERO);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Thread waitingFor(Use use, long bytes) {
+    Runnable reserve =
+        () -> {
+          try {
+            budget.reserve(use, bytes);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        };
+    Thread thread = environment.startDedicated("waiter", reserve);
+    while (thread.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    return thread;
+  }
+}
