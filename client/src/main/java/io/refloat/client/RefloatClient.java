@@ -2,11 +2,14 @@ package io.refloat.client;
 
 import io.refloat.client.routing.Router;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.security.TlsCredentials;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A connection to a cluster. Share one between all threads: requests that are made at about the
@@ -35,9 +38,19 @@ public final class RefloatClient implements AutoCloseable {
     return connect(Address.parseAll(coordinators), ClientOptions.DEFAULT);
   }
 
-  /** Nothing is sent until the first request. */
+  /**
+   * Nothing is sent until the first request. Uses TLS if the variable {@code REFLOAT_TLS}, or the
+   * system property {@code refloat.tls}, names a folder from {@code refloat certs issue}.
+   */
   public static RefloatClient connect(List<Address> coordinators, ClientOptions options) {
     return connect(coordinators, options, new GrpcNetwork(), Environment.system());
+  }
+
+  /** Connects with mutual TLS, as the holder of {@code credentials}. */
+  public static RefloatClient connect(
+      List<Address> coordinators, ClientOptions options, TlsCredentials credentials) {
+    var network = new GrpcNetwork(Optional.of(credentials), Metrics.NONE);
+    return connect(coordinators, options, network, Environment.system());
   }
 
   /** Connects over the given network, which is closed with the client. */

@@ -27,6 +27,8 @@ public class RefloatException extends RuntimeException {
     ROLLED_BACK,
     /** The client was closed, or the waiting thread interrupted. */
     ABORTED,
+    /** The role in this client's certificate does not allow it. */
+    PERMISSION_DENIED,
     /** A bug. */
     INTERNAL
   }
@@ -122,6 +124,7 @@ public class RefloatException extends RuntimeException {
       case TIMED_OUT -> Code.TIMED_OUT;
       case TOO_MUCH_OUTSTANDING -> Code.OVERLOADED;
       case FORGOTTEN -> Code.FORGOTTEN;
+      case DENIED -> Code.PERMISSION_DENIED;
       case CLOSED -> Code.ABORTED;
     };
   }
@@ -133,6 +136,7 @@ public class RefloatException extends RuntimeException {
       case ALREADY_EXISTS -> Code.ALREADY_EXISTS;
       case DEADLINE_EXCEEDED -> Code.TIMED_OUT;
       case RESOURCE_EXHAUSTED -> Code.OVERLOADED;
+      case PERMISSION_DENIED -> Code.PERMISSION_DENIED;
       default -> Code.INTERNAL;
     };
   }

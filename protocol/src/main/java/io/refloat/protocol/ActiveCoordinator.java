@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import com.google.common.base.Throwables;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
@@ -35,6 +36,7 @@ public final class ActiveCoordinator {
   private @Nullable Active active;
   private boolean searchDue;
   private boolean urgentSearchDue;
+  private volatile String lastTrouble = "";
 
   private record Active(Address address, long generation) {}
 
@@ -103,9 +105,22 @@ public final class ActiveCoordinator {
       if (shouldAsk(address)) {
         network
             .call(address, AdminGrpc.getLocateMethod(), question(), LOCATE_TIMEOUT)
-            .whenComplete((reply, failure) -> located(address, reply));
+            .whenComplete(
+                (reply, failure) -> {
+                  lastTrouble =
+                      failure == null ? "" : "; " + address + " gave " + describe(failure);
+                  located(address, reply);
+                });
       }
     }
+  }
+
+  /** Its first cause says whether a connection was refused, or a certificate. */
+  private static String describe(Throwable failure) {
+    return String.valueOf(Throwables.getRootCause(failure).getMessage())
+        .lines()
+        .findFirst()
+        .orElse("");
   }
 
   private synchronized LocateRequest question() {
@@ -187,8 +202,8 @@ public final class ActiveCoordinator {
       reply.completeExceptionally(
           Status.DEADLINE_EXCEEDED
               .withDescription(
-                  "no active coordinator among %s answered within %d ms"
-                      .formatted(coordinators, timeout.toMillis()))
+                  "no active coordinator among %s answered within %d ms%s"
+                      .formatted(coordinators, timeout.toMillis(), lastTrouble))
               .asRuntimeException());
     }
 

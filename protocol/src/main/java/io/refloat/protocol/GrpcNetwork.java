@@ -3,6 +3,7 @@ package io.refloat.protocol;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.Context;
@@ -14,14 +15,21 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.NettySslContextChannelCredentials;
+import io.grpc.netty.NettySslContextServerCredentials;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
+import io.refloat.environment.Metrics;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.ProcessCredentials;
+import io.refloat.protocol.security.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -30,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +57,20 @@ public final class GrpcNetwork implements Network {
   private static final Duration RECONNECT_EVERY = Duration.ofMillis(50);
 
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
+  private final Optional<TlsCredentials> tls;
+  private final Metrics metrics;
   private volatile boolean closed;
+
+  /** With the {@link ProcessCredentials}, and no metrics. */
+  public GrpcNetwork() {
+    this(ProcessCredentials.get(), Metrics.NONE);
+  }
+
+  /** With credentials every connection, in or out, is mutual TLS, and roles are enforced. */
+  public GrpcNetwork(Optional<TlsCredentials> tls, Metrics metrics) {
+    this.tls = tls;
+    this.metrics = metrics;
+  }
 
   /** The channel to a peer, for streams. Ask for it anew for each call: that is what reconnects. */
   public Channel channel(Address to) {
@@ -56,7 +78,7 @@ public final class GrpcNetwork implements Network {
   }
 
   private Peer peer(Address address) {
-    Peer peer = peers.computeIfAbsent(address, Peer::new);
+    Peer peer = peers.computeIfAbsent(address, it -> new Peer(it, tls));
     if (closed) {
       peer.channel.shutdownNow();
     }
@@ -100,9 +122,7 @@ public final class GrpcNetwork implements Network {
   /** Also serves whole gRPC services, for those that stream. Their handlers must not block. */
   public Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
     Server server =
-        NettyServerBuilder.forAddress(
-                new InetSocketAddress(address.host(), address.port()),
-                InsecureServerCredentials.create())
+        serverFor(new InetSocketAddress(address.host(), address.port()))
             .directExecutor()
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -121,6 +141,28 @@ public final class GrpcNetwork implements Network {
     return new GrpcListener(new Address(address.host(), server.getPort()), server);
   }
 
+  private NettyServerBuilder serverFor(InetSocketAddress address) {
+    if (tls.isEmpty()) {
+      return NettyServerBuilder.forAddress(address, InsecureServerCredentials.create());
+    }
+    ServerCredentials credentials = NettySslContextServerCredentials.create(tls.get().forServing());
+    var control = new AccessControl(metrics);
+    return NettyServerBuilder.forAddress(address, credentials)
+        .addTransportFilter(control)
+        .intercept(control);
+  }
+
+  private static NettyChannelBuilder channelFor(Address address, Optional<TlsCredentials> tls) {
+    if (tls.isEmpty()) {
+      return NettyChannelBuilder.forAddress(
+          address.host(), address.port(), InsecureChannelCredentials.create());
+    }
+    ChannelCredentials credentials =
+        NettySslContextChannelCredentials.create(tls.get().forCalling());
+    return NettyChannelBuilder.forAddress(address.host(), address.port(), credentials)
+        .overrideAuthority(TlsCredentials.NODE_HOST_NAME);
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -137,11 +179,13 @@ public final class GrpcNetwork implements Network {
     return status.isOk() ? Status.INTERNAL.withDescription("no reply") : status;
   }
 
-  private static MutableHandlerRegistry registryOf(Routes routes) {
+  private MutableHandlerRegistry registryOf(Routes routes) {
     var services = new HashMap<String, ServerServiceDefinition.Builder>();
     for (Routes.Route<?, ?> route : routes.all()) {
       String service = Objects.requireNonNull(route.method().getServiceName());
-      addTo(services.computeIfAbsent(service, ServerServiceDefinition::builder), route);
+      addTo(
+          services.computeIfAbsent(service, ServerServiceDefinition::builder),
+          CallMeter.around(route, metrics));
     }
     var registry = new MutableHandlerRegistry();
     services.values().forEach(service -> registry.addService(service.build()));
@@ -183,10 +227,9 @@ public final class GrpcNetwork implements Network {
     private final Map<String, AskingStream> streamsByMethod = new ConcurrentHashMap<>();
     private volatile long lastReconnectNanos = System.nanoTime();
 
-    Peer(Address address) {
+    Peer(Address address, Optional<TlsCredentials> tls) {
       channel =
-          NettyChannelBuilder.forAddress(
-                  address.host(), address.port(), InsecureChannelCredentials.create())
+          channelFor(address, tls)
               .directExecutor()
               .disableRetry()
               .disableServiceConfigLookUp()

@@ -30,6 +30,9 @@ final class MapFollower {
 
     void displaced(List<Request> requests);
 
+    /** This client may not read rows. */
+    void denied(ShardMap map);
+
     /** There is no such table, as asked before request number {@code askedBelow} came. */
     void notFound(ShardMap map, long askedBelow);
   }
@@ -86,6 +89,8 @@ final class MapFollower {
   private void failed(long askedBelow, Status.Code code) {
     if (code == Status.Code.NOT_FOUND || code == Status.Code.INVALID_ARGUMENT) {
       turns.take(() -> listener.notFound(map, askedBelow));
+    } else if (code == Status.Code.PERMISSION_DENIED) {
+      turns.take(() -> listener.denied(map));
     } else {
       environment.after(AFTER_FAILURE, () -> turns.take(this::ask));
     }

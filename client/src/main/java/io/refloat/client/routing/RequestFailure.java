@@ -9,6 +9,7 @@ public final class RequestFailure extends RuntimeException {
     TIMED_OUT,
     TOO_MUCH_OUTSTANDING,
     FORGOTTEN,
+    DENIED,
     CLOSED
   }
 

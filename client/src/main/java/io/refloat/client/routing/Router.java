@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every event happens in one of its {@link Turns}.
  */
 public final class Router implements AutoCloseable {
+  private static final String DENIED = "permission denied: the certificate's role forbids this";
   private static final Duration TICK = Duration.ofMillis(5);
 
   /** It can grow long, because news of the shard cuts the wait short. */
@@ -220,10 +221,13 @@ public final class Router implements AutoCloseable {
     boolean neverSent = failure != null && Network.neverSent(failure);
     Status.Code code =
         failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
+    boolean denied = code == Status.Code.PERMISSION_DENIED;
     String trouble = "the call to " + call.link().server + " ended with " + code;
     for (Attempt attempt : attempts) {
-      attempt.request.inDoubt -= neverSent ? 1 : 0;
-      if (attempt.counts()) {
+      attempt.request.inDoubt -= neverSent || denied ? 1 : 0;
+      if (attempt.counts() && denied) {
+        giveUp(attempt.request, Reason.DENIED, DENIED);
+      } else if (attempt.counts()) {
         retryLater(attempt.request, trouble, Duration.ZERO);
       }
     }
@@ -351,6 +355,12 @@ public final class Router implements AutoCloseable {
     @Override
     public void displaced(List<Request> requests) {
       requests.forEach(Router.this::route);
+    }
+
+    @Override
+    public void denied(ShardMap map) {
+      maps.remove(map.table);
+      map.forget().forEach(request -> giveUp(request, Reason.DENIED, DENIED));
     }
 
     @Override

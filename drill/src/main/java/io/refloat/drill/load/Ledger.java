@@ -113,7 +113,14 @@ final class Ledger {
   static boolean isPassing(RefloatException failure) {
     return switch (failure.code()) {
       case TIMED_OUT, OVERLOADED, FORGOTTEN, ABORTED -> true;
-      case INVALID, NOT_FOUND, ALREADY_EXISTS, ROW_TOO_LARGE, ROLLED_BACK, INTERNAL -> false;
+      case PERMISSION_DENIED,
+          INVALID,
+          NOT_FOUND,
+          ALREADY_EXISTS,
+          ROW_TOO_LARGE,
+          ROLLED_BACK,
+          INTERNAL ->
+          false;
     };
   }
 

@@ -1,0 +1,70 @@
+package io.refloat.protocol.security;
+
+import io.grpc.Attributes;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerTransportFilter;
+import io.grpc.Status;
+import io.refloat.environment.Metrics;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the {@link AccessPolicy} to every call on a TLS port, before any of its request is
+ * parsed. The caller's certificate is read once for each connection.
+ */
+public final class AccessControl extends ServerTransportFilter implements ServerInterceptor {
+  private static final Logger log = LoggerFactory.getLogger(AccessControl.class);
+  private static final Attributes.Key<CertificateHolder> PEER = Attributes.Key.create("peer");
+  private static final Attributes.Key<AtomicBoolean> LOGGED = Attributes.Key.create("logged");
+  private static final Context.Key<CertificateHolder> CALLER = Context.key("caller");
+
+  private final Metrics.Counter denied;
+
+  public AccessControl(Metrics metrics) {
+    denied =
+        metrics.counter("refloat_access_denied_total", "Calls that the caller's role forbids.");
+  }
+
+  /** Whose call this thread has just been handed. Without TLS nobody knows. */
+  public static Optional<CertificateHolder> caller() {
+    return Optional.ofNullable(CALLER.get());
+  }
+
+  @Override
+  public Attributes transportReady(Attributes connection) {
+    Attributes.Builder known = connection.toBuilder().set(LOGGED, new AtomicBoolean());
+    Optional.ofNullable(connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION))
+        .flatMap(CertificateHolder::peerOf)
+        .ifPresent(peer -> known.set(PEER, peer));
+    return known.build();
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    String method = call.getMethodDescriptor().getFullMethodName();
+    AccessRole needed = AccessPolicy.leastRoleFor(method);
+    CertificateHolder peer = call.getAttributes().get(PEER);
+    if (peer != null && peer.role().includes(needed)) {
+      return Contexts.interceptCall(Context.current().withValue(CALLER, peer), call, headers, next);
+    }
+    String why =
+        "permission denied: %s needs the role %s, and the certificate %s"
+            .formatted(method, needed.label(), peer == null ? "has none" : "is of " + peer);
+    denied.increment();
+    AtomicBoolean logged = call.getAttributes().get(LOGGED);
+    if (logged != null && !logged.getAndSet(true)) {
+      log.warn("To {}, {}", call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), why);
+    }
+    call.close(Status.PERMISSION_DENIED.withDescription(why), new Metadata());
+    return new ServerCall.Listener<>() {};
+  }
+}

@@ -1,0 +1,42 @@
+package io.refloat.protocol.security;
+
+import static io.refloat.protocol.security.AccessRole.ADMIN;
+import static io.refloat.protocol.security.AccessRole.MONITOR;
+import static io.refloat.protocol.security.AccessRole.READ_ONLY;
+import static io.refloat.protocol.security.AccessRole.READ_WRITE;
+import static java.util.Map.entry;
+
+import java.util.Map;
+
+/** Who may call what. A method that is not listed here is denied to everyone but nodes. */
+public final class AccessPolicy {
+  private static final Map<String, AccessRole> LEAST_ROLE =
+      Map.ofEntries(
+          entry("refloat.admin.Admin/Locate", MONITOR),
+          entry("refloat.admin.Admin/GetStatus", MONITOR),
+          entry("refloat.admin.Admin/ListTables", MONITOR),
+          entry("refloat.admin.Admin/GetOperation", MONITOR),
+          entry("refloat.admin.Admin/ListOperations", MONITOR),
+          entry("refloat.admin.Admin/WatchMap", READ_ONLY),
+          entry("refloat.admin.Admin/Submit", ADMIN),
+          entry("refloat.admin.Admin/Cancel", ADMIN),
+          entry("refloat.data.Data/Read", READ_ONLY),
+          entry("refloat.data.Data/ReadStream", READ_ONLY),
+          entry("refloat.data.Data/Scan", READ_ONLY),
+          entry("refloat.data.Data/ScanStream", READ_ONLY),
+          entry("refloat.data.Data/Write", READ_WRITE),
+          entry("refloat.data.Data/WriteStream", READ_WRITE),
+          entry("refloat.files.CatalogAdmin/Locate", MONITOR),
+          entry("refloat.files.CatalogAdmin/LocateRelayed", MONITOR),
+          entry("refloat.files.CatalogAdmin/Status", MONITOR),
+          entry("refloat.files.CatalogAdmin/StatusRelayed", MONITOR),
+          entry("refloat.files.CatalogAdmin/Replace", ADMIN),
+          entry("refloat.files.CatalogAdmin/ReplaceRelayed", ADMIN));
+
+  private AccessPolicy() {}
+
+  /** The least role that may call a method, which is given as {@code SERVICE/METHOD}. */
+  public static AccessRole leastRoleFor(String fullMethodName) {
+    return LEAST_ROLE.getOrDefault(fullMethodName, AccessRole.NODE);
+  }
+}

@@ -1,0 +1,111 @@
+package io.refloat.protocol.security;
+
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import javax.net.ssl.SSLException;
+
+/**
+ * A certificate, its key and the authorities to trust, ready for connections. All connections share
+ * its contexts, since making one costs more than a handshake. Safe to use from any thread.
+ */
+public final class TlsCredentials {
+  /**
+   * The host name that only nodes' certificates carry, and that a caller checks for in place of the
+   * address. Any node may read and write all data, so telling one from another would protect
+   * nothing, and nodes can change their addresses or be reached through a relay.
+   */
+  public static final String NODE_HOST_NAME = "refloat-node";
+
+  private final Path folder;
+  private volatile Contexts latest;
+
+  private TlsCredentials(Path folder) {
+    this.folder = folder.toAbsolutePath();
+    this.latest = contextsOf(TlsFiles.read(folder));
+  }
+
+  /** Reads the {@link TlsFiles} in {@code folder}, or throws {@link IllegalArgumentException}. */
+  public static TlsCredentials read(Path folder) {
+    return new TlsCredentials(folder);
+  }
+
+  /** Uses the files as they are now for new connections. If it throws, nothing has changed. */
+  public void renew() {
+    TlsFiles files = TlsFiles.read(folder);
+    if (!files.keyFitsCertificate()) {
+      throw TlsFiles.unusable(folder, "the key is not the certificate's");
+    }
+    if (files.holder().role() != holder().role()) {
+      throw TlsFiles.unusable(folder, "its role is no longer " + holder().role().label());
+    }
+    latest = contextsOf(files);
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public CertificateHolder holder() {
+    return latest.files.holder();
+  }
+
+  public Instant expiry() {
+    return latest.files.expiry();
+  }
+
+  /** For calling nodes. */
+  public SslContext forCalling() {
+    return new RenewableContext(() -> latest.calling);
+  }
+
+  /** For a node's gRPC port. */
+  public SslContext forServing() {
+    return new RenewableContext(() -> latest.serving.orElseThrow(this::notANode));
+  }
+
+  /** For a node's HTTP port. */
+  public SslContext forHttp() {
+    return new RenewableContext(() -> latest.http.orElseThrow(this::notANode));
+  }
+
+  private IllegalArgumentException notANode() {
+    return TlsFiles.unusable(folder, "only a node may listen, and this is " + holder());
+  }
+
+  private Contexts contextsOf(TlsFiles files) {
+    try {
+      SslContextBuilder client =
+          SslContextBuilder.forClient().keyManager(files.key(), files.chain());
+      SslContext calling = build(GrpcSslContexts.configure(client), files);
+      if (files.holder().role() != AccessRole.NODE) {
+        return new Contexts(files, calling, Optional.empty(), Optional.empty());
+      }
+      return new Contexts(
+          files,
+          calling,
+          Optional.of(build(GrpcSslContexts.configure(server(files)), files)),
+          Optional.of(build(server(files), files)));
+    } catch (SSLException e) {
+      throw TlsFiles.unusable(folder, e.toString());
+    }
+  }
+
+  private static SslContextBuilder server(TlsFiles files) {
+    return SslContextBuilder.forServer(files.key(), files.chain()).clientAuth(ClientAuth.REQUIRE);
+  }
+
+  private static SslContext build(SslContextBuilder builder, TlsFiles files) throws SSLException {
+    return builder.trustManager(files.authorities()).protocols("TLSv1.3").build();
+  }
+
+  private record Contexts(
+      TlsFiles files,
+      SslContext calling,
+      Optional<SslContext> serving,
+      Optional<SslContext> http) {}
+}

@@ -1,0 +1,109 @@
+package io.refloat.protocol.security;
+
+import io.grpc.util.CertificateUtils;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a folder of credentials holds, in PEM files that are named as Kubernetes names them.
+ *
+ * @param authorities whose certificates are accepted: two while one replaces the other
+ * @param chain this process's own certificate, and any between it and an authority
+ */
+public record TlsFiles(
+    List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key) {
+  public static final String AUTHORITIES = "ca.crt";
+  public static final String CERTIFICATE = "tls.crt";
+  public static final String KEY = "tls.key";
+
+  /** Throws {@link IllegalArgumentException}, with what is wrong, unless they can be used now. */
+  public static TlsFiles read(Path folder) {
+    var files =
+        new TlsFiles(
+            readCertificates(folder.resolve(AUTHORITIES)),
+            readCertificates(folder.resolve(CERTIFICATE)),
+            readKey(folder.resolve(KEY)));
+    X509Certificate own = files.chain.get(0);
+    if (CertificateHolder.of(own).isEmpty()) {
+      throw unusable(folder.resolve(CERTIFICATE), "its subject is not CN=NAME, OU=refloat-ROLE");
+    }
+    if (files.expiry().isBefore(Instant.now())) {
+      throw unusable(folder, "a certificate expired at " + files.expiry());
+    }
+    return files;
+  }
+
+  public static List<X509Certificate> readCertificates(Path file) {
+    List<X509Certificate> all = List.of(parse(file, CertificateUtils::getX509Certificates));
+    if (all.isEmpty()) {
+      throw unusable(file, "it holds no certificate");
+    }
+    return all;
+  }
+
+  /** Reads an unencrypted key in PKCS #8. */
+  public static PrivateKey readKey(Path file) {
+    return parse(file, CertificateUtils::getPrivateKey);
+  }
+
+  public CertificateHolder holder() {
+    return CertificateHolder.of(chain.get(0)).orElseThrow();
+  }
+
+  /** When the first of the chain expires, or else the last of the authorities. */
+  public Instant expiry() {
+    Stream<Instant> lastAuthority =
+        authorities.stream().map(TlsFiles::expiryOf).max(Comparator.naturalOrder()).stream();
+    return Stream.concat(chain.stream().map(TlsFiles::expiryOf), lastAuthority)
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  /** False halfway through a renewal, when only one of the two files has been replaced. */
+  boolean keyFitsCertificate() {
+    try {
+      var signature =
+          Signature.getInstance(
+              key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+      signature.initSign(key);
+      byte[] ofNothing = signature.sign();
+      signature.initVerify(chain.get(0).getPublicKey());
+      return signature.verify(ofNothing);
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  private static Instant expiryOf(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
+  }
+
+  private static <T> T parse(Path file, Parser<T> parser) {
+    try (InputStream in = Files.newInputStream(file)) {
+      return parser.parse(in);
+    } catch (NoSuchFileException e) {
+      throw unusable(file, "it does not exist; see 'refloat certs --help'");
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw unusable(file, e.toString());
+    }
+  }
+
+  static IllegalArgumentException unusable(Path path, String why) {
+    return new IllegalArgumentException("cannot use " + path + " for TLS: " + why);
+  }
+
+  private interface Parser<T> {
+    T parse(InputStream in) throws IOException, GeneralSecurityException;
+  }
+}
