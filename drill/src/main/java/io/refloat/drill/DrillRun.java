@@ -50,6 +50,33 @@ public final class DrillRun {
     return new Verdict(seed, seen, findings, removeClusters(!seen.isEmpty()));
   }
 
+  /**
+   * Runs one part of the drill, on clusters of its own that are removed at its end. Parts may run
+   * side by side. Its first violation becomes one of this run's, under its {@code name}.
+   */
+  public Optional<Drill.Findings> judgePart(String name, Drill drill) throws IOException {
+    var part = new DrillRun(seed, venue, new PartObserver(name, observer));
+    Optional<Drill.Findings> findings = Optional.empty();
+    try {
+      findings = Optional.of(drill.run(part));
+    } catch (Exception e) {
+      part.violations.add("it could not finish", e);
+    }
+    List<String> seen = part.violations.list();
+    seen.forEach(violation -> part.step("violation: " + violation));
+    List<Path> logs = part.removeClusters(!seen.isEmpty());
+    if (!seen.isEmpty()) {
+      String more = seen.size() > 1 ? ", and " + (seen.size() - 1) + " more" : "";
+      violations.add("%s: %s%s %s".formatted(name, seen.getFirst(), more, logs));
+    }
+    return findings;
+  }
+
+  /** False if there is only the one cluster that the user gave. */
+  public boolean makesClusters() {
+    return venue instanceof Scratch;
+  }
+
   /** The source of every choice that the drill makes. */
   public long seed() {
     return seed;

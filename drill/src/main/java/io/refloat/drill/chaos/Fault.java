@@ -11,12 +11,13 @@ import java.util.List;
  * @param losses the packets that are lost while it lasts
  * @param amount how far the clock is off, or how much slower the disk is; otherwise zero
  */
-record Fault(Harm harm, List<Node> victims, Duration length, List<Loss> losses, Duration amount) {
+public record Fault(
+    Harm harm, List<Node> victims, Duration length, List<Loss> losses, Duration amount) {
   private static final Duration BEARABLE_DELAY = Duration.ofMillis(20);
   private static final int BEARABLE_LOSS_PERCENT = 2;
 
   /** A percentage of the packets from some nodes to others. */
-  record Loss(List<Node> from, List<Node> to, int percent) {
+  public record Loss(List<Node> from, List<Node> to, int percent) {
     @Override
     public String toString() {
       return percent + "% from " + from + " to " + to;

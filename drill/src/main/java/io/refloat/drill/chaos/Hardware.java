@@ -4,6 +4,7 @@ import io.refloat.drill.chaos.shim.Controls;
 import io.refloat.drill.chaos.shim.Shim;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -16,13 +17,16 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The clocks, disks and links of a cluster's nodes, as far as this machine lets us get at them. */
-final class Hardware implements AutoCloseable {
+public final class Hardware implements AutoCloseable {
+  /** Stands, in a {@link Fault.Loss}, for whoever calls a node and is no node itself. */
+  public static final Node CLIENTS = new Node("clients", Role.SERVER, "none", Controls.CLIENTS);
+
   private final Map<Node, Controls> controls = new LinkedHashMap<>();
   private Map<String, String> environment = Map.of();
   private @Nullable String whyNoShim;
 
   /** Made before the nodes start. */
-  Hardware(LocalCluster cluster) throws IOException, InterruptedException {
+  public Hardware(LocalCluster cluster) throws IOException, InterruptedException {
     for (Node node : cluster.layout().nodes()) {
       controls.put(node, new Controls(cluster.workingFolder(node), node.port()));
     }
@@ -34,12 +38,12 @@ final class Hardware implements AutoCloseable {
   }
 
   /** What the nodes must be started with. */
-  Map<String, String> environment() {
+  public Map<String, String> environment() {
     return environment;
   }
 
   /** Why {@code harm} cannot be done on this machine, if so. Known once the nodes have started. */
-  Optional<String> obstacleTo(Harm harm) {
+  public Optional<String> obstacleTo(Harm harm) {
     if (harm.needsShim() && whyNoShim != null) {
       return Optional.of(whyNoShim);
     }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** The kinds of fault. */
-enum Harm {
+public enum Harm {
   KILL,
   PAUSE,
   /** The victims and the other nodes lose each other's packets. Clients still reach everybody. */

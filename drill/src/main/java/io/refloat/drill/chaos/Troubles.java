@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * is worked out afresh from all of them: a node returns when the last fault that holds it has
  * ended.
  */
-final class Troubles {
+public final class Troubles {
   private static final Logger log = LoggerFactory.getLogger(Troubles.class);
 
   private final DrillRun run;
@@ -31,7 +31,7 @@ final class Troubles {
   private final Set<Node> down = new HashSet<>();
   private long unsyncedWritesLost;
 
-  Troubles(
+  public Troubles(
       DrillRun run,
       LocalCluster cluster,
       Hardware hardware,
@@ -44,7 +44,7 @@ final class Troubles {
     this.random = random;
   }
 
-  List<Fault> inForce() {
+  public List<Fault> inForce() {
     return List.copyOf(inForce);
   }
 
@@ -52,7 +52,7 @@ final class Troubles {
     return unsyncedWritesLost;
   }
 
-  void begin(Fault fault) throws IOException, InterruptedException {
+  public void begin(Fault fault) throws IOException, InterruptedException {
     inForce.add(fault);
     hardware.suffer(inForce);
     List<Node> victims = fault.victims();
@@ -85,7 +85,7 @@ final class Troubles {
     settleProcesses();
   }
 
-  void end(Fault fault) throws IOException, InterruptedException {
+  public void end(Fault fault) throws IOException, InterruptedException {
     inForce.remove(fault);
     if (fault.harm() == Harm.ROLLED_BACK_DISK) {
       kill(fault.victims());
@@ -98,7 +98,7 @@ final class Troubles {
   }
 
   /** Deals with each node that has exited by itself, as a supervisor and an operator would. */
-  void checkForExits() throws IOException, InterruptedException {
+  public void checkForExits() throws IOException, InterruptedException {
     if (noteExits()) {
       settleProcesses();
     }

@@ -21,6 +21,9 @@ import java.util.random.RandomGenerator;
  * control.h. The node's disk is the folder {@code data} beside that file. For one thread.
  */
 public final class Controls {
+  /** In place of a node's port: all callers that have not loaded the shim. */
+  public static final int CLIENTS = 0;
+
   private static final int CLOCK_OFFSET = 0;
   private static final int DISK_DELAY = 8;
   private static final int DISK_FULL = 16;

@@ -3,7 +3,8 @@
  * TCP sees a packet, so the loss is silent, and retransmission and back-off are the real ones.
  *
  * A node is known by the port that it listens on. Its replies come from that port, and its own
- * connections are made from the address 127.1.x.y that spells it.
+ * connections are made from the address 127.1.x.y that spells it. Any other caller is a client,
+ * and counts as the node on port 0.
  */
 #include "control.h"
 
@@ -19,6 +20,7 @@
 
 #define NODE_NETWORK 0x7f01
 #define SOURCE_ADDRESS (SKF_NET_OFF + 12)
+#define CLIENTS 0
 #define KEEP UINT32_MAX
 
 static pthread_once_t started = PTHREAD_ONCE_INIT;
@@ -36,6 +38,10 @@ static void build_filter(void) {
   emit(BPF_LD | BPF_H | BPF_ABS, SOURCE_ADDRESS, 0, 0);
   emit(BPF_JMP | BPF_JEQ | BPF_K, NODE_NETWORK, 0, 2);
   emit(BPF_LD | BPF_H | BPF_ABS, SOURCE_ADDRESS + 2, 0, 0);
+  emit(BPF_JMP | BPF_JA, 5, 0, 0);
+  emit(BPF_LD | BPF_H | BPF_ABS, 2, 0, 0); /* the destination port */
+  emit(BPF_JMP | BPF_JEQ | BPF_K, shim_control->own_port, 0, 2);
+  emit(BPF_LD | BPF_IMM, CLIENTS, 0, 0);
   emit(BPF_JMP | BPF_JA, 1, 0, 0);
   emit(BPF_LD | BPF_H | BPF_ABS, 0, 0, 0); /* the source port */
   for (int port = 0; port < PORTS; port++) {

@@ -1,0 +1,93 @@
+package io.refloat.drill.failover;
+
+import static io.refloat.drill.failover.FaultKind.CUT_FROM_CATALOG;
+import static io.refloat.drill.failover.FaultKind.CUT_FROM_CLIENTS;
+import static io.refloat.drill.failover.FaultKind.CUT_FROM_COORDINATORS;
+import static io.refloat.drill.failover.FaultKind.CUT_FROM_FILE_NODES;
+import static io.refloat.drill.failover.FaultKind.CUT_FROM_RESTARTED_FILE_NODES;
+import static io.refloat.drill.failover.FaultKind.CUT_FROM_SERVERS;
+import static io.refloat.drill.failover.FaultKind.FULL_DISK;
+import static io.refloat.drill.failover.FaultKind.KILL;
+import static io.refloat.drill.failover.FaultKind.SLOW_PROCESSOR;
+
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** One cell of the table. */
+public record FailoverCase(Victim victim, FaultKind fault) {
+  /** Every role against every fault that applies to it. */
+  public static List<FailoverCase> all() {
+    return Stream.of(Victim.values())
+        .flatMap(victim -> faultsOf(victim).stream().map(fault -> new FailoverCase(victim, fault)))
+        .toList();
+  }
+
+  /** The cases that any of {@code names} selects: a role, a fault, or {@code ROLE/FAULT}. */
+  public static List<FailoverCase> named(List<String> names) {
+    for (String name : names) {
+      if (all().stream().noneMatch(it -> it.isCalled(name))) {
+        throw new IllegalArgumentException(
+            "no role, fault or case is called '%s'; the faults are %s"
+                .formatted(name, Stream.of(FaultKind.values()).map(FaultKind::label).toList()));
+      }
+    }
+    return all().stream().filter(it -> names.stream().anyMatch(it::isCalled)).toList();
+  }
+
+  /** Servers and coordinators have no disks, and clients talk to nobody else. */
+  private static Set<FaultKind> faultsOf(Victim victim) {
+    Set<FaultKind> ofProcesses = EnumSet.range(KILL, SLOW_PROCESSOR);
+    Set<FaultKind> withDisks = EnumSet.range(KILL, FULL_DISK);
+    return switch (victim) {
+      case SERVER, COORDINATOR -> plus(ofProcesses, CUT_FROM_CLIENTS, CUT_FROM_FILE_NODES);
+      case MOST_SERVERS -> EnumSet.of(CUT_FROM_COORDINATORS, CUT_FROM_CATALOG);
+      case STANDBY -> plus(ofProcesses, CUT_FROM_FILE_NODES, CUT_FROM_FILE_NODES);
+      case EVERY_STANDBY -> EnumSet.range(CUT_FROM_CLIENTS, CUT_FROM_FILE_NODES);
+      case CATALOG_LEADER -> plus(withDisks, CUT_FROM_SERVERS, CUT_FROM_FILE_NODES);
+      case FILE_NODE -> plus(withDisks, CUT_FROM_SERVERS, CUT_FROM_RESTARTED_FILE_NODES);
+      case RACK -> plus(withDisks, CUT_FROM_CLIENTS, CUT_FROM_CLIENTS);
+    };
+  }
+
+  private static Set<FaultKind> plus(Set<FaultKind> faults, FaultKind from, FaultKind to) {
+    Set<FaultKind> all = EnumSet.range(from, to);
+    all.addAll(faults);
+    return all;
+  }
+
+  /**
+   * Who is killed on top of the fault. Most faults cost nothing until a recovery or a takeover
+   * needs the victim, so a case would pass whatever the system did, unless it brought one about.
+   */
+  List<Node> alsoKilled(Topology cluster) {
+    Node server =
+        cluster.except(victim.in(cluster)).stream()
+            .filter(node -> node.role() == Role.SERVER)
+            .findFirst()
+            .orElseThrow();
+    return switch (victim) {
+      case SERVER, RACK -> fault.isTotal() ? List.of() : List.of(server);
+      case STANDBY, EVERY_STANDBY -> List.of(server, cluster.activeCoordinator());
+      case MOST_SERVERS, COORDINATOR, CATALOG_LEADER, FILE_NODE -> List.of(server);
+    };
+  }
+
+  /** Whether a server may be evicted for this fault. None is to blame for a disk. */
+  boolean excuses(Node server, Topology cluster) {
+    return alsoKilled(cluster).contains(server)
+        || (victim.in(cluster).contains(server) && !fault.isOfDisks());
+  }
+
+  private boolean isCalled(String name) {
+    return name.equals(toString()) || name.equals(victim.label()) || name.equals(fault.label());
+  }
+
+  @Override
+  public String toString() {
+    return victim.label() + "/" + fault.label();
+  }
+}

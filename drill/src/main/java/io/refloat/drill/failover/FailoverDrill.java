@@ -1,0 +1,43 @@
+package io.refloat.drill.failover;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Runs {@code cases}, {@code atOnce} at a time, each on a cluster of its own. */
+public record FailoverDrill(List<FailoverCase> cases, int atOnce) implements Drill {
+  /** A case that could not finish has no row, and is among the violations. */
+  public record FailoverTable(double longestWaitS, long healthyEvicted, List<CaseResult> cases) {}
+
+  public FailoverDrill {
+    if (cases.isEmpty() || atOnce < 1) {
+      throw new IllegalArgumentException("at least one case must run, and at least one at a time");
+    }
+  }
+
+  @Override
+  public Findings run(DrillRun run) throws InterruptedException, ExecutionException {
+    var tasks = new ArrayList<Callable<Optional<Findings>>>();
+    cases.forEach(it -> tasks.add(() -> run.judgePart(it.toString(), new CaseDrill(it))));
+    var found = new ArrayList<Findings>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(run.makesClusters() ? atOnce : 1)) {
+      for (Future<Optional<Findings>> task : threads.invokeAll(tasks)) {
+        task.get().ifPresent(found::add);
+      }
+    }
+    List<CaseResult> rows = found.stream().map(it -> (CaseResult) it.figures()).toList();
+    return new Findings(
+        found.stream().mapToLong(Findings::acknowledgedWrites).sum(),
+        new FailoverTable(
+            rows.stream().mapToDouble(CaseResult::longestWaitS).max().orElse(0),
+            rows.stream().mapToLong(CaseResult::healthyEvicted).sum(),
+            rows));
+  }
+}

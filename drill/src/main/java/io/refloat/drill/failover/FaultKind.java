@@ -1,0 +1,96 @@
+package io.refloat.drill.failover;
+
+import io.refloat.drill.chaos.Fault;
+import io.refloat.drill.chaos.Fault.Loss;
+import io.refloat.drill.chaos.Hardware;
+import io.refloat.drill.chaos.Harm;
+import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The columns of the table: faults of the chaos drill, each at one fixed strength. */
+public enum FaultKind {
+  KILL(Harm.KILL),
+  PAUSE(Harm.PAUSE),
+  /** From every other node, and from the clients. */
+  CUT_OFF(Harm.PARTITION),
+  /** What other nodes send to the victims is lost. Clients still reach them. */
+  CUT_INBOUND(Harm.ONE_WAY_PARTITION),
+  /** What the victims send to other nodes is lost. */
+  CUT_OUTBOUND(Harm.ONE_WAY_PARTITION),
+  LOSSY_LINK(Harm.LOSSY_LINKS),
+  /** Done by {@link Throttle}. */
+  SLOW_PROCESSOR(Harm.PAUSE),
+  SLOW_DISK(Harm.SLOW_DISK),
+  STALLED_DISK(Harm.SLOW_DISK),
+  FULL_DISK(Harm.FULL_DISK),
+  CUT_FROM_CLIENTS(Harm.PARTIAL_PARTITION),
+  CUT_FROM_SERVERS(Harm.PARTIAL_PARTITION),
+  CUT_FROM_COORDINATORS(Harm.PARTIAL_PARTITION),
+  CUT_FROM_CATALOG(Harm.PARTIAL_PARTITION),
+  CUT_FROM_FILE_NODES(Harm.PARTIAL_PARTITION),
+  /** The same, while every file node restarts, so that no copy is a witness of the dead log. */
+  CUT_FROM_RESTARTED_FILE_NODES(Harm.PARTIAL_PARTITION);
+
+  private static final int LOSS_PERCENT = 10;
+
+  /** Too little to pass for a failed disk, which is the harder case. */
+  private static final Duration SLOW_BY = Duration.ofMillis(300);
+
+  private static final Duration FOR_EVER = Duration.ofDays(1);
+
+  final Harm harm;
+
+  FaultKind(Harm harm) {
+    this.harm = harm;
+  }
+
+  /** Whether the victims can do nothing at all for the rest of the cluster. */
+  boolean isTotal() {
+    return harm == Harm.PARTITION
+        || harm == Harm.ONE_WAY_PARTITION
+        || this == KILL
+        || this == PAUSE;
+  }
+
+  boolean isOfDisks() {
+    return harm == Harm.SLOW_DISK || harm == Harm.FULL_DISK;
+  }
+
+  Fault on(List<Node> victims, Topology cluster) {
+    Duration delay = this == SLOW_DISK ? SLOW_BY : this == STALLED_DISK ? FOR_EVER : Duration.ZERO;
+    return new Fault(harm, victims, FOR_EVER, losses(victims, cluster.except(victims)), delay);
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private List<Loss> losses(List<Node> victims, List<Node> others) {
+    List<Node> everybody = Stream.concat(others.stream(), Stream.of(Hardware.CLIENTS)).toList();
+    return switch (this) {
+      case KILL, PAUSE, SLOW_PROCESSOR, SLOW_DISK, STALLED_DISK, FULL_DISK -> List.of();
+      case CUT_OFF -> bothWays(victims, everybody, 100);
+      case CUT_INBOUND -> List.of(new Loss(others, victims, 100));
+      case CUT_OUTBOUND -> List.of(new Loss(victims, others, 100));
+      case LOSSY_LINK -> bothWays(victims, everybody, LOSS_PERCENT);
+      case CUT_FROM_CLIENTS -> bothWays(victims, List.of(Hardware.CLIENTS), 100);
+      case CUT_FROM_SERVERS -> cut(victims, others, Role.SERVER);
+      case CUT_FROM_COORDINATORS -> cut(victims, others, Role.COORDINATOR);
+      case CUT_FROM_CATALOG -> cut(victims, others, Role.CATALOG);
+      case CUT_FROM_FILE_NODES, CUT_FROM_RESTARTED_FILE_NODES ->
+          cut(victims, others, Role.FILE_NODE);
+    };
+  }
+
+  private static List<Loss> cut(List<Node> victims, List<Node> others, Role role) {
+    return bothWays(victims, others.stream().filter(node -> node.role() == role).toList(), 100);
+  }
+
+  private static List<Loss> bothWays(List<Node> one, List<Node> other, int percent) {
+    return List.of(new Loss(one, other, percent), new Loss(other, one, percent));
+  }
+}
