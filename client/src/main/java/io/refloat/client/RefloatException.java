@@ -19,6 +19,10 @@ public class RefloatException extends RuntimeException {
     TIMED_OUT,
     /** This client or the coordinator has too much waiting already. */
     OVERLOADED,
+    /**
+     * The cluster's disks are full. Reads and drops still work, and writes will once there is room.
+     */
+    STORAGE_FULL,
     /** A retry came too late for the shard to remember the first try. */
     FORGOTTEN,
     /** The row does not fit in one reply. Select less, or scan with {@link Scan#inPieces}. */
@@ -123,6 +127,7 @@ public class RefloatException extends RuntimeException {
       case NO_SUCH_TABLE -> Code.NOT_FOUND;
       case TIMED_OUT -> Code.TIMED_OUT;
       case TOO_MUCH_OUTSTANDING -> Code.OVERLOADED;
+      case STORAGE_FULL -> Code.STORAGE_FULL;
       case FORGOTTEN -> Code.FORGOTTEN;
       case DENIED -> Code.PERMISSION_DENIED;
       case CLOSED -> Code.ABORTED;

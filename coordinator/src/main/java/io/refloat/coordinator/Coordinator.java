@@ -39,6 +39,9 @@ public final class Coordinator implements AutoCloseable {
   private final Seekers seekers;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
+  /** Known from its first takeover on. A standby has nothing to say that could mislead. */
+  private volatile long clusterId;
+
   /**
    * Starts as a standby, and returns at once. The caller closes the network and the storage, after
    * the coordinator.
@@ -111,6 +114,8 @@ public final class Coordinator implements AutoCloseable {
 
   private Leadership lead(
       Term term, CompletableFuture<Runner<ClusterState, Change, Effect>> started) {
+    clusterId = term.storage().clusterId();
+    term.network().bindTo(clusterId);
     started.thenCompose(Runner::whenActive).thenRun(seekers::tookOver);
     var next = new Leadership(term, settings, () -> leadership.set(null));
     leadership.set(next);
@@ -174,6 +179,7 @@ public final class Coordinator implements AutoCloseable {
         .setName(settings.name())
         .setRack(settings.rack())
         .setActive(status.active())
+        .setClusterId(clusterId)
         .setGeneration(status.generation())
         .setWallMicros(environment.wallMicros())
         .setRecordsRead(status.recordsRead())

@@ -54,7 +54,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     assignments = new Assignments(term, detector, muster, loads, leases, tails);
     deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, loads);
-    admin = new AdminService(term.engine());
+    admin = new AdminService(term.engine(), term.storage());
     maps = new MapService(term.engine(), term.environment());
   }
 

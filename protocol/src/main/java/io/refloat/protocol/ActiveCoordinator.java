@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends idempotent calls to whichever coordinator is active. While a call is unanswered each of the
  * others holds a question, which it answers on taking over; so a silent one costs no timeout.
+ *
+ * <p>It binds its network to the cluster of the first that it finds active, and uses no other's.
  */
 public final class ActiveCoordinator {
   private static final Duration SEARCH_WHEN_LOST = Duration.ofMillis(40);
@@ -29,11 +31,13 @@ public final class ActiveCoordinator {
   private final List<Address> coordinators;
   private final Network network;
   private final Environment environment;
+  private final ClusterBinding cluster = new ClusterBinding();
 
   // Guarded by this. Nothing is sent or completed while it is held.
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
   private final Set<Address> beingAsked = new HashSet<>();
   private @Nullable Active active;
+
   private boolean searchDue;
   private boolean urgentSearchDue;
   private volatile String lastTrouble = "";
@@ -140,11 +144,16 @@ public final class ActiveCoordinator {
     List<Call<?, ?>> resend;
     synchronized (this) {
       beingAsked.remove(address);
+
       if (reply == null
           || !reply.getActive()
+          || cluster.isForeign(reply.getClusterId())
           || (active != null && active.generation() >= reply.getGeneration())) {
         return;
       }
+      cluster.bindTo(reply.getClusterId());
+      network.bindTo(reply.getClusterId());
+
       found = new Active(address, reply.getGeneration());
       active = found;
       resend = new ArrayList<>(calls);

@@ -59,6 +59,7 @@ public final class GrpcNetwork implements Network {
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private final Optional<TlsCredentials> tls;
   private final Metrics metrics;
+  private final ClusterGuard guard = new ClusterGuard();
   private volatile boolean closed;
 
   /** With the {@link ProcessCredentials}, and no metrics. */
@@ -78,7 +79,7 @@ public final class GrpcNetwork implements Network {
   }
 
   private Peer peer(Address address) {
-    Peer peer = peers.computeIfAbsent(address, it -> new Peer(it, tls));
+    Peer peer = peers.computeIfAbsent(address, it -> new Peer(it, tls, guard));
     if (closed) {
       peer.channel.shutdownNow();
     }
@@ -129,6 +130,7 @@ public final class GrpcNetwork implements Network {
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveWithoutCalls(true)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .intercept(guard)
             .addServices(streaming)
             .fallbackHandlerRegistry(registryOf(routes))
             .build();
@@ -161,6 +163,16 @@ public final class GrpcNetwork implements Network {
         NettySslContextChannelCredentials.create(tls.get().forCalling());
     return NettyChannelBuilder.forAddress(address.host(), address.port(), credentials)
         .overrideAuthority(TlsCredentials.NODE_HOST_NAME);
+  }
+
+  @Override
+  public void bindTo(long clusterId) {
+    guard.bindTo(clusterId);
+  }
+
+  @Override
+  public void refuseUntilBound() {
+    guard.refuseUntilBound();
   }
 
   @Override
@@ -227,11 +239,12 @@ public final class GrpcNetwork implements Network {
     private final Map<String, AskingStream> streamsByMethod = new ConcurrentHashMap<>();
     private volatile long lastReconnectNanos = System.nanoTime();
 
-    Peer(Address address, Optional<TlsCredentials> tls) {
+    Peer(Address address, Optional<TlsCredentials> tls, ClusterGuard guard) {
       channel =
           channelFor(address, tls)
               .directExecutor()
               .disableRetry()
+              .intercept(guard.callsTo(address))
               .disableServiceConfigLookUp()
               .proxyDetector(target -> null)
               .maxInboundMessageSize(MAX_MESSAGE_BYTES)

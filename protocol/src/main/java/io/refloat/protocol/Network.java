@@ -23,6 +23,17 @@ public interface Network extends AutoCloseable {
   /** Serves {@code routes} until the result is closed. */
   Listener listen(Address address, Routes routes);
 
+  /**
+   * Says which cluster this process belongs to. From now on, a call between it and a process that
+   * is bound to another fails with a {@link WrongClusterException}, in either direction.
+   *
+   * @throws IllegalStateException if it is bound to another already
+   */
+  default void bindTo(long clusterId) {}
+
+  /** Until {@link #bindTo}, refuses the calls of every process that is bound. */
+  default void refuseUntilBound() {}
+
   @Override
   void close();
 

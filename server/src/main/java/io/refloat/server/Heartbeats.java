@@ -47,6 +47,7 @@ final class Heartbeats {
       var request =
           HeartbeatRequest.newBuilder()
               .setIncarnation(incarnation)
+              .setLogEditsEnd(host.log().editsEnd())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
       if (beat % BEATS_PER_LOAD_REPORT == 0) {

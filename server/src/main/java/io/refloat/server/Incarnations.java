@@ -89,12 +89,14 @@ final class Incarnations {
     for (int failures = 1; ; failures++) {
       long sentNanos = environment.nanos();
       try {
+        // First, so that no coordinator of another cluster than its storage's can take it in.
+        process.network().bindTo(process.storage().clusterId());
         return process
             .coordinator()
             .call(MembershipGrpc.getJoinMethod(), request, JOIN_TIMEOUT)
             .get()
             .getIncarnation();
-      } catch (ExecutionException e) {
+      } catch (ExecutionException | StorageException e) {
         if (Integer.bitCount(failures) == 1) {
           log.warn("{} could not join, and will keep trying: {}", name, e.getMessage());
         }

@@ -4,8 +4,10 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.DataGrpc;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -26,6 +28,7 @@ final class SimulatedNetwork implements Network {
   private final Scheduler scheduler;
   private final Links links;
   private final List<Port> ports = new ArrayList<>();
+  private final ClusterBinding binding = new ClusterBinding();
 
   SimulatedNetwork(SimulatedNode node, Scheduler scheduler, Links links) {
     this.node = node;
@@ -71,6 +74,11 @@ final class SimulatedNetwork implements Network {
   }
 
   @Override
+  public void bindTo(long clusterId) {
+    binding.bindTo(clusterId);
+  }
+
+  @Override
   public void close() {
     ports.forEach(Port::close);
   }
@@ -81,6 +89,7 @@ final class SimulatedNetwork implements Network {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final CompletableFuture<R> reply;
+    private final long cluster = binding.id();
 
     Delivery(Address to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
       this.to = to;
@@ -131,6 +140,11 @@ final class SimulatedNetwork implements Network {
     }
 
     private <Q, R> void serve(Delivery<Q, R> delivery) {
+      if (binding.isForeign(delivery.cluster)) {
+        delivery.fail(
+            new WrongClusterException(address, binding.id(), delivery.cluster).toStatus());
+        return;
+      }
       for (Routes.Route<?, ?> route : routes.all()) {
         if (route.method().equals(delivery.method)) {
           @SuppressWarnings("unchecked") // the same method has the same types

@@ -10,6 +10,21 @@ import java.util.List;
  * takes "cannot tell" for "absent". Files and logs share one space of names.
  */
 public interface SharedStorage extends AutoCloseable {
+  /**
+   * What tells this storage, and so the cluster that lives on it, from every other. It is never 0,
+   * is drawn at random when the storage is new, and is kept in it for good. Once any other call of
+   * this client has been answered, this one neither blocks nor fails.
+   */
+  long clusterId();
+
+  /**
+   * How much room is left, as of the last second or so. Never blocks, and is cheap enough to ask
+   * for each request. {@link StorageSpace#AMPLE} until the storage has been heard from.
+   */
+  default StorageSpace space() {
+    return StorageSpace.AMPLE;
+  }
+
   /** Begins a file, which nobody can see until {@link FileWriter#commit}. */
   FileWriter createFile(StoragePath path);
 
@@ -49,6 +64,18 @@ public interface SharedStorage extends AutoCloseable {
    * fails, and the caller must try again before it relies on it.
    */
   FencedLog fenceLog(StoragePath path);
+
+  /**
+   * Fences a log that must exist. A missing one is {@code NOT_FOUND}, and its name stays free. The
+   * caller must know that nobody is deleting it.
+   */
+  default FencedLog fenceExistingLog(StoragePath path) {
+    if (!list(path.name(), "", 1).contains(path)) {
+      throw new StorageException(
+          StorageException.Reason.NOT_FOUND, "cannot fence " + path + ": it is missing");
+    }
+    return fenceLog(path);
+  }
 
   /**
    * Up to {@code limit} committed files and logs whose names begin with {@code prefix} and sort

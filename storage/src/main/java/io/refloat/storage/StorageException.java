@@ -16,7 +16,12 @@ public final class StorageException extends RuntimeException {
     TRIMMED,
     /** No copy of the bytes is whole, which is beyond the fault model. */
     CORRUPT,
-    /** No answer in time, no room, or an interrupt. The call may or may not have taken effect. */
+    /** There is no room for the file that is being written. Nothing of it is kept. */
+    FULL,
+    /**
+     * No answer in time, no room for a log, or an interrupt. The call may or may not have taken
+     * effect.
+     */
     UNAVAILABLE
   }
 

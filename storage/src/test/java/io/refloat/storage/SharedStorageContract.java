@@ -59,6 +59,23 @@ public abstract class SharedStorageContract {
     clients.forEach(SharedStorage::close);
   }
 
+  @Test
+  void everyClientKnowsTheSameClusterId() {
+    assertThat(storage.clusterId()).isNotZero().isEqualTo(other.clusterId());
+  }
+
+  @Test
+  void aLogThatMustExistIsNeverTakenForAnEmptyOne() {
+    storage.fenceLog(named("it2"));
+    assertThatThrownBy(() -> storage.fenceExistingLog(path))
+        .isInstanceOfSatisfying(
+            StorageException.class,
+            failure -> assertThat(failure.reason()).isEqualTo(StorageException.Reason.NOT_FOUND));
+
+    other.createLog(path).append(new byte[1]).join();
+    assertThat(storage.fenceExistingLog(path).end()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 4_095, 65_536, 65_537, 9_000_001})
   void anyRangeOfAFileReadsBackAsWritten(int length) {

@@ -3,6 +3,7 @@ package io.refloat.cli.cluster;
 import io.refloat.cli.cluster.StatusReport.NodeStatus;
 import io.refloat.cli.cluster.StatusReport.Operations;
 import io.refloat.cli.cluster.StatusReport.Shards;
+import io.refloat.cli.cluster.StatusReport.Storage;
 import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Subcommand;
@@ -137,6 +138,10 @@ public final class StatusCommand extends Subcommand {
         new Operations(
             status.map(ClusterStatus::getRunningOperations).orElse(null),
             status.map(ClusterStatus::getQueuedOperations).orElse(null)),
+        new Storage(
+            status.map(ClusterStatus::getStorageFull).orElse(null),
+            status.map(ClusterStatus::getStorageDetail).filter(it -> !it.isEmpty()).orElse(null)),
+        status.map(ClusterStatus::getClusterId).orElse(null),
         null);
   }
 }

@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of {@code refloat status}. What nobody could be asked about is null. */
 record StatusReport(
-    List<NodeStatus> nodes, Shards shards, Operations operations, @Nullable String console) {
+    List<NodeStatus> nodes,
+    Shards shards,
+    Operations operations,
+    Storage storage,
+    @Nullable Long clusterId,
+    @Nullable String console) {
   record NodeStatus(
       String name,
       String role,
@@ -21,6 +26,11 @@ record StatusReport(
 
   record Operations(@Nullable Integer running, @Nullable Integer queued) {}
 
+  /**
+   * @param detail which disks are full, if any are
+   */
+  record Storage(@Nullable Boolean full, @Nullable String detail) {}
+
   String text() {
     var table = new TextTable("NODE", "ROLE", "RACK", "STATE", "ADDRESS", "PID");
     for (NodeStatus node : nodes) {
@@ -30,8 +40,24 @@ record StatusReport(
     if (shards.total() == null) {
       return table + "\n\nNo coordinator is active, so shards and operations are unknown.";
     }
-    return "%s\n\nShards: %d, of which %d offline. Operations: %d running, %d queued."
+    return "%s\n\nShards: %d, of which %d offline. Operations: %d running, %d queued. Cluster id: %d.%s"
         .formatted(
-            table, shards.total(), shards.offline(), operations.running(), operations.queued());
+            table,
+            shards.total(),
+            shards.offline(),
+            operations.running(),
+            operations.queued(),
+            clusterId,
+            storageText());
+  }
+
+  private String storageText() {
+    if (Boolean.TRUE.equals(storage.full())) {
+      return "\nStorage is FULL, so writes are refused: %s. Drop a table, or add space."
+          .formatted(storage.detail());
+    }
+    return storage.detail() == null
+        ? ""
+        : "\nStorage still takes writes, but " + storage.detail() + ".";
   }
 }

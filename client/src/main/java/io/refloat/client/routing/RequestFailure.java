@@ -8,6 +8,7 @@ public final class RequestFailure extends RuntimeException {
     NO_SUCH_TABLE,
     TIMED_OUT,
     TOO_MUCH_OUTSTANDING,
+    STORAGE_FULL,
     FORGOTTEN,
     DENIED,
     CLOSED

@@ -7,6 +7,7 @@ import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -222,7 +223,10 @@ public final class Router implements AutoCloseable {
     Status.Code code =
         failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
     boolean denied = code == Status.Code.PERMISSION_DENIED;
-    String trouble = "the call to " + call.link().server + " ended with " + code;
+
+    String trouble =
+        WrongClusterException.messageIn(failure)
+            .orElse("the call to " + call.link().server + " ended with " + code);
     for (Attempt attempt : attempts) {
       attempt.request.inDoubt -= neverSent || denied ? 1 : 0;
       if (attempt.counts() && denied) {
@@ -255,6 +259,10 @@ public final class Router implements AutoCloseable {
     Request request = attempt.request;
     if (refusal.getReason() == Refusal.Reason.INVALID) {
       giveUp(request, Reason.INVALID, refusal.getMessage());
+      return;
+    }
+    if (refusal.getReason() == Refusal.Reason.STORAGE_FULL) {
+      giveUp(request, Reason.STORAGE_FULL, refusal.getMessage());
       return;
     }
     // Were one that was not reached to back off, newer requests would pass it, the more the longer

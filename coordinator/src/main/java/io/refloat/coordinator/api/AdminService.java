@@ -19,6 +19,7 @@ import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +31,10 @@ public final class AdminService {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   private final Engine<ClusterState, Change, Effect> engine;
+  private final SharedStorage storage;
 
-  public AdminService(Engine<ClusterState, Change, Effect> engine) {
+  public AdminService(Engine<ClusterState, Change, Effect> engine, SharedStorage storage) {
+    this.storage = storage;
     this.engine = engine;
   }
 
@@ -98,7 +101,7 @@ public final class AdminService {
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
-    return engine.transact(view -> Reports.status(view, engine.generation()));
+    return engine.transact(view -> Reports.status(view, engine.generation(), storage));
   }
 
   static Duration waitOf(int millis) {

@@ -125,6 +125,9 @@ public final class MembershipService {
     engine.post(
         transaction -> {
           roomForHeartbeats.release();
+          if (transaction.state().servers().isLiving(server)) {
+            loads.reportLogEnd(server, request.getLogEditsEnd());
+          }
           detector.heardOfCatalog(server, unanswered);
           living.complete(heard(transaction, server, stalled, shards));
         });

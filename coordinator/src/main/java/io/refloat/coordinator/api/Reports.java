@@ -12,6 +12,8 @@ import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageSpace;
 import java.util.List;
 
 /** What operators are shown. None of it looks at single shards. */
@@ -31,12 +33,16 @@ final class Reports {
     return reply.build();
   }
 
-  static ClusterStatus status(View<ClusterState> view, long generation) {
+  static ClusterStatus status(View<ClusterState> view, long generation, SharedStorage storage) {
+    StorageSpace space = storage.space();
     ClusterState state = view.state();
     List<Table> serving =
         state.tables().stream().filter(table -> table.stage() == Table.Stage.SERVING).toList();
     var status =
         ClusterStatus.newBuilder()
+            .setClusterId(storage.clusterId())
+            .setStorageFull(space.isFull())
+            .setStorageDetail(space.detail())
             .setGeneration(generation)
             .setShards(serving.stream().mapToInt(table -> table.shards().size()).sum())
             .setOfflineShards(serving.stream().mapToInt(Table::offlineShards).sum())

@@ -13,6 +13,7 @@ public final class Loads {
 
   private final Map<Incarnation, Report> reports = new HashMap<>();
   private final Map<Incarnation, Long> replaying = new HashMap<>();
+  private final Map<Incarnation, Long> logEnds = new HashMap<>();
   private long totalRate;
 
   /** What a server has said of one of its shards. */
@@ -24,14 +25,29 @@ public final class Loads {
 
   /** Replaces what is known of a server by the load on each of its shards. */
   public void report(Incarnation server, Map<ShardId, Load> shards) {
-    forget(server);
+    forgetReport(server);
     var report =
         new Report(shards, shards.values().stream().mapToLong(Load::requestsPerSecond).sum());
     reports.put(server, report);
     totalRate += report.total();
   }
 
+  /** Notes up to which entry a server's log holds acknowledged edits. */
+  public void reportLogEnd(Incarnation server, long entry) {
+    logEnds.merge(server, entry, Math::max);
+  }
+
+  /** The least that the server's log must hold: a second witness, beside the storage. */
+  public long logEndOf(Incarnation server) {
+    return logEnds.getOrDefault(server, 0L);
+  }
+
   public void forget(Incarnation server) {
+    forgetReport(server);
+    logEnds.remove(server);
+  }
+
+  private void forgetReport(Incarnation server) {
     Report old = reports.remove(server);
     totalRate -= old == null ? 0 : old.total();
   }

@@ -7,15 +7,19 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.storage.FencedLog;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,24 +40,64 @@ public final class DeadLogs {
 
   /** Fences the log, and records that it has. */
   public void fence(Incarnation server) {
-    fence(server, 1);
+    term.engine().post(transaction -> fence(transaction.state(), server, 1));
   }
 
   /** Tries until it succeeds: nothing may happen to the server's shards before. */
-  private void fence(Incarnation server, int attempt) {
+  private void fence(ClusterState state, Incarnation server, int attempt) {
+    boolean mustExist = holdsWantedEdits(state, server);
     var path = new StoragePath(StorageLayout.serverLog(server.value()));
     term.inBackground(
         "fence " + path,
-        () -> term.storage().fenceLog(path),
+        () -> mustExist ? term.storage().fenceExistingLog(path) : term.storage().fenceLog(path),
         (transaction, answer) -> {
           switch (answer) {
             case Answer.Replied(FencedLog fenced) -> bequeath(transaction, server, fenced);
             case Answer.Failed(Throwable cause) -> {
-              log.warn("Cannot fence {} yet: {}", path, cause.toString());
-              transaction.after(RETRY.after(attempt), _ -> fence(server, attempt + 1));
+              complain(path, cause, attempt);
+              transaction.after(
+                  RETRY.after(attempt), later -> fence(later.state(), server, attempt + 1));
             }
           }
         });
+  }
+
+  /**
+   * A server is given shards only once it has a log. One that died sooner may never have made it.
+   */
+  private static boolean holdsWantedEdits(ClusterState state, Incarnation server) {
+    return state.servers().recoveryOf(server).orElseThrow().orphans().stream()
+        .anyMatch(orphan -> !(state.shard(orphan).goal() instanceof Goal.Discarded));
+  }
+
+  private static void complain(StoragePath path, Throwable cause, int attempt) {
+    if (!(cause instanceof StorageException e && e.reason() == StorageException.Reason.NOT_FOUND)) {
+      log.warn("Cannot fence {} yet: {}", path, cause.toString());
+    } else if (Integer.bitCount(attempt) == 1) {
+      log.error(
+          "The log {} is missing, and may have held acknowledged writes. Its shards stay offline"
+              + " until it is restored, or their tables are dropped",
+          path);
+    }
+  }
+
+  /**
+   * The spans of the log, and one more for any entries that its server had acknowledged and the
+   * storage has lost. No heir can read that one, so none serves a shard without those edits.
+   */
+  private List<Span> spansOwed(Incarnation server, FencedLog fenced) {
+    long owed = loads.logEndOf(server);
+    if (owed <= fenced.end()) {
+      return fenced.spans();
+    }
+    log.error(
+        "The log of {} ends at entry {}, but its server had acknowledged writes up to entry {}."
+            + " Shards that may have had writes in between will not open",
+        server,
+        fenced.end(),
+        owed);
+    var lost = new Span(fenced.end(), owed, owed - fenced.end());
+    return Stream.concat(fenced.spans().stream(), Stream.of(lost)).toList();
   }
 
   private void bequeath(
@@ -65,6 +109,7 @@ public final class DeadLogs {
     List<Long> weights =
         orphans.stream().map(shard -> 1 + loads.unflushedBytesOf(server, shard)).toList();
     transaction.change(
-        new Change.LogBequeathed(server, fenced.spans(), weights, transaction.wallMicros()));
+        new Change.LogBequeathed(
+            server, spansOwed(server, fenced), weights, transaction.wallMicros()));
   }
 }

@@ -62,6 +62,11 @@ public final class WorldStorage implements SharedStorage {
   }
 
   @Override
+  public long clusterId() {
+    return own.clusterId();
+  }
+
+  @Override
   public FileWriter createFile(StoragePath path) {
     return own.createFile(path);
   }

@@ -119,6 +119,7 @@ final class Ledger {
           ALREADY_EXISTS,
           ROW_TOO_LARGE,
           ROLLED_BACK,
+          STORAGE_FULL,
           INTERNAL ->
           false;
     };

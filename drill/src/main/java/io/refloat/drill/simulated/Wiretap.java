@@ -100,6 +100,11 @@ final class Wiretap {
       }
 
       @Override
+      public void bindTo(long clusterId) {
+        network.bindTo(clusterId);
+      }
+
+      @Override
       public void close() {
         network.close();
       }

@@ -65,6 +65,11 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public long clusterId() {
+    return names.catalog().id(names.patience());
+  }
+
+  @Override
   public FileWriter createFile(StoragePath path) {
     return new ReplicatedFileWriter(nodes, names, retries, path);
   }

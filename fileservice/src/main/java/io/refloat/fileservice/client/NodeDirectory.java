@@ -180,6 +180,7 @@ final class NodeDirectory implements AutoCloseable {
     NodeView known = view;
     NodesReply reply =
         catalog.callHeld(CatalogGrpc.getNodesMethod(), known.request(hold), hold, wait);
+    network.bindTo(catalog.id(wait)); // before any file node is known, and so before any is called
     adopt(known, known.with(reply));
   }
 

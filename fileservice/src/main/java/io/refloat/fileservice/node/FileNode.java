@@ -24,8 +24,10 @@ public final class FileNode implements AutoCloseable {
     Environment environment = Environment.system();
     var store = new CopyStore(environment, folder);
     int catalogId = folder.identity().map(Identity::catalog).orElse(CatalogClient.ANY_CATALOG);
+    network.refuseUntilBound();
+    network.bindTo(catalogId);
     var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId);
-    var heartbeats = new Heartbeats(environment, catalog, store, folder);
+    var heartbeats = new Heartbeats(environment, network, catalog, store, folder);
     var fetcher = new Fetcher(network, store, folder, settings.repairBytesPerSecond());
     this.folder = folder;
     scrubber =

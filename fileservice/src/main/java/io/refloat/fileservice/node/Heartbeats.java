@@ -3,6 +3,7 @@ package io.refloat.fileservice.node;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.NodeHeartbeat;
@@ -26,6 +27,7 @@ final class Heartbeats {
   private static final int MAX_UNREPORTED = 10_000;
 
   private final Environment environment;
+  private final Network network;
   private final CatalogClient catalog;
   private final CopyStore store;
   private final CopyFolder folder;
@@ -33,8 +35,14 @@ final class Heartbeats {
   private boolean bound;
   private Room room = Room.AMPLE;
 
-  Heartbeats(Environment environment, CatalogClient catalog, CopyStore store, CopyFolder folder) {
+  Heartbeats(
+      Environment environment,
+      Network network,
+      CatalogClient catalog,
+      CopyStore store,
+      CopyFolder folder) {
     this.environment = environment;
+    this.network = network;
     this.catalog = catalog;
     this.store = store;
     this.folder = folder;
@@ -71,6 +79,7 @@ final class Heartbeats {
     try {
       heartbeat.setCatalog(catalog.id(PATIENCE));
       bindOnce(new Identity(self.getName(), heartbeat.getCatalog()));
+      network.bindTo(heartbeat.getCatalog());
       catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), PATIENCE);
       reports.forEach(unreported::remove);
     } catch (StorageException e) {

@@ -57,6 +57,11 @@ public final class Cables {
       }
 
       @Override
+      public void bindTo(long clusterId) {
+        real.bindTo(clusterId);
+      }
+
+      @Override
       public void close() {
         real.close();
       }

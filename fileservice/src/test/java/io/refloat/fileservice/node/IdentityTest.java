@@ -3,13 +3,19 @@ package io.refloat.fileservice.node;
 import static io.refloat.fileservice.LocalFileService.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.catalog.LocalCatalog;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.NodeHeartbeat;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.protocol.files.RevokeRequest;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
@@ -17,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +71,61 @@ class IdentityTest {
 
       service.nodes().getFirst().start();
       assertThat(service.connect().openFile(FILE).read(0, 1000).remaining()).isEqualTo(1000);
+    }
+  }
+
+  /** Names such as "node-0" are the same in every cluster, and its "missing" would be believed. */
+  @Test
+  void aFileNodeRefusesACallFromAnotherCluster() {
+    try (var service = new LocalFileService(root, 1, 1);
+        var network = new GrpcNetwork()) {
+      network.bindTo(service.connect().clusterId() + 1);
+      var revoke = RevokeRequest.newBuilder().setNode("node-0").build();
+      Address node = service.nodes().getFirst().address();
+
+      Throwable refusal =
+          catchThrowable(
+              () -> network.call(node, CopiesGrpc.getRevokeMethod(), revoke, PATIENCE).join());
+
+      assertThat(refusal).hasMessageContaining("it belongs to cluster");
+      assertThat(Network.neverSent(refusal)).isTrue();
+    }
+  }
+
+  /** Its log is the longer and its members are the same, so the others would take it for theirs. */
+  @Test
+  void aCatalogMemberWithTheDiskOfAnEarlierClusterIsKeptOut() throws IOException {
+    try (var catalog = LocalCatalog.started(root.resolve("disks"), 3)) {
+      Address stranger = catalog.members().getFirst();
+      List.of("old-1", "old-2", "old-3", "old-4").forEach(catalog::create);
+      awaitMarked(catalog);
+      catalog.stopAll();
+      Files.move(root.resolve("disks"), root.resolve("earlier"));
+      catalog.startAll();
+      long cluster = catalog.newClient().id(PATIENCE);
+      awaitMarked(catalog);
+      catalog.stopAll();
+
+      Path disk = catalog.diskOf(stranger);
+      Files.move(disk, root.resolve("replaced"));
+      Files.move(root.resolve("earlier").resolve(disk.getFileName()), disk);
+      catalog.members().forEach(catalog::start);
+
+      Awaitility.await()
+          .during(Duration.ofSeconds(2))
+          .atMost(PATIENCE)
+          .until(() -> !catalog.hasJoined(stranger));
+      catalog.stop(stranger);
+      Files.move(disk, root.resolve("refused"));
+      catalog.startAll();
+      assertThat(catalog.newClient().id(PATIENCE)).isEqualTo(cluster);
+    }
+  }
+
+  private static void awaitMarked(LocalCatalog catalog) {
+    for (Address member : catalog.members()) {
+      Path mark = catalog.diskOf(member).resolve("cluster-id");
+      Awaitility.await().atMost(PATIENCE).until(() -> mark.toFile().length() > 0);
     }
   }
 

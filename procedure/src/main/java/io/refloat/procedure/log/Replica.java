@@ -126,12 +126,7 @@ public final class Replica<S, C, E> implements AutoCloseable {
 
   private void fence() {
     try {
-      // Fencing a log that is missing would put an empty one in its place.
-      String name = path().name();
-      if (!archive.storage().list(name, "", 1).contains(path())) {
-        throw new IllegalStateException("it is missing");
-      }
-      long end = archive.storage().fenceLog(path()).end();
+      long end = archive.storage().fenceExistingLog(path()).end();
       if (end < nextEntry()) {
         throw new IllegalStateException("it ends at entry " + end);
       }

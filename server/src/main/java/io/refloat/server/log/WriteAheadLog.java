@@ -43,6 +43,7 @@ public final class WriteAheadLog {
   private final Queue<Append> inFlight = new ConcurrentLinkedQueue<>();
   private volatile Entry next = new Entry(new LogPosition(0, 0));
   private volatile @Nullable Append lastAcknowledged;
+  private volatile long editsEnd;
 
   /** Some of what is unsent should not wait for the beat. */
   private volatile boolean hurried;
@@ -101,6 +102,11 @@ public final class WriteAheadLog {
   /** No edit added after this call goes before the result. */
   public LogPosition end() {
     return next.position;
+  }
+
+  /** The entry after the last that holds edits and is durable. The log can never be shorter. */
+  public long editsEnd() {
+    return editsEnd;
   }
 
   /** How long ago the latest append that succeeded was sent. The log was not fenced then. */
@@ -182,7 +188,7 @@ public final class WriteAheadLog {
 
     // The end moves after the edits are taken, and before the entry is sent. Trimming counts on the
     // first of these, and the read lease on the second.
-    var append = new Append(next, environment.nanos());
+    var append = new Append(next, environment.nanos(), !edits.isEmpty());
     inFlight.add(append);
     next = new Entry(append.entry().position.after(size));
     CompletableFuture<Boolean> durable = append.entry().acknowledged;
@@ -193,6 +199,9 @@ public final class WriteAheadLog {
   private void settle(Append append, @Nullable Throwable failure) {
     if (failure == null) {
       lastAcknowledged = append;
+      if (append.hasEdits()) {
+        editsEnd = append.entry().position.entry() + 1;
+      }
     } else {
       fail(failure);
     }
@@ -227,5 +236,5 @@ public final class WriteAheadLog {
     }
   }
 
-  private record Append(Entry entry, long sentNanos) {}
+  private record Append(Entry entry, long sentNanos, boolean hasEdits) {}
 }

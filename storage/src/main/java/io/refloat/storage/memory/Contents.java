@@ -15,16 +15,23 @@ import java.util.TreeMap;
 final class Contents {
   private final NavigableMap<String, Stored> byName = new TreeMap<>();
   private final Map<String, Long> generations = new HashMap<>();
+  private final Capacity capacity = new Capacity();
   private long made;
 
+  Capacity capacity() {
+    return capacity;
+  }
+
   synchronized Locator addFile(StoragePath path, byte[] bytes) {
+    capacity.requireRoomForFile(path, bytes.length);
     var file = new StoredFile(path, made++, bytes);
     add(path, file);
+    capacity.add(bytes.length);
     return file.locator();
   }
 
   synchronized StoredLog createLog(StoragePath path) {
-    var log = new StoredLog(path, made++);
+    var log = new StoredLog(path, made++, capacity);
     add(path, log);
     return log;
   }
@@ -58,6 +65,9 @@ final class Contents {
 
   synchronized void delete(StoragePath path) {
     Stored stored = byName.remove(path.name());
+    if (stored instanceof StoredFile file) {
+      capacity.add(-file.bytes().length);
+    }
     if (stored != null) {
       stored.delete();
     }

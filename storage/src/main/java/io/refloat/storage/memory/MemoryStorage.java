@@ -10,6 +10,7 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageSpace;
 import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.io.ByteArrayOutputStream;
@@ -27,24 +28,32 @@ import java.util.function.UnaryOperator;
  */
 public final class MemoryStorage implements SharedStorage {
   private final Contents contents;
+  private final long clusterId;
   private final Environment storageSide;
   private final Environment environment;
   private volatile Faults faults = Faults.NONE;
 
-  /** A new, empty storage. */
+  /** A new, empty storage, for a test that has only one. */
   public MemoryStorage(Environment environment) {
-    this(new Contents(), environment, environment);
+    this(environment, 1);
   }
 
-  private MemoryStorage(Contents contents, Environment storageSide, Environment environment) {
+  /** A new, empty storage. Its id is given, since drawing one would shift a seeded run. */
+  public MemoryStorage(Environment environment, long clusterId) {
+    this(new Contents(), clusterId, environment, environment);
+  }
+
+  private MemoryStorage(
+      Contents contents, long clusterId, Environment storageSide, Environment environment) {
     this.contents = contents;
+    this.clusterId = clusterId;
     this.storageSide = storageSide;
     this.environment = environment;
   }
 
   /** Another client of the same contents, with no faults. */
   public MemoryStorage connect(Environment environment) {
-    return new MemoryStorage(contents, storageSide, environment);
+    return new MemoryStorage(contents, clusterId, storageSide, environment);
   }
 
   /** Replaces this client's faults. */
@@ -60,6 +69,31 @@ public final class MemoryStorage implements SharedStorage {
   /** Changes one entry's bytes behind everyone's back, as no real storage would. */
   public void damageEntry(StoragePath path, long entry, UnaryOperator<byte[]> damage) {
     contents.log(path).damage(entry, damage);
+  }
+
+  /** Loses a log's entries from {@code entry} on, as two old disks among its copies could. */
+  public void loseEnd(StoragePath path, long entry) {
+    contents.log(path).loseFrom(entry);
+  }
+
+  /** Makes the storage this large, for all its clients. It may be less than what it holds. */
+  public void setCapacity(long bytes) {
+    contents.capacity().set(bytes);
+  }
+
+  /** The size of all its files and logs. */
+  public long usedBytes() {
+    return contents.capacity().used();
+  }
+
+  @Override
+  public long clusterId() {
+    return clusterId;
+  }
+
+  @Override
+  public StorageSpace space() {
+    return contents.capacity().space();
   }
 
   @Override

@@ -19,13 +19,15 @@ final class StoredLog implements Stored {
 
   private final StoragePath path;
   private final Locator locator;
+  private final Capacity capacity;
   private final List<byte[]> entries = new ArrayList<>();
   private final Set<Signal> followers = new LinkedHashSet<>();
   private long first;
   private boolean fenced;
   private boolean deleted;
 
-  StoredLog(StoragePath path, long serial) {
+  StoredLog(StoragePath path, long serial, Capacity capacity) {
+    this.capacity = capacity;
     this.path = path;
     this.locator = Stored.locatorOf(path, serial);
   }
@@ -44,6 +46,7 @@ final class StoredLog implements Stored {
     requireLive();
     long number = end();
     entries.addAll(added);
+    capacity.add(bytesOf(added));
     wakeFollowers();
     return number;
   }
@@ -51,7 +54,7 @@ final class StoredLog implements Stored {
   synchronized void trim(long before) {
     requireLive();
     long newFirst = Math.clamp(before, first, end());
-    entries.subList(0, index(newFirst)).clear();
+    drop(entries.subList(0, index(newFirst)));
     first = newFirst;
   }
 
@@ -80,10 +83,14 @@ final class StoredLog implements Stored {
     var spans = new ArrayList<FencedLog.Span>();
     for (long from = first; from < end(); from += ENTRIES_PER_SPAN) {
       List<byte[]> span = spanFrom(from);
-      long bytes = span.stream().mapToLong(entry -> entry.length).sum();
-      spans.add(new FencedLog.Span(from, from + span.size(), bytes, locator));
+
+      spans.add(new FencedLog.Span(from, from + span.size(), bytesOf(span), locator));
     }
     return new FencedLog(first, end(), spans);
+  }
+
+  synchronized void loseFrom(long entry) {
+    drop(entries.subList(index(entry), entries.size()));
   }
 
   synchronized void damage(long entry, UnaryOperator<byte[]> damage) {
@@ -94,8 +101,17 @@ final class StoredLog implements Stored {
   public synchronized void delete() {
     fenced = true;
     deleted = true;
-    entries.clear();
+    drop(entries);
     wakeFollowers();
+  }
+
+  private void drop(List<byte[]> some) {
+    capacity.add(-bytesOf(some));
+    some.clear();
+  }
+
+  private static long bytesOf(List<byte[]> some) {
+    return some.stream().mapToLong(entry -> entry.length).sum();
   }
 
   private List<byte[]> spanFrom(long from) {

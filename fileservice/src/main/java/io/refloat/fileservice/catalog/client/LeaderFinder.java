@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.LocateReply;
 import io.refloat.protocol.files.LocateRequest;
@@ -107,7 +108,7 @@ final class LeaderFinder {
                         CatalogAdminGrpc.getLocateMethod(),
                         LocateRequest.newBuilder().setWaitMillis((int) hold.toMillis()).build(),
                         PATIENCE)
-                    .whenComplete((reply, failure) -> heard(member, reply)));
+                    .whenComplete((reply, failure) -> heard(member, reply, failure)));
   }
 
   synchronized void learnOf(Address member) {
@@ -141,7 +142,9 @@ final class LeaderFinder {
     return inquiries.computeIfAbsent(member, _ -> new Inquiry(environment));
   }
 
-  private synchronized void heard(Address member, @Nullable LocateReply reply) {
+  private synchronized void heard(
+      Address member, @Nullable LocateReply reply, @Nullable Throwable failure) {
+    WrongClusterException.messageIn(failure).ifPresent(why -> wrongCatalog = why);
     inquiryAt(member).end(reply != null);
     if (reply == null) {
       return;

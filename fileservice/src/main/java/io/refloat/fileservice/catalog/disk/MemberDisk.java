@@ -33,6 +33,8 @@ public final class MemberDisk implements AutoCloseable {
   private final Path directory;
   private final Roster seeds;
   private final FileChannel lock;
+  private final ClusterIdFile idFile;
+  private volatile long clusterId;
   private volatile long number;
   private Disk condition = Disk.DAMAGED;
   private String damage = "";
@@ -44,6 +46,21 @@ public final class MemberDisk implements AutoCloseable {
     this.directory = Files.createDirectories(directory);
     this.seeds = Roster.of(seeds);
     this.lock = lock(directory);
+    this.idFile = new ClusterIdFile(directory.resolve("cluster-id"));
+    this.clusterId = idFile.read();
+  }
+
+  /** The cluster that the directory belongs to, or 0 if it does not say. */
+  public long clusterId() {
+    return clusterId;
+  }
+
+  /** Marks the directory as that cluster's, unless it is marked. Ratis may be running. */
+  public void markAs(long cluster) throws IOException {
+    if (clusterId != cluster) {
+      idFile.write(cluster);
+      clusterId = cluster;
+    }
   }
 
   /** Finds out what the disk holds. Damage, or a failure to read, is a finding like any other. */

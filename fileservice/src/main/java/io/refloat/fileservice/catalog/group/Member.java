@@ -38,6 +38,7 @@ public final class Member implements AutoCloseable {
 
   private final MemberDisk disk;
   private final int snapshotEvery;
+  private final Network network;
   private final Environment environment;
   private final Peers peers;
   private final Rejoin rejoin;
@@ -68,11 +69,13 @@ public final class Member implements AutoCloseable {
       Environment environment) {
     this.disk = disk;
     this.snapshotEvery = snapshotEvery;
+    this.network = network;
     this.environment = environment;
     this.rosterOnDisk = disk.standing().roster();
     this.peers = new Peers(self, seeds, this::roster, network, environment);
     this.rejoin = new Rejoin(disk, peers, () -> closed);
     this.news = new Signal(environment);
+    network.bindTo(disk.clusterId());
   }
 
   /** Adds the handlers that the other members call. */
@@ -242,7 +245,7 @@ public final class Member implements AutoCloseable {
   private Position serve(Replica running, Function<Leadership, Duties> lead)
       throws IOException, InterruptedException {
     while (!closed && fallenBehind == null) {
-      running.requireSound();
+      look(running);
       Leadership leadership = running.leadership();
       if (leadership == null) {
         news.await(CHECK_EVERY);
@@ -251,12 +254,21 @@ public final class Member implements AutoCloseable {
       log.info("{} leads the catalog in term {}", peers.self(), running.term());
       try (Duties _ = lead.apply(leadership)) {
         while (!closed && leadership.holds()) {
-          running.requireSound();
+          look(running);
           news.await(CHECK_EVERY);
         }
       }
     }
     return running.retire();
+  }
+
+  /** Fails if Ratis has. A catalog's id is its cluster's, and is known once its log has begun. */
+  private void look(Replica running) throws IOException {
+    running.requireSound();
+    if (running.catalogId() != 0) {
+      network.bindTo(running.catalogId());
+      disk.markAs(running.catalogId());
+    }
   }
 
   private void stopRatis() throws IOException {

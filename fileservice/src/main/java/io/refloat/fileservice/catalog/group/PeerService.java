@@ -73,7 +73,9 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
     if (request.getRaiseTermTo() < 0 || request.getRaiseTermTo() > Long.MAX_VALUE / 2) {
       throw new IllegalArgumentException("the term is out of range");
     }
-    return member.standingAfterRaisingTo(request.getRaiseTermTo()).toMessage();
+    return member.standingAfterRaisingTo(request.getRaiseTermTo()).toMessage().toBuilder()
+        .setClusterId(disk.clusterId())
+        .build();
   }
 
   private ListFilesReply listFiles() throws IOException {

@@ -7,6 +7,7 @@ import io.refloat.fileservice.catalog.disk.Position;
 import io.refloat.fileservice.catalog.disk.Roster;
 import io.refloat.fileservice.catalog.disk.Standing;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
 import io.refloat.protocol.files.group.DescribeRequest;
@@ -112,14 +113,24 @@ final class Peers {
       throws InterruptedException {
     var request = DescribeRequest.newBuilder().addAllGroup(group()).setRaiseTermTo(raiseTermTo);
     var standings = new ConcurrentHashMap<Address, Standing>();
+    var clusters = new ConcurrentHashMap<Long, Address>();
     var pending = new CountDownLatch(members.size());
     for (Address member : members) {
       network
           .call(member, CatalogPeerGrpc.getDescribeMethod(), request.build(), DESCRIBE)
-          .thenAccept(reply -> standings.put(member, Standing.from(reply)))
+          .thenAccept(
+              reply -> {
+                standings.put(member, Standing.from(reply));
+                clusters.put(reply.getClusterId(), member);
+              })
           .whenComplete((ignored, failure) -> pending.countDown());
     }
     pending.await();
+    // Only a member with a new disk can hear two. It must not cast the deciding vote between them.
+    clusters.remove(ClusterBinding.UNKNOWN);
+    if (clusters.size() > 1) {
+      throw new IllegalStateException("the members are of different clusters: " + clusters);
+    }
     return standings;
   }
 

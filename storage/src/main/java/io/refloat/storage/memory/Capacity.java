@@ -1,0 +1,49 @@
+package io.refloat.storage.memory;
+
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageSpace;
+import io.refloat.storage.StorageSpace.Level;
+
+/**
+ * The size of a storage in memory. A quarter of it is its reserve, of which files may take half.
+ * Logs are never refused, so a test can see by {@link #used} whether its writers held back.
+ */
+final class Capacity {
+  private long total = Long.MAX_VALUE;
+  private long used;
+
+  synchronized void set(long bytes) {
+    total = bytes;
+  }
+
+  synchronized long used() {
+    return used;
+  }
+
+  synchronized void add(long bytes) {
+    used += bytes;
+  }
+
+  synchronized void requireRoomForFile(StoragePath path, long bytes) {
+    if (total - used - bytes < reserve() / 2) {
+      throw new StorageException(StorageException.Reason.FULL, "there is no room for " + path);
+    }
+  }
+
+  synchronized StorageSpace space() {
+    long free = total - used;
+    if (free > 2 * reserve()) {
+      return StorageSpace.AMPLE;
+    }
+    if (free > reserve()) {
+      return new StorageSpace(Level.AVAILABLE, reserve() / 8, "");
+    }
+    Level level = free > reserve() / 2 ? Level.FULL : Level.EXHAUSTED;
+    return new StorageSpace(level, reserve() / 8, used + " of " + total + " bytes are used");
+  }
+
+  private long reserve() {
+    return total / 4;
+  }
+}
