@@ -34,5 +34,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
+      <artifactId>refloat-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

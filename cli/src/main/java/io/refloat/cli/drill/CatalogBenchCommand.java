@@ -2,6 +2,7 @@ package io.refloat.cli.drill;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.bench.CatalogBench;
+import io.refloat.drill.bench.ElectionBench;
 import io.refloat.drill.bench.crowd.CrowdBench;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,8 +24,18 @@ final class CatalogBenchCommand extends DrillSubcommand {
               + " the fences of lost racks.")
   private @Nullable Integer nodes;
 
+  @Option(
+      names = "--starve",
+      paramLabel = "N",
+      description =
+          "Instead, make five members share one core with N busy loops, and count elections.")
+  private @Nullable Integer busyLoops;
+
   @Override
   protected Drill drill() {
+    if (busyLoops != null) {
+      return new ElectionBench(busyLoops);
+    }
     return nodes == null ? new CatalogBench(files) : new CrowdBench(nodes);
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog;
 
+import java.util.concurrent.TimeUnit;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
@@ -16,6 +17,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class Cables {
   private final List<Cut> cuts = new CopyOnWriteArrayList<>();
 
+  private volatile Duration delay = Duration.ZERO;
+
   /** Says which calls are lost. */
   public interface Cut {
     boolean loses(Address from, Address to, MethodDescriptor<?, ?> method);
@@ -27,6 +30,11 @@ public final class Cables {
 
   public void isolate(Address node) {
     cut((from, to, _) -> from.equals(node) || to.equals(node));
+  }
+
+  /** Holds every reply back, as machines that are short of processor time do. */
+  public void delay(Duration by) {
+    delay = by;
   }
 
   public void heal() {
@@ -41,7 +49,12 @@ public final class Cables {
       public <Q, R> CompletableFuture<R> call(
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         if (cuts.stream().noneMatch(cut -> cut.loses(from, to, method))) {
-          return real.call(to, method, request, timeout);
+          CompletableFuture<R> reply = real.call(to, method, request, timeout);
+          return delay.isZero()
+              ? reply
+              : reply.thenApplyAsync(
+                  value -> value,
+                  CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS));
         }
         var lost = new CompletableFuture<R>();
         Environment.system()

@@ -65,6 +65,18 @@ class CatalogGroupTest {
     }
   }
 
+  /** With fixed timeouts no candidate would wait for its votes, and no leader for its followers. */
+  @Test
+  void membersThatAreAllSlowerThanTheShortestTimeoutStillElectALeader() {
+    try (var catalog = new LocalCatalog(root, 3, settings -> settings)) {
+      catalog.cables().delay(Duration.ofMillis(600));
+      catalog.startAll();
+
+      catalog.create("slowly");
+      assertThat(catalog.names()).containsExactly("slowly");
+    }
+  }
+
   /** The other members still hear such a leader, so no election will ever help the client. */
   @Test
   void aClientThatIsCutOffFromTheLeaderAloneIsServedThroughAFollower() {

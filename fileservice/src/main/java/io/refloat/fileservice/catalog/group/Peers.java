@@ -35,7 +35,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /** One member's calls to the others. */
 final class Peers {
-  private static final Duration QUICK = Duration.ofSeconds(1);
   private static final Duration AFTER_A_SYNC = Duration.ofSeconds(5);
   private static final Duration DESCRIBE = Duration.ofSeconds(2);
 
@@ -44,6 +43,7 @@ final class Peers {
   private final Supplier<Roster> roster;
   private final Network network;
   private final Environment environment;
+  private final ElectionTimeout electionTimeout;
 
   Peers(
       Address self,
@@ -56,6 +56,7 @@ final class Peers {
     this.roster = roster;
     this.network = network;
     this.environment = environment;
+    this.electionTimeout = new ElectionTimeout(environment);
   }
 
   Address self() {
@@ -64,6 +65,10 @@ final class Peers {
 
   Environment environment() {
     return environment;
+  }
+
+  ElectionTimeout electionTimeout() {
+    return electionTimeout;
   }
 
   /** Every member that we have heard of, but ourselves. */
@@ -84,8 +89,13 @@ final class Peers {
   }
 
   CompletableFuture<RaftMessage> requestVote(Address to, RequestVoteRequestProto request) {
-    return network.call(
-        to, CatalogPeerGrpc.getRequestVoteMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
+    electionTimeout.expect(to);
+    CompletableFuture<RaftMessage> vote =
+        network.call(
+            to, CatalogPeerGrpc.getRequestVoteMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
+    // Also when the election has given up on it: that is how the next learns to wait.
+    vote.thenRun(() -> electionTimeout.heard(to));
+    return vote;
   }
 
   CompletableFuture<RaftMessage> appendEntries(Address to, AppendEntriesRequestProto request) {
@@ -95,7 +105,7 @@ final class Peers {
 
   CompletableFuture<Long> term(Address of) {
     return network
-        .call(of, CatalogPeerGrpc.getTermMethod(), TermRequest.getDefaultInstance(), QUICK)
+        .call(of, CatalogPeerGrpc.getTermMethod(), TermRequest.getDefaultInstance(), quick())
         .thenApply(TermReply::getTerm);
   }
 
@@ -105,7 +115,7 @@ final class Peers {
             .setLeader(self.toString())
             .setNeeded(needed.toMessage())
             .addAllGroup(group());
-    network.call(member, CatalogPeerGrpc.getFallenBehindMethod(), request.build(), QUICK);
+    network.call(member, CatalogPeerGrpc.getFallenBehindMethod(), request.build(), quick());
   }
 
   /** The standings of those who answer in time, each after taking a term of {@code raiseTermTo}. */
@@ -155,6 +165,11 @@ final class Peers {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while calling a catalog member");
     }
+  }
+
+  /** For a call that is answered from memory. */
+  private Duration quick() {
+    return electionTimeout.current().multipliedBy(4);
   }
 
   private RaftMessage wrap(byte[] content) {

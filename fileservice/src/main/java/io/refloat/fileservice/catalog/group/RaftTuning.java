@@ -1,8 +1,13 @@
 package io.refloat.fileservice.catalog.group;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.fileservice.catalog.state.Change;
+import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.List;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
@@ -32,11 +37,38 @@ final class RaftTuning {
     return properties;
   }
 
+  /**
+   * Makes a division that has yet to start go by {@code timeout}. Ratis asks its properties anew at
+   * each use, but has no way to give it others, hence the reflection.
+   */
+  static void follow(ElectionTimeout timeout, RaftServer.Division division) {
+    try {
+      field(division, "divisionProperties")
+          .set(division, new Adaptive(timeout, division.properties()));
+      // The first election has fixed timeouts of its own, and is the one on the coldest JVM.
+      ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this version of Ratis keeps its timeouts elsewhere", e);
+    }
+  }
+
+  private static Field field(RaftServer.Division division, String name)
+      throws NoSuchFieldException {
+    Field field = division.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  /** Each wait is drawn from up to here, so that candidates seldom stand at the same moment. */
+  private static TimeDuration upperBound(Duration timeout) {
+    return millis(timeout.toMillis() * 9 / 5);
+  }
+
   private static void tuneElections(RaftProperties properties, int members) {
-    // Heartbeats go out at half the lower bound. A member that stalls cannot depose a leader whom
-    // the others still hear, because it must win a trial vote first.
-    Rpc.setTimeoutMin(properties, millis(250));
-    Rpc.setTimeoutMax(properties, millis(450));
+    // A member that stalls cannot depose a leader whom the others still hear, because it must win
+    // a trial vote first.
+    Rpc.setTimeoutMin(properties, millis(ElectionTimeout.SHORTEST.toMillis()));
+    Rpc.setTimeoutMax(properties, upperBound(ElectionTimeout.SHORTEST));
     if (members == 1) {
       Rpc.setFirstElectionTimeoutMin(properties, millis(10));
       Rpc.setFirstElectionTimeoutMax(properties, millis(20));
@@ -61,5 +93,28 @@ final class RaftTuning {
 
   private static TimeDuration millis(long millis) {
     return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  private record Adaptive(ElectionTimeout timeout, DivisionProperties fixed)
+      implements DivisionProperties {
+    @Override
+    public TimeDuration minRpcTimeout() {
+      return millis(timeout.current().toMillis());
+    }
+
+    @Override
+    public TimeDuration maxRpcTimeout() {
+      return upperBound(timeout.current());
+    }
+
+    @Override
+    public TimeDuration rpcSleepTime() {
+      return fixed.rpcSleepTime();
+    }
+
+    @Override
+    public TimeDuration rpcSlownessTimeout() {
+      return fixed.rpcSlownessTimeout();
+    }
   }
 }

@@ -22,6 +22,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -75,8 +76,11 @@ final class Replica implements AutoCloseable {
             .setThreadGroup(new RatisThreads(failure::report))
             .build();
     try {
-      server.start();
       this.division = server.getDivision(RaftNames.GROUP);
+      if (members.size() != 1) {
+        RaftTuning.follow(peers.electionTimeout(), division);
+      }
+      server.start();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -141,10 +145,17 @@ final class Replica implements AutoCloseable {
   }
 
   RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    return inTurn(() -> server.requestVote(request));
+    RequestVoteReplyProto vote = inTurn(() -> server.requestVote(request));
+    peers.electionTimeout().expect(senderOf(request.getServerRequest()));
+    return vote;
   }
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    Address leader = senderOf(request.getServerRequest());
+    // A leader that we could replace before it spoke again was slow alone.
+    if (request.getLeaderTerm() >= term()) {
+      peers.electionTimeout().heard(leader);
+    }
     return inTurn(
         () -> {
           AppendEntriesReplyProto reply = server.appendEntries(request);
@@ -152,6 +163,7 @@ final class Replica implements AutoCloseable {
             makeSureOf(lastIndexOf(request));
           }
           requireSound();
+          peers.electionTimeout().expect(leader);
           return reply;
         });
   }
@@ -187,6 +199,10 @@ final class Replica implements AutoCloseable {
   public void close() throws IOException {
     server.close();
     machine.close();
+  }
+
+  private static Address senderOf(RaftRpcRequestProto request) {
+    return RaftNames.addressOf(RaftPeerId.valueOf(request.getRequestorId()));
   }
 
   /** Marks the log as failed unless it is durable up to {@code index}. */

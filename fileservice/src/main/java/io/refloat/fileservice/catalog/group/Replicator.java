@@ -85,6 +85,16 @@ final class Replicator extends LogAppenderBase {
     work.raise();
   }
 
+  /** Ratis would beat more slowly as the timeout grows, which gives away half of the gain. */
+  @Override
+  public long getHeartbeatWaitTimeMs() {
+    long every = ElectionTimeout.HEARTBEAT.toMillis();
+    long sinceReply = getFollower().getLastRpcResponseTime().elapsedTimeMs();
+    long sinceBeat = getFollower().getLastHeartbeatSendTime().elapsedTimeMs();
+    return Math.min(
+        super.getHeartbeatWaitTimeMs(), Math.max(every - sinceReply, every / 2 - sinceBeat));
+  }
+
   @Override
   public long getCallId() {
     return CallId.get();
@@ -135,7 +145,7 @@ final class Replicator extends LogAppenderBase {
       peers.environment().sleep(RETRY_AFTER);
       return;
     }
-    getFollower().updateLastRpcResponseTime();
+    stillFollows(reply.getTerm(), request.getLeaderTerm());
     switch (reply.getResult()) {
       case SUCCESS -> matched(request, reply);
       case INCONSISTENCY -> goBackTo(reply.getNextIndex());
@@ -187,6 +197,7 @@ final class Replicator extends LogAppenderBase {
 
   private void stillFollows(long followersTerm, long ourTerm) {
     if (followersTerm == ourTerm) {
+      peers.electionTimeout().heard(follower);
       getFollower().updateLastRpcResponseTime();
     }
   }

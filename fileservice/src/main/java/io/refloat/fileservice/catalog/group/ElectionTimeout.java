@@ -1,0 +1,62 @@
+package io.refloat.fileservice.catalog.group;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How long a member waits for its leader, its followers or its votes. Like TCP's retransmission
+ * timeout, it follows the delays that are really seen: a message that comes late raises it, and it
+ * then decays. A peer that is dead sends nothing late, so losing leaders does not make the next
+ * failover slower. Thread-safe.
+ */
+final class ElectionTimeout {
+  static final Duration SHORTEST = Duration.ofMillis(250);
+  static final Duration HEARTBEAT = SHORTEST.dividedBy(2);
+
+  /** A longer silence is a fault, which we would not have waited out, and teaches nothing. */
+  static final Duration LONGEST = SHORTEST.multipliedBy(12);
+
+  private static final double HALF_LIFE_NANOS = LONGEST.multipliedBy(10).toNanos();
+
+  /** Delays on a busy machine have a long tail, so the next may be far worse than the last. */
+  private static final int MARGIN = 4;
+
+  private final Environment environment;
+  private final Map<Address, Wait> waits = new HashMap<>();
+  private long peakNanos;
+  private long peakAtNanos;
+
+  private record Wait(long sinceNanos, long timeoutNanos) {}
+
+  ElectionTimeout(Environment environment) {
+    this.environment = environment;
+    this.peakAtNanos = environment.nanos();
+  }
+
+  synchronized Duration current() {
+    double decayed = peakNanos * Math.pow(0.5, (environment.nanos() - peakAtNanos) / HALF_LIFE_NANOS);
+    return Duration.ofNanos(Math.clamp((long) decayed, SHORTEST.toNanos(), LONGEST.toNanos()));
+  }
+
+  /** From now on a message from {@code peer} is due within a heartbeat. */
+  synchronized void expect(Address peer) {
+    waits.put(peer, new Wait(environment.nanos(), current().toNanos()));
+  }
+
+  /** One stall at most doubles the timeout, however many peers' messages it held up. */
+  synchronized void heard(Address peer) {
+    Wait wait = waits.get(peer);
+    long took = wait == null ? 0 : environment.nanos() - wait.sinceNanos;
+    if (wait != null && took <= LONGEST.toNanos()) {
+      long wanted = Math.min(MARGIN * (took - HEARTBEAT.toNanos()), 2 * wait.timeoutNanos);
+      if (wanted > current().toNanos()) {
+        peakNanos = Math.min(wanted, LONGEST.toNanos());
+        peakAtNanos = environment.nanos();
+      }
+    }
+    expect(peer);
+  }
+}

@@ -1,0 +1,56 @@
+package io.refloat.fileservice.catalog.group;
+
+import static io.refloat.fileservice.catalog.group.ElectionTimeout.HEARTBEAT;
+import static io.refloat.fileservice.catalog.group.ElectionTimeout.LONGEST;
+import static io.refloat.fileservice.catalog.group.ElectionTimeout.SHORTEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ElectionTimeoutTest {
+  private static final List<Address> PEERS = List.of(new Address("a", 1), new Address("b", 1));
+
+  @Test
+  void punctualPeersAndDeadOnesLeaveItAtItsShortest() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var timeout = new ElectionTimeout(simulation.driver());
+          for (Duration gap : List.of(HEARTBEAT, HEARTBEAT.plusMillis(50), LONGEST.plusMillis(1))) {
+            hearAfter(gap, timeout, simulation.driver());
+            assertThat(timeout.current()).isEqualTo(SHORTEST);
+          }
+        });
+  }
+
+  @Test
+  void eachStallDoublesItUpToItsLongestAndThenItDecays() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var timeout = new ElectionTimeout(simulation.driver());
+          hearAfter(Duration.ofSeconds(2), timeout, simulation.driver());
+          assertThat(timeout.current()).isEqualTo(SHORTEST.multipliedBy(2));
+
+          for (int stalls = 1; stalls < 5; stalls++) {
+            hearAfter(Duration.ofSeconds(2), timeout, simulation.driver());
+          }
+          assertThat(timeout.current()).isEqualTo(LONGEST);
+
+          simulation.driver().sleep(Duration.ofMinutes(2));
+          assertThat(timeout.current()).isEqualTo(SHORTEST);
+        });
+  }
+
+  private static void hearAfter(Duration gap, ElectionTimeout timeout, Environment environment)
+      throws InterruptedException {
+    PEERS.forEach(timeout::expect);
+    environment.sleep(gap);
+    PEERS.forEach(timeout::heard);
+  }
+}
