@@ -18,6 +18,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Reading and fencing beside a rack that has just gone silent](storage-silent-rack.md)
 - [A catalog member whose disk has gone back in time](catalog-old-disks.md)
 - [How the catalog uses Apache Ratis](catalog-ratis.md)
+- [Why the catalog has five members, even on four racks](catalog-five-members.md)
+- [Elections on a starved machine](catalog-elections.md)
 - [Repair](catalog-repair.md)
 - [The catalog among 600 file nodes and 600 servers](catalog-among-600.md)
 

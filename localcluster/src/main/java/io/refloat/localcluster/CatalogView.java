@@ -1,13 +1,16 @@
 package io.refloat.localcluster;
 
+import io.grpc.Status;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.CatalogStatusRequest;
+import io.refloat.protocol.files.LocateRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** What the catalog's leader says of the file service at one moment. */
 public record CatalogView(CatalogStatus status) {
@@ -18,6 +21,25 @@ public record CatalogView(CatalogStatus status) {
     var call =
         new RollCall<>(network, members, CatalogAdminGrpc.getStatusMethod(), request, timeout);
     return call.answers().values().stream().findAny().map(CatalogView::new);
+  }
+
+  /** Why those of {@code members} that cannot join do not, in their own words. */
+  public static List<String> obstacles(Network network, List<Address> members, Duration timeout) {
+    var request = LocateRequest.getDefaultInstance();
+    return members.stream()
+        .map(
+            member ->
+                network
+                    .call(member, CatalogAdminGrpc.getLocateMethod(), request, timeout)
+                    .handle(
+                        (_, failure) ->
+                            failure == null ? Status.OK : Status.fromThrowable(failure)))
+        .toList()
+        .stream()
+        .map(CompletableFuture::join)
+        .filter(status -> status.getCode() == Status.Code.FAILED_PRECONDITION)
+        .map(status -> "Catalog member " + status.getDescription())
+        .toList();
   }
 
   public boolean isLedBy(Node node) {

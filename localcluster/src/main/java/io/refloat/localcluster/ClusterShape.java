@@ -1,7 +1,8 @@
 package io.refloat.localcluster;
 
 /** How many racks and nodes a cluster has. With no coordinators it is shared storage alone. */
-public record ClusterShape(int racks, int servers, int fileNodes, int coordinators) {
+public record ClusterShape(
+    int racks, int servers, int fileNodes, int coordinators, int catalogMembers) {
   private static final int MOST_OF_A_KIND = 2_000;
 
   public ClusterShape {
@@ -9,6 +10,18 @@ public record ClusterShape(int racks, int servers, int fileNodes, int coordinato
     check("servers", servers, 0);
     check("file nodes", fileNodes, 3);
     check("coordinators", coordinators, servers == 0 ? 0 : 1);
+    // 0 is also what a layout reads as that was written before the number could be chosen.
+    if (catalogMembers == 0) {
+      catalogMembers = racks >= 5 ? 5 : 3;
+    }
+    if (catalogMembers != 3 && catalogMembers != 5) {
+      throw new IllegalArgumentException("a catalog has 3 or 5 members, not " + catalogMembers);
+    }
+  }
+
+  /** With five members of the catalog if each can have a rack of its own, and otherwise three. */
+  public ClusterShape(int racks, int servers, int fileNodes, int coordinators) {
+    this(racks, servers, fileNodes, coordinators, 0);
   }
 
   /** The file service and nothing else. */
@@ -19,8 +32,7 @@ public record ClusterShape(int racks, int servers, int fileNodes, int coordinato
   /** How many nodes have {@code role}. */
   public int count(Role role) {
     return switch (role) {
-      // Of three members, one lost and one restarted means waiting: see docs/design.md.
-      case CATALOG -> racks >= 5 ? 5 : 3;
+      case CATALOG -> catalogMembers;
       case FILE_NODE -> fileNodes;
       case COORDINATOR -> coordinators;
       case SERVER -> servers;
@@ -29,8 +41,8 @@ public record ClusterShape(int racks, int servers, int fileNodes, int coordinato
 
   @Override
   public String toString() {
-    return "%d racks, %d servers, %d file nodes and %d coordinators"
-        .formatted(racks, servers, fileNodes, coordinators);
+    return "%d racks, %d servers, %d file nodes, %d coordinators and %d catalog members"
+        .formatted(racks, servers, fileNodes, coordinators, catalogMembers);
   }
 
   private static void check(String what, int count, int least) {

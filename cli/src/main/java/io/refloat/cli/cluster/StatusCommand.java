@@ -20,6 +20,7 @@ import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -54,7 +55,21 @@ public final class StatusCommand extends Subcommand {
     var view = CoordinatorView.ask(network, awake(local, Role.COORDINATOR), TIMEOUT);
     Optional<CatalogView> catalog = CatalogView.ask(network, awake(local, Role.CATALOG), TIMEOUT);
     return report(
-        local.layout().nodes().stream().map(node -> localNode(local, node, view, catalog)), view);
+        local.layout().nodes().stream().map(node -> localNode(local, node, view, catalog)),
+        view,
+        waitsOfCatalog(local, network, catalog.isPresent()));
+  }
+
+  private static List<String> waitsOfCatalog(LocalCluster local, Network network, boolean isLed) {
+    List<Address> awake = awake(local, Role.CATALOG);
+    var waits = new ArrayList<>(CatalogView.obstacles(network, awake, TIMEOUT));
+    if (!isLed && !awake.isEmpty()) {
+      int members = local.layout().catalog().size();
+      waits.addFirst(
+          "The catalog has no leader, so no shard can be recovered. It needs %d of its %d members to have joined"
+              .formatted(members / 2 + 1, members));
+    }
+    return waits;
   }
 
   /** Asking a paused node would only cost the timeout. */
@@ -101,7 +116,8 @@ public final class StatusCommand extends Subcommand {
         Stream.concat(
             coordinators.stream().map(address -> remoteCoordinator(address, view)),
             view.servers().stream().map(StatusCommand::remoteServer)),
-        view);
+        view,
+        List.of());
   }
 
   private static NodeStatus remoteCoordinator(Address address, CoordinatorView view) {
@@ -128,7 +144,8 @@ public final class StatusCommand extends Subcommand {
     return view.active().equals(Optional.of(coordinator));
   }
 
-  private static StatusReport report(Stream<NodeStatus> nodes, CoordinatorView view) {
+  private static StatusReport report(
+      Stream<NodeStatus> nodes, CoordinatorView view, List<String> waiting) {
     Optional<ClusterStatus> status = view.status();
     return new StatusReport(
         nodes.toList(),
@@ -142,6 +159,7 @@ public final class StatusCommand extends Subcommand {
             status.map(ClusterStatus::getStorageFull).orElse(null),
             status.map(ClusterStatus::getStorageDetail).filter(it -> !it.isEmpty()).orElse(null)),
         status.map(ClusterStatus::getClusterId).orElse(null),
+        waiting,
         null);
   }
 }

@@ -1,5 +1,7 @@
 package io.refloat.cli.cluster;
 
+import static java.util.stream.Collectors.joining;
+
 import io.refloat.cli.frame.TextTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ record StatusReport(
     Operations operations,
     Storage storage,
     @Nullable Long clusterId,
+    List<String> waiting,
     @Nullable String console) {
   record NodeStatus(
       String name,
@@ -32,6 +35,10 @@ record StatusReport(
   record Storage(@Nullable Boolean full, @Nullable String detail) {}
 
   String text() {
+    return summary() + waiting.stream().map(why -> "\n" + why + ".").collect(joining());
+  }
+
+  private String summary() {
     var table = new TextTable("NODE", "ROLE", "RACK", "STATE", "ADDRESS", "PID");
     for (NodeStatus node : nodes) {
       String state = node.state() + (Boolean.TRUE.equals(node.active()) ? ", active" : "");

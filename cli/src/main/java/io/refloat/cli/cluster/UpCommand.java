@@ -38,10 +38,16 @@ final class UpCommand extends Subcommand {
       description = "One is active and the rest stand by. Default: 2.")
   private @Nullable Integer coordinators;
 
+  @Option(
+      names = "--catalog-members",
+      paramLabel = "N",
+      description = "Default: 5. Of 3, one that restarts while another is down must wait for it.")
+  private @Nullable Integer catalogMembers;
+
   @Override
   protected void run() throws Exception {
     int rackCount = requireNonNullElse(racks, 4);
-    var usual = new ClusterShape(rackCount, Math.max(rackCount, 3), Math.max(rackCount, 4), 2);
+    var usual = new ClusterShape(rackCount, Math.max(rackCount, 3), Math.max(rackCount, 4), 2, 5);
     LocalCluster local = LocalCluster.openOrCreate(cluster().folder(), askedOr(usual));
     ClusterShape shape = local.layout().shape();
     if (!askedOr(shape).equals(shape)) {
@@ -62,7 +68,8 @@ final class UpCommand extends Subcommand {
         requireNonNullElse(racks, otherwise.racks()),
         requireNonNullElse(servers, otherwise.servers()),
         requireNonNullElse(fileNodes, otherwise.fileNodes()),
-        requireNonNullElse(coordinators, otherwise.coordinators()));
+        requireNonNullElse(coordinators, otherwise.coordinators()),
+        requireNonNullElse(catalogMembers, otherwise.catalogMembers()));
   }
 
   private static String describe(LocalCluster local, List<String> addresses) {

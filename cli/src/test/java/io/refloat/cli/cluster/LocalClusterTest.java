@@ -1,6 +1,7 @@
 package io.refloat.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +64,33 @@ class LocalClusterTest {
 
     succeed("cluster up");
     assertThat(succeed("get t row").out()).contains("kept");
+  }
+
+  @Test
+  void aPausedAndARestartedCatalogMemberStopNoRecoveryAndStatusExplainsALongerWait()
+      throws Exception {
+    succeed("cluster up --servers 2 --coordinators 1");
+    LocalCluster cluster = LocalCluster.open(folder);
+    succeed("table create t --family f --shards 2");
+    succeed("put t 0 f:q low");
+    succeed("put t f f:q high");
+
+    cluster.refresh();
+    cluster.pause(named(cluster, "catalog-1"));
+    cluster.restart(named(cluster, "catalog-2"));
+    cluster.kill(named(cluster, "server-1"));
+    assertThat(succeed("scan t --tsv").out()).contains("low", "high");
+    await().atMost(Duration.ofMinutes(1)).until(() -> stateOf("catalog-2").equals("live"));
+
+    cluster.pause(named(cluster, "catalog-3"));
+    cluster.restart(named(cluster, "catalog-2"));
+    String paused = cluster.layout().node("catalog-3").address().toString();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(succeed("status --json").json().get("waiting").toString())
+                    .contains("no leader", "may be an old one", paused));
   }
 
   @Test

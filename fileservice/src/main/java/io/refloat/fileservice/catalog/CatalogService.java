@@ -27,6 +27,7 @@ import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -177,6 +178,10 @@ final class CatalogService {
   }
 
   private LocateReply locate() {
+    Optional<String> obstacle = member.obstacle();
+    if (obstacle.isPresent()) {
+      throw Status.FAILED_PRECONDITION.withDescription(obstacle.get()).asRuntimeException();
+    }
     Leader leader = ready();
     return LocateReply.newBuilder()
         .setTerm(member.term())

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.catalog;
 
-import java.util.concurrent.TimeUnit;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 
 /** Real networks between which a test can cut the cable. A cut is silent, like a paused process. */
 public final class Cables {

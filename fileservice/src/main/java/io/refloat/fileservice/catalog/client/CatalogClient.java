@@ -132,7 +132,7 @@ public final class CatalogClient {
       } while (hasTime());
       String why =
           finder
-              .wrongCatalog()
+              .obstacle()
               .or(() -> Optional.ofNullable(lastFailure).map(Throwable::getMessage))
               .map(reason -> ": " + reason)
               .orElse("");

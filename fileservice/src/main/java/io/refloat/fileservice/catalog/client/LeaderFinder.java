@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.client;
 
+import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.Address;
@@ -44,6 +45,7 @@ final class LeaderFinder {
   private List<Address> learned = List.of();
   private int catalog;
   private @Nullable String wrongCatalog;
+  private final Map<Address, String> cannotJoin = new LinkedHashMap<>();
   private long term;
   private @Nullable Contact leader;
   private long lastSearchNanos;
@@ -73,9 +75,9 @@ final class LeaderFinder {
     return catalog;
   }
 
-  /** What to tell the user, if another catalog has answered since ours last did. */
-  synchronized Optional<String> wrongCatalog() {
-    return Optional.ofNullable(wrongCatalog);
+  /** What to tell the user, if another catalog answers in place of ours or a member cannot join. */
+  synchronized Optional<String> obstacle() {
+    return Optional.ofNullable(wrongCatalog).or(() -> cannotJoin.values().stream().findFirst());
   }
 
   synchronized boolean knowsOtherThan(Contact contact) {
@@ -146,7 +148,12 @@ final class LeaderFinder {
       Address member, @Nullable LocateReply reply, @Nullable Throwable failure) {
     WrongClusterException.messageIn(failure).ifPresent(why -> wrongCatalog = why);
     inquiryAt(member).end(reply != null);
+    cannotJoin.remove(member);
     if (reply == null) {
+      Status status = Status.fromThrowable(failure);
+      if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
+        cannotJoin.put(member, String.valueOf(status.getDescription()));
+      }
       return;
     }
     boolean serves = reply.getLeading() || isNeededAsRelay(reply);

@@ -37,7 +37,8 @@ final class ElectionTimeout {
   }
 
   synchronized Duration current() {
-    double decayed = peakNanos * Math.pow(0.5, (environment.nanos() - peakAtNanos) / HALF_LIFE_NANOS);
+    double decayed =
+        peakNanos * Math.pow(0.5, (environment.nanos() - peakAtNanos) / HALF_LIFE_NANOS);
     return Duration.ofNanos(Math.clamp((long) decayed, SHORTEST.toNanos(), LONGEST.toNanos()));
   }
 

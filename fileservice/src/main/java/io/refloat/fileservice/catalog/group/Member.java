@@ -50,6 +50,7 @@ public final class Member implements AutoCloseable {
   private volatile @Nullable Replica replica;
   private volatile Roster rosterOnDisk;
   private volatile @Nullable FallenBehindRequest fallenBehind;
+  private volatile @Nullable String obstacle;
   private volatile boolean closed;
   private @Nullable Thread thread;
 
@@ -101,6 +102,11 @@ public final class Member implements AutoCloseable {
   /** 0 until it has applied the catalog's first era. Fails as {@link #term} does. */
   public int catalogId() {
     return joined().catalogId();
+  }
+
+  /** Why its last attempt to join failed, unless it has joined since. */
+  public Optional<String> obstacle() {
+    return Optional.ofNullable(obstacle);
   }
 
   public Roster roster() {
@@ -177,11 +183,13 @@ public final class Member implements AutoCloseable {
     for (int failures = 1; !closed; failures++) {
       try {
         rejoin.attempt();
+        obstacle = null;
         return true;
       } catch (IOException | RuntimeException e) {
+        obstacle = "%s cannot join: %s".formatted(peers.self(), e.getMessage());
         if (!closed && environment.since(complainedNanos).compareTo(COMPLAIN_EVERY) > 0) {
           complainedNanos = environment.nanos();
-          log.warn("Catalog member {} cannot join: {}", peers.self(), e.getMessage());
+          log.warn("Catalog member {}", obstacle);
         }
         rest(RETRIES.after(failures, environment.random()));
       }

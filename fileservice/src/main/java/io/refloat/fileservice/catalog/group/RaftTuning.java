@@ -1,16 +1,16 @@
 package io.refloat.fileservice.catalog.group;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.fileservice.catalog.state.Change;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
-import org.apache.ratis.server.DivisionProperties;
-import org.apache.ratis.server.RaftServer;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;

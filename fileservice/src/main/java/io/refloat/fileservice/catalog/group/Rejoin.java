@@ -129,7 +129,8 @@ final class Rejoin {
       case COMPLETE, OVERLAPS_EVERY_MAJORITY -> {}
       case TOO_FEW_ANSWERS ->
           throw new IOException(
-              "waiting for more of %s to answer; if one is gone for good, start it with an empty disk"
+              ("its disk may be an old one, so it waits for more of %s to answer; if one is gone for"
+                      + " good, start it with an empty disk")
                   .formatted(census.silent()));
       case DIFFERENT_MEMBERS ->
           throw new IOException("the members of a new catalog were started with different lists");
