@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog.group;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,7 +20,7 @@ final class ElectionTimeout {
   /** A longer silence is a fault, which we would not have waited out, and teaches nothing. */
   static final Duration LONGEST = SHORTEST.multipliedBy(12);
 
-  private static final double HALF_LIFE_NANOS = LONGEST.multipliedBy(10).toNanos();
+  private static final double HALF_LIFE_NANOS = LONGEST.multipliedBy(5).toNanos();
 
   /** Delays on a busy machine have a long tail, so the next may be far worse than the last. */
   private static final int MARGIN = 4;
@@ -47,17 +48,27 @@ final class ElectionTimeout {
     waits.put(peer, new Wait(environment.nanos(), current().toNanos()));
   }
 
-  /** One stall at most doubles the timeout, however many peers' messages it held up. */
-  synchronized void heard(Address peer) {
-    Wait wait = waits.get(peer);
-    long took = wait == null ? 0 : environment.nanos() - wait.sinceNanos;
-    if (wait != null && took <= LONGEST.toNanos()) {
-      long wanted = Math.min(MARGIN * (took - HEARTBEAT.toNanos()), 2 * wait.timeoutNanos);
-      if (wanted > current().toNanos()) {
-        peakNanos = Math.min(wanted, LONGEST.toNanos());
-        peakAtNanos = environment.nanos();
-      }
-    }
+  /**
+   * Takes in a message. What counts is how long we have gone without hearing as many peers as are
+   * {@code needed}, so one that is slow alone changes nothing. A stall at most doubles the timeout.
+   */
+  synchronized void heard(Address peer, int needed) {
+    long now = environment.nanos();
+    waits.values().stream()
+        .sorted(Comparator.comparingLong(wait -> now - wait.sinceNanos))
+        .skip(Math.max(needed - 1, 0))
+        .findFirst()
+        .filter(wait -> now - wait.sinceNanos <= LONGEST.toNanos())
+        .ifPresent(wait -> raiseAfter(wait, now));
     expect(peer);
+  }
+
+  private void raiseAfter(Wait wait, long now) {
+    long lateNanos = now - wait.sinceNanos - HEARTBEAT.toNanos();
+    long wanted = Math.min(MARGIN * lateNanos, 2 * wait.timeoutNanos);
+    if (wanted > current().toNanos()) {
+      peakNanos = Math.min(wanted, LONGEST.toNanos());
+      peakAtNanos = now;
+    }
   }
 }

@@ -71,6 +71,11 @@ final class Peers {
     return electionTimeout;
   }
 
+  /** A member has answered us as its candidate or leader, who needs half of the others. */
+  void answered(Address member) {
+    electionTimeout.heard(member, roster.get().members().size() / 2);
+  }
+
   /** Every member that we have heard of, but ourselves. */
   List<Address> others() {
     return Stream.concat(seeds.stream(), roster.get().everyone().stream())
@@ -94,7 +99,7 @@ final class Peers {
         network.call(
             to, CatalogPeerGrpc.getRequestVoteMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
     // Also when the election has given up on it: that is how the next learns to wait.
-    vote.thenRun(() -> electionTimeout.heard(to));
+    vote.thenRun(() -> answered(to));
     return vote;
   }
 

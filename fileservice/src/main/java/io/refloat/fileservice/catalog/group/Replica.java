@@ -152,9 +152,8 @@ final class Replica implements AutoCloseable {
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
     Address leader = senderOf(request.getServerRequest());
-    // A leader that we could replace before it spoke again was slow alone.
-    if (request.getLeaderTerm() >= term()) {
-      peers.electionTimeout().heard(leader);
+    if (request.getLeaderTerm() == term()) {
+      peers.electionTimeout().heard(leader, 1);
     }
     return inTurn(
         () -> {

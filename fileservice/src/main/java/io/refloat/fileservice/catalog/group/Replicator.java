@@ -197,7 +197,7 @@ final class Replicator extends LogAppenderBase {
 
   private void stillFollows(long followersTerm, long ourTerm) {
     if (followersTerm == ourTerm) {
-      peers.electionTimeout().heard(follower);
+      peers.answered(follower);
       getFollower().updateLastRpcResponseTime();
     }
   }

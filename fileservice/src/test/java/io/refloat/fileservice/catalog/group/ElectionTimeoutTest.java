@@ -29,6 +29,22 @@ class ElectionTimeoutTest {
   }
 
   @Test
+  void aPeerThatIsSlowAloneLeavesItAtItsShortest() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var timeout = new ElectionTimeout(simulation.driver());
+          PEERS.forEach(timeout::expect);
+          for (int beats = 0; beats < 8; beats++) {
+            simulation.driver().sleep(HEARTBEAT);
+            timeout.heard(PEERS.getFirst(), 1);
+          }
+          timeout.heard(PEERS.getLast(), 1);
+          assertThat(timeout.current()).isEqualTo(SHORTEST);
+        });
+  }
+
+  @Test
   void eachStallDoublesItUpToItsLongestAndThenItDecays() {
     Simulation.run(
         1,
@@ -51,6 +67,6 @@ class ElectionTimeoutTest {
       throws InterruptedException {
     PEERS.forEach(timeout::expect);
     environment.sleep(gap);
-    PEERS.forEach(timeout::heard);
+    PEERS.forEach(peer -> timeout.heard(peer, 1));
   }
 }
