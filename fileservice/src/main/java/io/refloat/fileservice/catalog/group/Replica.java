@@ -47,6 +47,8 @@ final class Replica implements AutoCloseable {
   /** Of the latest entry that it has vouched for. Ratis cannot be asked once its log has failed. */
   private final AtomicLong syncedTerm;
 
+  private final AtomicLong followedTerm = new AtomicLong();
+
   /**
    * Ratis checks a leader's term and appends its entries in two steps. Taking turns keeps a vote
    * from coming between them, where it would be cast on a log that is about to grow.
@@ -145,14 +147,14 @@ final class Replica implements AutoCloseable {
   }
 
   RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    RequestVoteReplyProto vote = inTurn(() -> server.requestVote(request));
-    peers.electionTimeout().expect(senderOf(request.getServerRequest()));
-    return vote;
+    return inTurn(() -> server.requestVote(request));
   }
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
     Address leader = senderOf(request.getServerRequest());
-    if (request.getLeaderTerm() == term()) {
+    // Only a leader that we have been following can be late.
+    if (followedTerm.getAndSet(request.getLeaderTerm()) == request.getLeaderTerm()
+        && request.getLeaderTerm() == term()) {
       peers.electionTimeout().heard(leader, 1);
     }
     return inTurn(
