@@ -59,7 +59,7 @@ final class HostingService {
   private FetchEditsReply fetchEdits(FetchEditsRequest request) throws InterruptedException {
     StretchCache stretches = living(request.getSplitterIncarnation()).stretches();
     var groups = stretches.take(InheritanceWire.decode(request), Heir.SPLITTER_ANSWERS_WITHIN);
-    return InheritanceWire.encode(groups, stretches.progress());
+    return InheritanceWire.encode(groups);
   }
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {

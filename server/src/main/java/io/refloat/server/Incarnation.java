@@ -1,5 +1,6 @@
 package io.refloat.server;
 
+import io.refloat.environment.Stragglers;
 import io.refloat.protocol.control.InspectReply;
 import io.refloat.server.ahead.Rounds;
 import io.refloat.server.hosting.Commands;
@@ -25,6 +26,7 @@ import io.refloat.shard.file.BlockCache;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageProbe;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * A server from its joining to the loss of its log. It is never repaired: when its lifetime ends,
@@ -61,14 +63,24 @@ final class Incarnation {
             new BlockCache(settings.blockCacheBytes()),
             process.budget(),
             settings.shardSettings());
-    memory = new MemoryGauge(shards, log, settings.flush().memoryLimit());
+    memory =
+        new MemoryGauge(
+            shards, log, settings.flush().memoryBytes(), settings.flush().memoryLimit());
     upkeep =
         new Upkeep(settings.flush(), settings.retryMemoryBytes(), shards, host, memory, counters);
     rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
-    stretches = new StretchCache(process.storage(), settings.splitBytes(), lifetime, counters);
+    LongSupplier splitBytes = () -> settings.splitBytes(memory.freeBytes());
+    stretches = new StretchCache(process.storage(), splitBytes, lifetime, counters);
     var heir =
         new Heir(
-            number, lifetime, process.network(), process.storage(), stretches, memory, counters);
+            number,
+            lifetime,
+            process.network(),
+            process.storage(),
+            stretches,
+            memory,
+            new Stragglers(settings.timeouts().stall()),
+            counters);
     commands = new Commands(shards, host, new Opener(context, memory, heir));
 
     var lease = new ReadLease(log, settings.lease(), lifetime);

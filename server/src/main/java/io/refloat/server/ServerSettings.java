@@ -124,8 +124,9 @@ public record ServerSettings(
     return Math.max(heapBytes / 96, 1 << 20);
   }
 
-  long splitBytes() {
-    return spareBytes() / 3;
+  /** A splitter has a little of its own, and borrows what the memory tables leave unused. */
+  long splitBytes(long unusedByTables) {
+    return Math.min(spareBytes() / 12 + unusedByTables, spareBytes() / 3);
   }
 
   ShardSettings shardSettings() {

@@ -107,10 +107,10 @@ class InheritanceTest {
         });
   }
 
-  /** As when a full network holds up every reply, or a full storage every read. */
+  /** As when a full network holds up every reply, or a full storage every read: the heir's too. */
   @ParameterizedTest
-  @CsvSource({"silent, 8", "working, 16"})
-  void splittersThatAreAllSlowAreNotLeft(String how, int seconds) {
+  @CsvSource({"silent, 8", "working, 16", "silent, 40", "working, 40"})
+  void splittersAreNotLeftWhileTheHeirCouldDoNoBetter(String how, int seconds) {
     Testbed.run(
         2,
         bed -> {
@@ -119,8 +119,8 @@ class InheritanceTest {
           Loss loss = lose(bed, "v", splitters.toArray(TestServer[]::new));
           var reads = new Gate(Call.READ_LOG, StorageLayout.SERVER_LOGS);
           splitters.forEach(splitter -> splitter.storage().inject(reads));
-
-          var opened = open(heir, loss.shards(), loss.log());
+          heir.storage().inject(reads);
+          open(heir, loss.shards(), loss.log());
           bed.await("they have begun to read", reads::isHolding);
           List<TestServer> silent = how.equals("silent") ? splitters : List.of();
           silent.forEach(splitter -> splitter.node().pause());
@@ -128,43 +128,50 @@ class InheritanceTest {
           silent.forEach(splitter -> splitter.node().resume());
           reads.open();
 
-          assertThat(opened.join()).containsOnly(DONE);
+          bed.await("all are open", () -> heir.inspect().getOpenShards() == SHARDS);
           assertWhole(heir, loss.shards());
-          assertThat(heir.inspect().getLogBytesSplit()).isZero();
+          assertThat(heir.inspect().getLogBytesSplit()).isLessThanOrEqualTo(loss.longestStretch());
         });
   }
 
   /**
    * A stretch takes two reads, so each splitter has one ready after 12 s and the other after 26.
    */
-  @Test
-  void splittersThatAreAllSlowAreWaitedForAsLongAsTheyGetFurther() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void splittersThatAllCreepAreWaitedForOnlyIfTheHeirsOwnReadsCreepToo(boolean heirCreeps) {
     Testbed.run(
         2,
         bed -> {
           TestServer heir = bed.server("heir");
           TestServer[] splitters = {bed.server("first"), bed.server("second")};
           Loss loss = lose(bed, "v", splitters);
-          for (TestServer splitter : splitters) {
-            var reads = new AtomicInteger();
-            splitter
-                .storage()
-                .inject(
-                    (call, _) ->
-                        call == Call.READ_LOG
-                            ? new Fate.Succeed(
-                                Duration.ofSeconds(reads.incrementAndGet() == 2 ? 20 : 6),
-                                Duration.ZERO)
-                            : Fate.PROMPT);
+          Stream.of(splitters).forEach(InheritanceTest::slowDownReadsOfLogs);
+          if (heirCreeps) {
+            slowDownReadsOfLogs(heir);
           }
 
           var opened = open(heir, loss.shards(), loss.log());
-          bed.sleep(Duration.ofSeconds(25));
-
-          assertThat(opened).as("the splitters need longer than a standstill may last").isNotDone();
+          bed.sleep(Duration.ofSeconds(heirCreeps ? 25 : 4));
+          assertThat(opened.isDone()).isEqualTo(!heirCreeps);
           assertThat(opened.join()).containsOnly(DONE);
-          assertThat(heir.inspect().getLogBytesSplit()).isZero();
+          assertWhole(heir, loss.shards());
+          assertThat(heir.inspect().getLogBytesSplit() <= loss.longestStretch())
+              .as("the heir has only timed one stretch")
+              .isEqualTo(heirCreeps);
         });
+  }
+
+  private static void slowDownReadsOfLogs(TestServer server) {
+    var reads = new AtomicInteger();
+    server
+        .storage()
+        .inject(
+            (call, _) ->
+                call == Call.READ_LOG
+                    ? new Fate.Succeed(
+                        Duration.ofSeconds(reads.incrementAndGet() == 2 ? 20 : 6), Duration.ZERO)
+                    : Fate.PROMPT);
   }
 
   @Test
@@ -320,6 +327,10 @@ class InheritanceTest {
   private record Loss(List<ShardRecord> shards, DeadLog log) {
     long bytes() {
       return log.getTailList().stream().mapToLong(Stretch::getBytes).sum();
+    }
+
+    long longestStretch() {
+      return log.getTailList().stream().mapToLong(Stretch::getBytes).max().orElseThrow();
     }
   }
 

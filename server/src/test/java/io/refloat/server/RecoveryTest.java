@@ -8,6 +8,7 @@ import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.Stretch;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
+import io.refloat.server.ahead.AheadPace;
 import io.refloat.storage.memory.Faults.Call;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +61,32 @@ class RecoveryTest {
           heir.command(bed.assign(shard, heir).open());
 
           assertThat(reads.held()).isEqualTo(3);
+        });
+  }
+
+  /** As a writer leaves that keeps moving away from slow disks, with nothing split ahead. */
+  @Test
+  void aTailOfThousandsOfTinyStretchesIsRecovered() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(AheadPace.OFF));
+          TestServer heir = bed.server("heir");
+          ShardRecord shard = bed.newShardOn(server);
+          for (int i = 0; i < 4_500; i++) {
+            server.write(bed.changes.increment(shard, "n", 1));
+          }
+          server.node().kill();
+          DeadLog.Builder log = bed.bequeath(server.incarnation()).toBuilder();
+          long end = log.getTailList().getLast().getEndEntry();
+          log.clearTail();
+          for (long entry = 0; entry < end; entry++) {
+            log.addTailBuilder().setFirstEntry(entry).setEndEntry(entry + 1).setBytes(100);
+          }
+
+          assertThat(open(heir, shard, log.build())).isEqualTo(State.DONE);
+          assertThat(heir.write(bed.changes.increment(shard, "n", 0)).getCounters(0))
+              .isEqualTo(4_500);
         });
   }
 

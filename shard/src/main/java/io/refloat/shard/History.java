@@ -5,7 +5,6 @@ import io.refloat.shard.edit.Receipt;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.ChangeId;
-import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.retry.RetryMemory;
 import java.util.ArrayList;
@@ -26,21 +25,20 @@ final class History {
   }
 
   /**
-   * Takes in the checkpoints of a shard's files. One that is later than another and covers its rows
-   * knows all that the other does, so usually just one is read, or two after a merge. That is not
-   * true of runs, each of which must be {@linkplain #absorb absorbed}.
+   * Those of a shard's files whose checkpoints must be read. One that is later than another and
+   * covers its rows knows all that the other does, so usually there is just one, or two after a
+   * merge. That is not true of runs, each of which must be {@linkplain #absorb absorbed}.
    */
-  void restore(List<SortedFile> files) {
-    List<KeyRange> known = new ArrayList<>();
+  static List<SortedFile> withLatestCheckpoints(List<SortedFile> files) {
+    List<SortedFile> needed = new ArrayList<>();
     Comparator<SortedFile> latestFirst =
         Comparator.comparing(SortedFile::checkpointAsOf).reversed();
     for (SortedFile file : files.stream().sorted(latestFirst).toList()) {
-      KeyRange range = file.ref().range();
-      if (known.stream().noneMatch(other -> other.covers(range))) {
-        absorb(file.readCheckpoint());
-        known.add(range);
+      if (needed.stream().noneMatch(other -> other.ref().range().covers(file.ref().range()))) {
+        needed.add(file);
       }
     }
+    return needed;
   }
 
   /** Adds what a checkpoint knows. Neither order nor overlap matters. */

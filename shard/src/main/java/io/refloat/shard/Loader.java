@@ -34,12 +34,21 @@ final class Loader {
 
   /** Fills the history, and returns the shard's sources. */
   Sources load(FileMaker files, BooleanSupplier cancelled) {
+    try (var dedup = new DedupLoader(context, history)) {
+      return load(dedup, files, cancelled);
+    }
+  }
+
+  private Sources load(DedupLoader dedup, FileMaker files, BooleanSupplier cancelled) {
     List<SortedFile> recorded =
         Fetches.of(context.environment(), opening.files(), this::open).all();
-    history.restore(recorded);
-    List<SortedFile> runs = openRuns();
+    dedup.restore(recorded);
+    List<SortedFile> runs = openRuns(dedup);
+    long memoryBytes =
+        opening.replayMemoryBytes() - runs.stream().mapToLong(SortedFile::heapBytes).sum();
+    dedup.reserveBuffers(inheritances.stream().mapToLong(Inheritance::bufferBytes).max().orElse(0));
     var spills = new Spills(context.environment(), files, cancelled);
-    var replay = new Replay(history, spills, runs, opening.replayMemoryBytes(), cancelled);
+    var replay = new Replay(dedup, spills, runs, memoryBytes, cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     for (Inheritance inheritance : inheritances) {
@@ -53,13 +62,19 @@ final class Loader {
     return SortedFile.open(context.storage(), context.cache(), ref);
   }
 
-  private List<SortedFile> openRuns() {
+  /** The runs keep their indexes at hand, for as long as those fit in half of the memory. */
+  private List<SortedFile> openRuns(DedupLoader dedup) {
+    long room = opening.replayMemoryBytes() / 2;
     List<SortedFile> runs = new ArrayList<>();
     for (Inheritance inheritance : inheritances) {
       RunFormat format = context.runFormat(inheritance.epoch(), rangeOf(inheritance));
       for (InheritedRun run : unflushedRuns(inheritance)) {
         SortedFile.Opened opened = format.open(run);
-        history.absorb(opened.checkpoint());
+        dedup.absorb(opened.checkpoint());
+        if (opened.file().heapBytes() > room) {
+          opened.file().holdNothing();
+        }
+        room -= opened.file().heapBytes();
         runs.add(opened.file());
       }
     }

@@ -15,8 +15,11 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Takes logged edits back into memory. An edit holds its own results, and its cells their own
- * sequence, so nothing is evaluated again and nothing is copied: each edit is checked, noted in the
- * history, and indexed where it lies. Edits must come in order of epoch.
+ * sequence, so nothing is evaluated again: each edit is checked, noted in the history, and indexed
+ * where it lies. Edits must come in order of epoch.
+ *
+ * <p>Its tables, with the scratch of their sorts, stay within a given memory. That is checked after
+ * every edit, so it holds for any shape of log, to within one edit.
  */
 final class Replay {
   /** A replay that must spill cuts its memory into this many tables, to write them side by side. */
@@ -25,23 +28,28 @@ final class Replay {
   /** Each table is one more for every read to look in. */
   private static final long SMALLEST_TABLE_BYTES = 16 << 20;
 
-  private static final int RECEIPTS_AT_ONCE = 1 << 14;
+  /** Two tables that share an array both pay for it, so an array is a small part of the memory. */
+  private static final int ARRAYS_IN_MEMORY = 16;
 
-  private final History history;
+  /** Receipts are noted after this much log. Decoded, they take a few times as much at most. */
+  private static final int UNNOTED_BYTES = 256 << 10;
+
+  private final DedupLoader history;
   private final Spills spills;
   private final List<SortedFile> runs;
   private final long memoryBytes;
   private final long tableBytes;
   private final BooleanSupplier cancelled;
-
   private final List<Receipt> receipts = new ArrayList<>();
-  private final List<ReplayedTable.Builder> filled = new ArrayList<>();
+  private final List<MemoryTable> kept = new ArrayList<>();
   private ReplayedTable.Builder building = new ReplayedTable.Builder();
+  private long keptBytes;
+  private long unnotedBytes;
   private boolean sawEdit;
 
   /** {@code runs} hold the inherited edits that need no replay. */
   Replay(
-      History history,
+      DedupLoader history,
       Spills spills,
       List<SortedFile> runs,
       long memoryBytes,
@@ -54,23 +62,31 @@ final class Replay {
     this.cancelled = cancelled;
   }
 
+  /** Throws if the opening is cancelled. */
   void takeAll(Strand strand, Iterator<ByteBuffer> buffers) {
     while (buffers.hasNext()) {
-      var edits = new EditScanner(compact(buffers.next()));
-      while (edits.next()) {
-        take(strand, edits);
+      ByteBuffer buffer = buffers.next().duplicate();
+      while (buffer.hasRemaining()) {
+        for (var edit = new EditScanner(takePiece(buffer)); edit.next(); ) {
+          take(strand, edit);
+          keepWithinMemory(edit);
+        }
+        FileMaker.check(cancelled);
       }
-      endBuffer();
     }
   }
 
   /**
-   * A table keeps whole arrays, and a small part of one that many shards share would pin it all.
+   * A table keeps whole arrays. So edits are copied out of one that is too large, and out of one
+   * that they share with other shards.
    */
-  private static ByteBuffer compact(ByteBuffer edits) {
-    return edits.remaining() >= ByteReader.of(edits).array().length / 2
-        ? edits
-        : ByteBuffer.allocate(edits.remaining()).put(edits.duplicate()).flip();
+  private ByteBuffer takePiece(ByteBuffer edits) {
+    int bytes = EditScanner.wholeEditsWithin(edits, memoryBytes / ARRAYS_IN_MEMORY);
+    ByteBuffer piece = edits.slice(edits.position(), bytes);
+    edits.position(edits.position() + bytes);
+    return bytes >= ByteReader.of(piece).array().length / 2 && !edits.hasRemaining()
+        ? piece
+        : ByteBuffer.allocate(bytes).put(piece).flip();
   }
 
   private void take(Strand strand, EditScanner edit) {
@@ -80,46 +96,56 @@ final class Replay {
     sawEdit = true;
   }
 
-  /** Spills if memory is short, and throws if the opening has been cancelled. */
-  private void endBuffer() {
-    FileMaker.check(cancelled);
-    if (receipts.size() >= RECEIPTS_AT_ONCE) {
+  private void keepWithinMemory(EditScanner last) {
+    unnotedBytes += last.length();
+    if (unnotedBytes >= UNNOTED_BYTES) {
       noteReceipts();
     }
-    long bytes =
-        building.heapBytes() + filled.stream().mapToLong(ReplayedTable.Builder::heapBytes).sum();
-    if (bytes > memoryBytes || building.heapBytes() > tableBytes || building.isFull()) {
-      finishTable();
-      if (bytes > memoryBytes || spills.haveBegun()) {
-        spill();
-      }
+    long peak = building.peakBytes();
+    if (peak > tableBytes || keptBytes + peak > memoryBytes || building.isFull()) {
+      cutTable();
+    } else {
+      spills.awaitHolding(memoryBytes - peak);
     }
-    spills.awaitHolding(memoryBytes - building.heapBytes());
   }
 
   private void noteReceipts() {
     history.addAll(receipts);
     receipts.clear();
+    unnotedBytes = 0;
   }
 
-  private void spill() {
-    // The runs of one epoch lie between its replayed edits and those of the epoch before.
-    Reach reach = runs.isEmpty() ? Reach.UNBROKEN : Reach.SCATTERED;
-    filled.forEach(table -> spills.begin(table, reach));
-    filled.clear();
-  }
-
-  private void finishTable() {
-    if (!building.isEmpty()) {
-      filled.add(building);
+  /** A sorted table needs no scratch, so sorting it early may leave room enough for the rest. */
+  private void cutTable() {
+    if (spills.haveBegun()) {
+      spills.begin(building::build, building.peakBytes(), reachOfSpills());
+    } else {
+      keep(building.build());
     }
     building = new ReplayedTable.Builder();
+    if (keptBytes > memoryBytes - memoryBytes / TABLES_IN_MEMORY) {
+      kept.forEach(table -> spills.begin(() -> table, table.heapBytes(), reachOfSpills()));
+      kept.clear();
+      keptBytes = 0;
+    }
+    spills.awaitHolding(memoryBytes);
+  }
+
+  private void keep(MemoryTable table) {
+    kept.add(table);
+    keptBytes += table.heapBytes();
+  }
+
+  /** The runs of one epoch lie between its replayed edits and those of the epoch before. */
+  private Reach reachOfSpills() {
+    return runs.isEmpty() ? Reach.UNBROKEN : Reach.SCATTERED;
   }
 
   Inherited finish() {
     noteReceipts();
-    finishTable();
-    List<MemoryTable> tables = filled.stream().<MemoryTable>map(it -> it.build()).toList();
-    return new Inherited(runs, tables, spills.finish(), runs.isEmpty() && !sawEdit);
+    if (!building.isEmpty()) {
+      keep(building.build());
+    }
+    return new Inherited(runs, List.copyOf(kept), spills.finish(), runs.isEmpty() && !sawEdit);
   }
 }

@@ -5,13 +5,14 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.SortedFile;
-import io.refloat.shard.memory.ReplayedTable;
+import io.refloat.shard.memory.MemoryTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Replayed edits that do not fit in memory, on their way into sorted files. Writing takes several
@@ -21,6 +22,8 @@ final class Spills {
   /** A spilled file is only ever reported beside a flushed one, which has the checkpoint. */
   private static final Checkpoint NO_CHECKPOINT = new History(0).checkpoint(Sequence.FIRST);
 
+  private static final int MOST_AT_ONCE = 4;
+
   private record Spill(long heapBytes, CompletableFuture<SortedFile> file) {}
 
   private final Environment environment;
@@ -28,6 +31,7 @@ final class Spills {
   private final BooleanSupplier cancelled;
   private final Queue<Spill> underWay = new ArrayDeque<>();
   private final List<SortedFile> written = new ArrayList<>();
+  private long heldBytes;
 
   Spills(Environment environment, FileMaker files, BooleanSupplier cancelled) {
     this.environment = environment;
@@ -35,16 +39,20 @@ final class Spills {
     this.cancelled = cancelled;
   }
 
-  void begin(ReplayedTable.Builder edits, Reach reach) {
+  /** {@code table} is called on the file's thread, and takes at most {@code heapBytes}. */
+  void begin(Supplier<MemoryTable> table, long heapBytes, Reach reach) {
+    if (underWay.size() == MOST_AT_ONCE) {
+      awaitOldest();
+    }
     CompletableFuture<SortedFile> file =
         CompletableFuture.supplyAsync(
-            () -> write(edits, reach), work -> environment.startDedicated("spill", work));
-    underWay.add(new Spill(edits.heapBytes(), file));
+            () -> write(table.get(), reach), work -> environment.startDedicated("spill", work));
+    underWay.add(new Spill(heapBytes, file));
+    heldBytes += heapBytes;
   }
 
-  private SortedFile write(ReplayedTable.Builder edits, Reach reach) {
-    var cursors = List.of(edits.build().cursor(Long.MAX_VALUE));
-    return files.write(cursors, reach, NO_CHECKPOINT, cancelled);
+  private SortedFile write(MemoryTable table, Reach reach) {
+    return files.write(List.of(table.cursor(Long.MAX_VALUE)), reach, NO_CHECKPOINT, cancelled);
   }
 
   boolean haveBegun() {
@@ -53,9 +61,15 @@ final class Spills {
 
   /** Waits until those under way hold at most this much, and throws if one has failed. */
   void awaitHolding(long bytes) {
-    while (!underWay.isEmpty() && underWay.stream().mapToLong(Spill::heapBytes).sum() > bytes) {
-      written.add(Fetches.resultOf(underWay.remove().file()));
+    while (!underWay.isEmpty() && heldBytes > bytes) {
+      awaitOldest();
     }
+  }
+
+  private void awaitOldest() {
+    Spill oldest = underWay.remove();
+    written.add(Fetches.resultOf(oldest.file()));
+    heldBytes -= oldest.heapBytes();
   }
 
   /** All the files, in the order of their edits. */

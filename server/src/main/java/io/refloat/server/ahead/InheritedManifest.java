@@ -35,8 +35,8 @@ public final class InheritedManifest {
   }
 
   /**
-   * The runs of an epoch with edits above {@code flushedThrough}, in order, with their tails on the
-   * way. Blocks. If storage fails, the next caller tries again.
+   * The runs of an epoch with edits above {@code flushedThrough}, in order. Blocks. If storage
+   * fails, the next caller tries again.
    */
   public List<InheritedRun> runsOf(Epoch epoch, long flushedThrough) {
     lock.lock();
@@ -67,7 +67,7 @@ public final class InheritedManifest {
 
   private InheritedRun inherit(PlacedRun run, Manifest read) {
     Locator locator = read.earlierFiles().getOrDefault(run.file(), place.locator());
-    return InheritedRun.fetch(
+    return InheritedRun.later(
         run.outline(), pathOf(run.file()), open(run.file(), locator), run.offset());
   }
 

@@ -13,18 +13,24 @@ public final class MemoryGauge implements Heir.Memory {
   /** Errs on the high side for small edits, which is where the ratio is worst. */
   private static final int HEAP_PER_LOG_BYTE = 2;
 
+  /** The edits, an index of even the smallest cells, and room to sort the next table. */
+  private static final int HEAP_PER_REPLAYED_BYTE = 3;
+
   private static final int HEAP_PER_REPLAY = 256 << 10;
 
   private final HostedShards shards;
   private final WriteAheadLog log;
+  private final long flushedDownTo;
   private final long limit;
   private final AtomicLong promised = new AtomicLong();
   private final AtomicLong held = new AtomicLong();
   private volatile Measurement last = new Measurement(0, 0);
 
-  public MemoryGauge(HostedShards shards, WriteAheadLog log, long limitBytes) {
+  /** Memory tables are flushed while they take over {@code flushBytes}. */
+  public MemoryGauge(HostedShards shards, WriteAheadLog log, long flushBytes, long limitBytes) {
     this.shards = shards;
     this.log = log;
+    this.flushedDownTo = flushBytes;
     this.limit = limitBytes;
   }
 
@@ -50,6 +56,10 @@ public final class MemoryGauge implements Heir.Memory {
     return tableBytes() + promised.get() + held.get();
   }
 
+  public long freeBytes() {
+    return Math.max(limit - bytes(), 0);
+  }
+
   public boolean isFull() {
     return bytes() >= limit;
   }
@@ -59,13 +69,14 @@ public final class MemoryGauge implements Heir.Memory {
    * most half of what is free, so that the shards which are serving can go on; it spills the rest.
    */
   synchronized long promiseForReplay(long logBytes) {
-    long free = limit - bytes();
-    // What is held for gathered edits is given back only as they are replayed.
-    if (free + held.get() <= 0) {
+    long free = freeBytes();
+    // What is held for gathered edits is given back only as they are replayed, so one replay may
+    // go over the limit, once flushing has done what it can.
+    if (free == 0 && (promised.get() > 0 || tableBytes() > flushedDownTo)) {
       return 0;
     }
     long least = Math.max(limit / 32, 1);
-    long wanted = logBytes * HEAP_PER_LOG_BYTE + HEAP_PER_REPLAY;
+    long wanted = logBytes * HEAP_PER_REPLAYED_BYTE + HEAP_PER_REPLAY;
     long promise = Math.min(wanted, Math.max(free / 2, least));
     promised.addAndGet(promise);
     return promise;
@@ -74,8 +85,9 @@ public final class MemoryGauge implements Heir.Memory {
   /** Half of what is free; but with next to nothing, each shard would fetch each stretch alone. */
   @Override
   public synchronized long hold(long wanted) {
-    long least = held.get() < limit / 4 ? limit / 32 : 0;
-    long bytes = Math.min(wanted, Math.max((limit - bytes()) / 2, least));
+    long least = held.get() < limit / 8 ? limit / 32 : 0;
+    long most = Math.max(limit / 2 - held.get(), 0);
+    long bytes = Math.min(Math.min(wanted, most), Math.max(freeBytes() / 2, least));
     held.addAndGet(bytes);
     return bytes;
   }

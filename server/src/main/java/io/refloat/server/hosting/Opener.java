@@ -57,12 +57,9 @@ public final class Opener {
     shards.forEach(shard -> lifetime.start("queue-to-open", () -> loadInTurn(shard, gathered)));
   }
 
-  /** A count that grows for as long as any shard's edits are being gathered or replayed. */
+  /** The bytes of log that the server has read, gathered or replayed. */
   long progress() {
-    return counters.stretchesFetched().sum()
-        + counters.splittersAdvanced().sum()
-        + counters.logBytesSplit().sum()
-        + counters.editsReplayed().sum();
+    return counters.logBytesSplit().sum() + counters.recoveryBytes().sum();
   }
 
   private void loadInTurn(HostedShard shard, Inheritances gathered) throws InterruptedException {
@@ -78,12 +75,12 @@ public final class Opener {
     shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
     Semaphore turns = shard.ledger().replayBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
     turns.acquire();
-    gathered.letGo(bequests);
     Lifetime.Work load =
         () -> {
           try {
-            loadWhenThereIsRoom(shard, share.inheritances());
+            loadWhenThereIsRoom(shard, share);
           } finally {
+            gathered.letGo(bequests);
             turns.release();
           }
         };
@@ -94,15 +91,16 @@ public final class Opener {
     }
   }
 
-  private void loadWhenThereIsRoom(HostedShard shard, List<Inheritance> inheritances)
+  private void loadWhenThereIsRoom(HostedShard shard, Inheritances.Share share)
       throws InterruptedException {
-    long replayBytes = shard.ledger().replayBytes();
-    if (replayBytes == 0) {
+    List<Inheritance> inheritances = share.inheritances();
+    long inheritedBytes = share.bytes() + share.runTailBytes();
+    if (inheritedBytes == 0) {
       load(shard, inheritances, 0);
       return;
     }
     while (!shard.isLeaving()) {
-      long promise = memory.promiseForReplay(replayBytes);
+      long promise = memory.promiseForReplay(inheritedBytes);
       if (promise > 0) {
         load(shard, inheritances, promise);
         Shard loaded = shard.loaded();
@@ -131,6 +129,7 @@ public final class Opener {
       fail(shard, e);
       return;
     }
+    counters.recoveryBytes().add(BRIEF_REPLAY_BYTES); // even an empty shard is some work
     counters.editsReplayed().add(shard.ledger().replayEdits());
     inheritances.forEach(each -> counters.runsInherited().add(each.runs().size()));
     long wait = given.serveFromNanos() - environment.nanos();

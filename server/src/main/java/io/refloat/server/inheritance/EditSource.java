@@ -1,12 +1,18 @@
 package io.refloat.server.inheritance;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.server.inheritance.DeadLog.Splitter;
+import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +45,11 @@ final class EditSource {
     this.dead = dead;
     this.heir = heir;
     this.environment = heir.lifetime().environment();
-    this.watch = new SplitterWatch(environment);
+    this.watch =
+        new SplitterWatch(
+            environment,
+            heir.slowSplitters(),
+            () -> heir.lifetime().start("time-log-read", this::timeOwnRead));
   }
 
   /**
@@ -88,6 +98,20 @@ final class EditSource {
     return content;
   }
 
+  /** Reads the longest stretch and keeps nothing. The cache would hide how long that takes. */
+  private void timeOwnRead() throws InterruptedException {
+    long start = environment.nanos();
+    Span longest = Collections.max(dead.tail(), Comparator.comparingLong(Span::bytes));
+    var path = new StoragePath(StorageLayout.serverLog(dead.incarnation()));
+    try {
+      new LogStretch(path, longest, heir.storage(), environment)
+          .forEach(entry -> heir.counters().logBytesSplit().add(entry.length));
+      watch.ownReadTook(environment.nanos() - start);
+    } catch (StorageException _) {
+      watch.ownReadFailed();
+    }
+  }
+
   private Optional<List<EditGroup>> ask(Splitter splitter, Wanted wanted)
       throws InterruptedException {
     FetchEditsRequest request = InheritanceWire.encode(splitter, wanted);
@@ -111,11 +135,7 @@ final class EditSource {
             .call(splitter.address(), HostingGrpc.getFetchEditsMethod(), request, CALL_TIMEOUT);
     do {
       try {
-        FetchEditsReply reply = environment.await(call, JUDGE_EVERY);
-        if (fetch.heard(reply.getProgress(), !reply.getWorking())) {
-          heir.counters().splittersAdvanced().increment();
-        }
-        return Optional.of(reply);
+        return Optional.of(environment.await(call, JUDGE_EVERY));
       } catch (ExecutionException e) {
         fetch.leave(String.valueOf(e.getCause()));
       } catch (TimeoutException _) {

@@ -32,7 +32,7 @@ final class Gathering {
   /** So that a splitter reads one stretch while it hands out another. */
   private static final int AT_ONCE_PER_SPLITTER = 2;
 
-  /** A replay's reading ahead is not counted, so it may take only this part of the allowance. */
+  /** A replay may read ahead by this part of the allowance, which it reserves for itself. */
   private static final int READ_AHEAD_SHARES = 6;
 
   private final DeadLog log;
@@ -62,9 +62,14 @@ final class Gathering {
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
     // Twice, since the sizes of stretches are only estimates.
     allowance = heir.memory().hold(2 * log.tailBytes());
-    flushedThrough.forEach(
-        (epoch, flushed) ->
-            tails.put(epoch, new Tail(epoch, flushed, source, allowance / READ_AHEAD_SHARES)));
+    long readAhead = allowance / READ_AHEAD_SHARES;
+    var readers = new HashMap<Long, Integer>();
+    bequests.forEach(it -> readers.merge(it.epoch().value(), 1, Integer::sum));
+    readers.forEach(
+        (epoch, count) -> {
+          long flushed = requireNonNull(flushedThrough.get(epoch));
+          tails.put(epoch, new Tail(epoch, flushed, count, source, heir, readAhead));
+        });
     int useful =
         Math.clamp(
             (long) AT_ONCE_PER_SPLITTER * log.splitters().size(), LEAST_AT_ONCE, MOST_AT_ONCE);
@@ -77,11 +82,21 @@ final class Gathering {
     }
   }
 
-  /** What was split ahead of the tail. Blocks while the first caller reads the manifest. */
+  /**
+   * What was split ahead of the tail. Blocks while the first caller reads the manifest. The reads
+   * that open the runs begin at once, if there is memory to keep them until the shard's turn.
+   */
   List<InheritedRun> runsOf(Bequest bequest) {
-    return manifest
-        .map(it -> it.runsOf(bequest.epoch(), bequest.flushedThrough()))
-        .orElse(List.of());
+    List<InheritedRun> runs =
+        manifest.map(it -> it.runsOf(bequest.epoch(), bequest.flushedThrough())).orElse(List.of());
+    long wanted = runs.stream().mapToLong(run -> run.outline().tailBytes()).sum();
+    long granted = heir.memory().hold(wanted);
+    if (granted < wanted) {
+      heir.memory().release(granted);
+      return runs;
+    }
+    tailOf(bequest.epoch().value()).alsoHold(granted);
+    return runs.stream().map(InheritedRun::prefetched).toList();
   }
 
   /** Waits until every stretch has been seen, and throws if one could not be. */
@@ -95,9 +110,9 @@ final class Gathering {
     return tailOf(epoch.value());
   }
 
-  /** From now on, the memory of this epoch's edits is counted elsewhere or not needed. */
+  /** One bequest of this epoch has been replayed, or never will be. */
   void letGo(Epoch epoch) {
-    ended.whenComplete((_, _) -> heir.memory().release(tailOf(epoch.value()).takeHeldBytes()));
+    ended.whenComplete((_, _) -> tailOf(epoch.value()).letGo());
   }
 
   private void fetchUntilNoneIsLeft() throws InterruptedException {
@@ -134,6 +149,7 @@ final class Gathering {
     for (EditGroup group : source.fetch(stretch, flushedThrough, (long) (allowance * share))) {
       gathered.addAndGet(tailOf(group.epoch()).add(stretch, group));
     }
+    heir.counters().recoveryBytes().add(log.tail().get(stretch).bytes());
   }
 
   private Tail tailOf(long epoch) {

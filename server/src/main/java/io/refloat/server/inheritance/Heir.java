@@ -1,5 +1,6 @@
 package io.refloat.server.inheritance;
 
+import io.refloat.environment.Stragglers;
 import io.refloat.protocol.Network;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
@@ -22,9 +23,10 @@ public record Heir(
     SharedStorage storage,
     StretchCache stretches,
     Memory memory,
+    Stragglers slowSplitters,
     Counters counters) {
 
-  /** How long a splitter may hold a call. Silence for much longer means that it is gone. */
+  /** How long a splitter may hold a call. */
   public static final Duration SPLITTER_ANSWERS_WITHIN = Duration.ofSeconds(1);
 
   /** Room for edits that have been gathered and are not yet being replayed. */

@@ -57,8 +57,8 @@ public final class InheritanceWire {
         request.getAllowanceBytes());
   }
 
-  public static FetchEditsReply encode(Optional<List<EditGroup>> groups, long progress) {
-    var reply = FetchEditsReply.newBuilder().setWorking(groups.isEmpty()).setProgress(progress);
+  public static FetchEditsReply encode(Optional<List<EditGroup>> groups) {
+    var reply = FetchEditsReply.newBuilder().setWorking(groups.isEmpty());
     for (EditGroup group : groups.orElse(List.of())) {
       List<ByteString> chunks =
           group.content().stream().map(UnsafeByteOperations::unsafeWrap).toList();

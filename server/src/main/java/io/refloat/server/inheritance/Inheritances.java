@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.shard.model.Inheritance;
 import io.refloat.shard.model.InheritedRun;
+import io.refloat.shard.model.RunOutline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Turns the bequests of one command into what a shard is opened with. For any thread. */
 public final class Inheritances {
@@ -21,10 +23,16 @@ public final class Inheritances {
   public record Share(List<Inheritance> inheritances, long bytes, long edits) {
     /** The size of the runs, which are read where they lie and not replayed. */
     public long runBytes() {
-      return inheritances.stream()
-          .flatMap(inheritance -> inheritance.runs().stream())
-          .mapToLong(run -> run.outline().bytes())
-          .sum();
+      return outlines().mapToLong(RunOutline::bytes).sum();
+    }
+
+    /** The size of what is read in order to open the runs. */
+    public long runTailBytes() {
+      return outlines().mapToLong(RunOutline::tailBytes).sum();
+    }
+
+    private Stream<RunOutline> outlines() {
+      return inheritances.stream().flatMap(it -> it.runs().stream()).map(InheritedRun::outline);
     }
   }
 
@@ -42,14 +50,19 @@ public final class Inheritances {
       Tail tail = gatheringOf(bequest).await(bequest.epoch());
       inheritances.add(
           new Inheritance(
-              bequest.epoch(), bequest.range(), bequest.flushedThrough(), runs, tail.contents()));
+              bequest.epoch(),
+              bequest.range(),
+              bequest.flushedThrough(),
+              runs,
+              tail.contents(),
+              tail.bufferBytes()));
       bytes += tail.bytes();
       edits += tail.edits();
     }
     return new Share(inheritances, bytes, edits);
   }
 
-  /** Must be called for each shard, when its replay begins or it is clear that it never will. */
+  /** Must be called for each shard, when its replay has ended or will never begin. */
   public void letGo(List<Bequest> bequests) {
     bequests.forEach(bequest -> gatheringOf(bequest).letGo(bequest.epoch()));
   }

@@ -1,10 +1,9 @@
 package io.refloat.server.inheritance;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Stragglers;
 import io.refloat.server.inheritance.DeadLog.Splitter;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,39 +13,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when an heir does without a splitter: when it falls far behind the others. If all are
- * slow, the cause is a network or a storage that is full, and each splitter that is left adds to
- * its load. For any thread.
+ * Decides when an heir does without a splitter: when the edits would come far sooner from the
+ * median of the others, or from the log itself. If those are slow too, the cause is a network or a
+ * storage that is full, and each splitter that is left adds to its load. For any thread.
  */
 final class SplitterWatch {
   private static final Logger log = LoggerFactory.getLogger(SplitterWatch.class);
-
-  /** A splitter that lives answers well within this, if only to say that it is working. */
-  private static final Duration SILENCE = Heir.SPLITTER_ANSWERS_WITHIN.plusSeconds(2);
-
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-
-  /** Both limits grow by so many times what a fetch from the others usually takes. */
-  private static final int TIMES_THE_USUAL = 3;
-
-  // All may be gone or stuck at once, and the heir must then have time to read the log itself.
-  private static final Duration SILENCE_OF_ALL = Duration.ofSeconds(13);
-  private static final Duration STANDSTILL_OF_ALL = Duration.ofSeconds(20);
+  private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final Environment environment;
+  private final Stragglers stragglers;
+  private final Runnable timeOwnRead;
 
   // Guarded by this. Splitters are known by their incarnation.
   private final List<Fetch> underWay = new ArrayList<>();
   private final Map<Long, Long> lastFetchNanos = new TreeMap<>();
-  private final Map<Long, Long> progress = new HashMap<>();
   private final Set<Long> left = new HashSet<>();
-  private long anyHeardNanos;
-  private long anyAdvancedNanos;
+  private boolean timingOwnRead;
+  private long ownReadNanos = UNKNOWN;
 
-  SplitterWatch(Environment environment) {
+  /**
+   * {@code timeOwnRead} begins to read one stretch from storage, and must not block. It is run only
+   * once a fetch has taken long, and answered by {@link #ownReadTook} or {@link #ownReadFailed}.
+   */
+  SplitterWatch(Environment environment, Stragglers stragglers, Runnable timeOwnRead) {
     this.environment = environment;
-    anyHeardNanos = environment.nanos();
-    anyAdvancedNanos = anyHeardNanos;
+    this.stragglers = stragglers;
+    this.timeOwnRead = timeOwnRead;
   }
 
   synchronized boolean hasLeft(Splitter splitter) {
@@ -59,53 +52,53 @@ final class SplitterWatch {
     return fetch;
   }
 
+  synchronized void ownReadTook(long nanos) {
+    ownReadNanos = nanos;
+  }
+
+  synchronized void ownReadFailed() {
+    timingOwnRead = false;
+  }
+
   /** A fetch that is still under way counts too, or a sudden jam would seem to spare the others. */
-  private synchronized Duration graceFor(Splitter splitter) {
+  private synchronized long nanosFromOthersThan(Splitter splitter) {
     var slowest = new TreeMap<>(lastFetchNanos);
-    long now = environment.nanos();
-    underWay.forEach(
-        it -> slowest.merge(it.splitter.incarnation(), now - it.startNanos, Math::max));
+    underWay.forEach(it -> slowest.merge(it.splitter.incarnation(), it.nanos(), Math::max));
     slowest.keySet().removeIf(each -> each == splitter.incarnation() || left.contains(each));
-    List<Long> others = slowest.values().stream().sorted().toList();
-    long usual = others.isEmpty() ? 0 : others.get((others.size() - 1) / 2);
-    return Duration.ofNanos(TIMES_THE_USUAL * usual);
+    return slowest.isEmpty()
+        ? UNKNOWN
+        : Stragglers.median(slowest.values().stream().mapToLong(Long::longValue));
+  }
+
+  /** For all the stretches that are being fetched, of which the heir could read a few at a time. */
+  private synchronized long nanosFromTheLog() {
+    if (!timingOwnRead) {
+      timingOwnRead = true;
+      timeOwnRead.run();
+    }
+    return ownReadNanos == UNKNOWN
+        ? UNKNOWN
+        : ownReadNanos * Math.ceilDiv(underWay.size(), StretchCache.READ_AT_ONCE);
   }
 
   /** The calls for one stretch to one splitter, on one thread. */
   final class Fetch implements AutoCloseable {
     private final Splitter splitter;
     private final long startNanos = environment.nanos();
-    private long heardNanos = startNanos;
 
     private Fetch(Splitter splitter) {
       this.splitter = splitter;
     }
 
-    /** Notes a reply, and says whether the splitter has got further. */
-    boolean heard(long count, boolean delivered) {
-      synchronized (SplitterWatch.this) {
-        heardNanos = environment.nanos();
-        anyHeardNanos = heardNanos;
-        boolean advanced = delivered || count > progress.getOrDefault(splitter.incarnation(), 0L);
-        progress.merge(splitter.incarnation(), count, Math::max);
-        anyAdvancedNanos = advanced ? heardNanos : anyAdvancedNanos;
-        return advanced;
-      }
-    }
-
     boolean isWorthWaitingFor() {
-      synchronized (SplitterWatch.this) {
-        Duration grace = graceFor(splitter);
-        if (hasWaited(heardNanos, SILENCE.plus(grace))
-            || hasWaited(anyHeardNanos, SILENCE_OF_ALL)) {
-          leave("it is silent");
-        } else if (hasWaited(startNanos, PATIENCE.plus(grace))) {
-          leave("it is too slow");
-        } else if (hasWaited(anyAdvancedNanos, STANDSTILL_OF_ALL)) {
-          leave("no splitter gets any further");
+      if (!hasLeft(splitter) && stragglers.isLate(nanos(), 0)) {
+        if (stragglers.isLate(nanos(), nanosFromOthersThan(splitter))) {
+          leave("the other splitters are far quicker");
+        } else if (stragglers.isLate(nanos(), nanosFromTheLog())) {
+          leave("reading the log is far quicker");
         }
-        return !hasLeft(splitter);
       }
+      return !hasLeft(splitter);
     }
 
     /** Does without the splitter from now on, for every stretch. */
@@ -121,14 +114,12 @@ final class SplitterWatch {
     public void close() {
       synchronized (SplitterWatch.this) {
         underWay.remove(this);
-        lastFetchNanos.put(splitter.incarnation(), environment.nanos() - startNanos);
+        lastFetchNanos.put(splitter.incarnation(), nanos());
       }
     }
 
-    /** Whatever was before this fetch began does not count. */
-    private boolean hasWaited(long sinceNanos, Duration limit) {
-      long now = environment.nanos();
-      return Math.min(now - sinceNanos, now - startNanos) >= limit.toNanos();
+    private long nanos() {
+      return environment.nanos() - startNanos;
     }
   }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +32,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class StretchCache {
   private static final Logger log = LoggerFactory.getLogger(StretchCache.class);
-  private static final int READ_AT_ONCE = 3;
-  private static final int MOST_STRETCHES = 4_096;
+  static final int READ_AT_ONCE = 3;
+
+  /** However small they are. Beyond this the oldest go, as they do for want of memory. */
+  private static final int MOST_KEPT = 1_024;
+
+  private static final int MOST_QUEUED = 4_096;
 
   /** While memory is short, a quick heir waits this long for a slow one, to save a second read. */
   private static final Duration KEPT_AT_LEAST = Duration.ofMillis(500);
@@ -41,7 +46,7 @@ public final class StretchCache {
   private static final Duration LOOK_FOR_ROOM_EVERY = Duration.ofMillis(10);
 
   private final SharedStorage storage;
-  private final long memoryBytes;
+  private final LongSupplier memoryBytes;
   private final Lifetime lifetime;
   private final Environment environment;
   private final Counters counters;
@@ -67,13 +72,18 @@ public final class StretchCache {
       if (ready != null) {
         return ready.bytes();
       }
-      return hasRoom ? key.stretch().bytes() : 0;
+      return hasRoom ? bytesWhileRead() : 0;
+    }
+
+    /** The entries as storage returns them, and their copies, which are grouped. */
+    long bytesWhileRead() {
+      return 2 * key.stretch().bytes();
     }
   }
 
   /** Holds about {@code memoryBytes}, or one stretch if that is more. */
   public StretchCache(
-      SharedStorage storage, long memoryBytes, Lifetime lifetime, Counters counters) {
+      SharedStorage storage, LongSupplier memoryBytes, Lifetime lifetime, Counters counters) {
     this.storage = storage;
     this.memoryBytes = memoryBytes;
     this.lifetime = lifetime;
@@ -96,17 +106,12 @@ public final class StretchCache {
     }
   }
 
-  /** A count that grows for as long as any stretch is being read. */
-  public long progress() {
-    return counters.logBytesSplit().sum();
-  }
-
   private synchronized Slot slotFor(Wanted wanted) {
     var key = new Key(wanted.dead(), wanted.stretch());
     Slot known = slots.get(key);
-    if (known == null && slots.size() >= MOST_STRETCHES) {
+    if (known == null && turns.getQueueLength() >= MOST_QUEUED) {
       throw Status.RESOURCE_EXHAUSTED
-          .withDescription("too many stretches of log are being split here")
+          .withDescription("too many stretches of log are waiting to be split here")
           .asRuntimeException();
     }
     boolean usable = known != null && (known.ready == null || known.ready.stillHas(wanted));
@@ -132,15 +137,18 @@ public final class StretchCache {
 
   private synchronized boolean makeRoomFor(Slot next) {
     long held = slots.values().stream().mapToLong(Slot::bytes).sum();
-    long most = Math.max(memoryBytes - next.key.stretch().bytes(), 0);
-    for (Iterator<Slot> oldest = slots.values().iterator(); held > most && oldest.hasNext(); ) {
+    long most = Math.max(memoryBytes.getAsLong() - next.bytesWhileRead(), 0);
+    long kept = slots.values().stream().filter(slot -> slot.hasRoom).count();
+    Iterator<Slot> oldest = slots.values().iterator();
+    while ((held > most || kept >= MOST_KEPT) && oldest.hasNext()) {
       Slot slot = oldest.next();
       if (slot.ready != null && isIdle(slot)) {
         held -= slot.bytes();
+        kept--;
         oldest.remove();
       }
     }
-    next.hasRoom = held <= most;
+    next.hasRoom = held <= most && kept < MOST_KEPT;
     return next.hasRoom;
   }
 

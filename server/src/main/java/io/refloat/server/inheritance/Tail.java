@@ -1,10 +1,12 @@
 package io.refloat.server.inheritance;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The unflushed edits of one epoch in the tail of a dead log. Those that fitted in the heir's
@@ -14,44 +16,101 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Tail {
   private final long epoch;
   private final long flushedThrough;
+  private final int readers;
   private final EditSource source;
+  private final Heir heir;
   private final long readAheadBytes;
 
-  /** By the index of their stretch. */
-  private final SortedMap<Integer, EditGroup> groups = new TreeMap<>();
+  // Guarded by this. Stretches are known by their index.
+  private final SortedMap<Integer, Held> held = new TreeMap<>();
+  private final SortedMap<Integer, Long> leftOutBytes = new TreeMap<>();
+  private int readersGone;
+  private long heldBytes;
+  private long bytes;
+  private long edits;
 
-  private final AtomicLong held = new AtomicLong();
+  /** Both children of a split may have this heir, and then each reads the edits. */
+  private static final class Held {
+    final ByteBuffer content;
+    int reads;
 
-  Tail(long epoch, long flushedThrough, EditSource source, long readAheadBytes) {
+    Held(ByteBuffer content) {
+      this.content = content;
+    }
+  }
+
+  Tail(long epoch, long flushedThrough, int readers, EditSource source, Heir heir, long readAhead) {
     this.epoch = epoch;
     this.flushedThrough = flushedThrough;
+    this.readers = readers;
     this.source = source;
-    this.readAheadBytes = readAheadBytes;
+    this.heir = heir;
+    this.readAheadBytes = readAhead;
   }
 
   /** Returns the memory that the group takes. Only while it is being gathered. */
   synchronized long add(int stretch, EditGroup group) {
-    groups.put(stretch, group);
-    long bytes = group.isLeftOut() ? 0 : group.bytes();
-    held.addAndGet(bytes);
+    bytes += group.bytes();
+    edits += group.edits();
+    if (group.isLeftOut()) {
+      leftOutBytes.put(stretch, group.bytes());
+      return 0;
+    }
+    held.put(stretch, new Held(group.content().getFirst()));
+    heldBytes += group.bytes();
+    return group.bytes();
+  }
+
+  /** Takes over more of the heir's memory, which is given back when the last reader has gone. */
+  synchronized void alsoHold(long more) {
+    heldBytes += more;
+  }
+
+  /** One of the readers has ended, or will never begin. Only after the gathering. */
+  synchronized void letGo() {
+    if (++readersGone == readers) {
+      held.clear();
+      release(heldBytes);
+    }
+  }
+
+  synchronized long bytes() {
     return bytes;
   }
 
-  /** The memory that its groups take, to the first caller only. */
-  long takeHeldBytes() {
-    return held.getAndSet(0);
+  synchronized long edits() {
+    return edits;
   }
 
-  long bytes() {
-    return groups.values().stream().mapToLong(EditGroup::bytes).sum();
+  /** A group that is fetched exists twice for a moment: as it came, and in one buffer. */
+  synchronized long bufferBytes() {
+    var sizes = leftOutBytes.values().stream().mapToLong(Long::longValue).summaryStatistics();
+    return sizes.getCount() == 0
+        ? 0
+        : 2 * sizes.getMax() + Math.min(sizes.getSum(), readAheadBytes);
   }
 
-  long edits() {
-    return groups.values().stream().mapToLong(EditGroup::edits).sum();
+  /** Whole edits, in order. Each step may block, or throw. Once for each reader. */
+  synchronized Iterator<ByteBuffer> contents() {
+    return new TailReader(this, held.keySet(), leftOutBytes, readAheadBytes, heir.counters());
   }
 
-  /** Whole edits, in order. Each step may block, or throw. */
-  Iterator<ByteBuffer> contents() {
-    return new TailReader(source, epoch, flushedThrough, groups, readAheadBytes);
+  /** From now on the replay pays for these edits, and may spill them, so they are not kept here. */
+  synchronized ByteBuffer take(int stretch) {
+    Held group = requireNonNull(held.get(stretch));
+    if (++group.reads == readers) {
+      held.remove(stretch);
+      release(group.content.remaining());
+    }
+    return group.content.slice();
+  }
+
+  CompletableFuture<ByteBuffer> fetch(int stretch) {
+    return source.fetchWhole(stretch, epoch, flushedThrough);
+  }
+
+  private void release(long freed) {
+    heldBytes -= freed;
+    heir.memory().release(freed);
   }
 }

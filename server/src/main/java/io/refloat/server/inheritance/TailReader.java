@@ -1,15 +1,16 @@
 package io.refloat.server.inheritance;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import io.refloat.server.life.Counters;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -23,57 +24,56 @@ final class TailReader implements Iterator<ByteBuffer> {
 
   private record Coming(long bytes, CompletableFuture<ByteBuffer> content) {}
 
-  private final EditSource source;
-  private final long epoch;
-  private final long flushedThrough;
+  private final Tail tail;
   private final long readAheadBytes;
-  private final NavigableMap<Integer, EditGroup> left;
-  private final Queue<Coming> coming = new ArrayDeque<>();
+  private final Counters counters;
+  private final NavigableSet<Integer> stretches = new TreeSet<>();
+  private final NavigableMap<Integer, Long> toFetch;
+  private final Map<Integer, Coming> coming = new HashMap<>();
   private long comingBytes;
 
+  /** {@code leftOutBytes} has the size of each group that is not in memory, by its stretch. */
   TailReader(
-      EditSource source,
-      long epoch,
-      long flushedThrough,
-      SortedMap<Integer, EditGroup> byStretch,
-      long readAheadBytes) {
-    this.source = source;
-    this.epoch = epoch;
-    this.flushedThrough = flushedThrough;
-    this.left = new TreeMap<>(byStretch);
+      Tail tail,
+      Set<Integer> inMemory,
+      SortedMap<Integer, Long> leftOutBytes,
+      long readAheadBytes,
+      Counters counters) {
+    this.tail = tail;
+    this.toFetch = new TreeMap<>(leftOutBytes);
     this.readAheadBytes = readAheadBytes;
+    this.counters = counters;
+    stretches.addAll(inMemory);
+    stretches.addAll(leftOutBytes.keySet());
   }
 
   @Override
   public boolean hasNext() {
-    return !coming.isEmpty() || !left.isEmpty();
+    return !stretches.isEmpty();
   }
 
   @Override
   public ByteBuffer next() {
-    if (coming.isEmpty()) {
-      beginNext();
+    int stretch = stretches.removeFirst();
+    if (toFetch.containsKey(stretch)) {
+      fetchNext();
     }
-    Coming next = coming.remove();
-    comingBytes -= next.bytes();
-    while (!left.isEmpty()
+    Coming fetched = coming.remove(stretch);
+    comingBytes -= fetched == null ? 0 : fetched.bytes();
+    while (!toFetch.isEmpty()
         && coming.size() < MOST_AHEAD
-        && comingBytes + left.firstEntry().getValue().bytes() <= readAheadBytes) {
-      beginNext();
+        && comingBytes + toFetch.firstEntry().getValue() <= readAheadBytes) {
+      fetchNext();
     }
-    return await(next.content()).slice();
+    ByteBuffer edits = fetched == null ? tail.take(stretch) : await(fetched.content()).slice();
+    counters.recoveryBytes().add(edits.remaining());
+    return edits;
   }
 
-  private void beginNext() {
-    Map.Entry<Integer, EditGroup> next = left.pollFirstEntry();
-    EditGroup group = next.getValue();
-    coming.add(
-        new Coming(
-            group.bytes(),
-            group.isLeftOut()
-                ? source.fetchWhole(next.getKey(), epoch, flushedThrough)
-                : completedFuture(group.content().getFirst())));
-    comingBytes += group.bytes();
+  private void fetchNext() {
+    Map.Entry<Integer, Long> next = toFetch.pollFirstEntry();
+    coming.put(next.getKey(), new Coming(next.getValue(), tail.fetch(next.getKey())));
+    comingBytes += next.getValue();
   }
 
   private static ByteBuffer await(CompletableFuture<ByteBuffer> content) {

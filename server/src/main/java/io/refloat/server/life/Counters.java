@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * What a server process has done since it started, over all its incarnations.
  *
- * @param splittersAdvanced how often a splitter that it waited for had got further
+ * @param recoveryBytes the work that it has done to open shards, in bytes of log or their like
  * @param tailsReadMicros when, by the wall clock, it last had gathered its edits from a dead log
  */
 public record Counters(
@@ -16,7 +16,7 @@ public record Counters(
     LongAdder editsReplayed,
     LongAdder runsInherited,
     LongAdder stretchesFetched,
-    LongAdder splittersAdvanced,
+    LongAdder recoveryBytes,
     LongAdder changesApplied,
     LongAdder requestsRefused,
     AtomicLong tailsReadMicros) {

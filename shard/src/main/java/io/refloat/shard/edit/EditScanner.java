@@ -31,6 +31,25 @@ public final class EditScanner {
     this.body = ByteReader.of(edits);
   }
 
+  /** The length of as many of the first edits as fit in {@code bytes}, and of one at least. */
+  public static int wholeEditsWithin(ByteBuffer edits, long bytes) {
+    if (edits.remaining() <= bytes) {
+      return edits.remaining();
+    }
+    ByteReader in = ByteReader.of(edits);
+    int length = 0;
+    while (true) {
+      int size = in.readVarInt();
+      in.readInt(); // the checksum
+      in.skip(size);
+      int withNext = edits.remaining() - in.remaining();
+      if (withNext > bytes) {
+        return length == 0 ? withNext : length;
+      }
+      length = withNext;
+    }
+  }
+
   /** Moves to the next edit, if there is one. A damaged one is a {@link CorruptDataException}. */
   public boolean next() {
     if (edits.remaining() == 0) {

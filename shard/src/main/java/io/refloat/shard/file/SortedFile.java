@@ -94,6 +94,11 @@ public final class SortedFile {
     held.add(new Held(extent.offset(), load(extent, source)));
   }
 
+  /** Leaves what it holds to the cache. Only before any other thread has seen the file. */
+  public void holdNothing() {
+    held.clear();
+  }
+
   /** What the file keeps outside the cache. */
   public long heapBytes() {
     long bytes = 0;
@@ -124,6 +129,11 @@ public final class SortedFile {
   /** Known without reading the checkpoint. */
   public Sequence checkpointAsOf() {
     return footer.checkpointAsOf();
+  }
+
+  /** The size of the checkpoint as it is stored. */
+  public int checkpointBytes() {
+    return footer.retryMemory().length();
   }
 
   public Checkpoint readCheckpoint() {

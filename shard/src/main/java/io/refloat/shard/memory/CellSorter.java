@@ -12,27 +12,35 @@ import java.util.Arrays;
 final class CellSorter {
   private static final int FEW = 4;
 
+  /** A decoded cell takes a dozen times its address, and one row may have millions. */
+  private static final int DECODED_AT_ONCE = 1 << 10;
+
   private record Decoded(StoredCell cell, long address) {}
 
   private final Chunks chunks;
   private final long[] addresses;
   private final long[] keys;
+  private final long[] spare;
   private final RadixSort byKey;
   private final StoredCell first = new StoredCell();
   private final StoredCell other = new StoredCell();
 
-  private CellSorter(Chunks chunks, long[] addresses, long[] keys) {
+  private CellSorter(Chunks chunks, long[] addresses, long[] keys, int count) {
     this.chunks = chunks;
     this.addresses = addresses;
     this.keys = keys;
-    this.byKey = new RadixSort(keys, addresses);
+    this.spare = new long[count];
+    this.byKey = new RadixSort(keys, addresses, spare);
   }
 
-  /** {@code rowHeads} has the first eight bytes of each cell's row, and is overwritten. */
-  static void sort(Chunks chunks, long[] addresses, long[] rowHeads) {
-    var sorter = new CellSorter(chunks, addresses, rowHeads);
-    sorter.byKey.sort(0, addresses.length);
-    sorter.sortTies(0, addresses.length);
+  /**
+   * Sorts the first {@code count} addresses, with two more longs of scratch for each. {@code
+   * rowHeads} has the first eight bytes of each cell's row, and is overwritten.
+   */
+  static void sort(Chunks chunks, long[] addresses, long[] rowHeads, int count) {
+    var sorter = new CellSorter(chunks, addresses, rowHeads, count);
+    sorter.byKey.sort(0, count);
+    sorter.sortTies(0, count);
   }
 
   private void sort(int from, int to) {
@@ -84,9 +92,40 @@ final class CellSorter {
     return shared;
   }
 
+  private void sortByComparison(int from, int to) {
+    if (to - from <= DECODED_AT_ONCE) {
+      sortDecoded(from, to);
+    } else {
+      int middle = (from + to) >>> 1;
+      sortByComparison(from, middle);
+      sortByComparison(middle, to);
+      merge(from, middle, to);
+    }
+  }
+
+  /** Decodes each cell once. */
+  private void merge(int from, int middle, int to) {
+    System.arraycopy(addresses, from, spare, from, middle - from);
+    int left = from;
+    int right = middle;
+    int place = from;
+    chunks.readCell(spare[left], first);
+    chunks.readCell(addresses[right], other);
+    while (left < middle && right < to) {
+      if (first.compareTo(other) <= 0) {
+        addresses[place++] = spare[left++];
+        chunks.readCell(spare[Math.min(left, middle - 1)], first);
+      } else {
+        addresses[place++] = addresses[right++];
+        chunks.readCell(addresses[Math.min(right, to - 1)], other);
+      }
+    }
+    System.arraycopy(spare, left, addresses, place, middle - left);
+  }
+
   // Ties are still in the order of the log, which for a hot cell or a time series is nearly sorted
   // or nearly reversed. The JDK's merge sort takes both in one pass.
-  private void sortByComparison(int from, int to) {
+  private void sortDecoded(int from, int to) {
     var decoded = new Decoded[to - from];
     for (int i = from; i < to; i++) {
       var cell = new StoredCell();

@@ -16,11 +16,12 @@ final class RadixSort {
   private final long[] spareValues;
   private final int[] places = new int[1 << MOST_BITS];
 
-  RadixSort(long[] keys, long[] values) {
+  /** Only as many values as {@code spareValues} has room for can be sorted. */
+  RadixSort(long[] keys, long[] values, long[] spareValues) {
     this.keys = keys;
     this.values = values;
-    spareKeys = new long[values.length];
-    spareValues = new long[values.length];
+    this.spareValues = spareValues;
+    spareKeys = new long[spareValues.length];
   }
 
   void sort(int from, int to) {

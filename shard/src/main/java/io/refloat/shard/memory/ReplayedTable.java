@@ -23,10 +23,9 @@ public final class ReplayedTable implements MemoryTable {
 
   private ReplayedTable(Builder builder) {
     chunks = new Chunks(builder.chunks);
-    addresses = Arrays.copyOf(builder.addresses, builder.cells);
+    addresses = builder.sortedAddresses(chunks);
     newest = new Sequence(builder.newestEpoch, builder.newestCounter);
     heapBytes = builder.heapBytes();
-    CellSorter.sort(chunks, addresses, builder.rowHeads);
   }
 
   @Override
@@ -41,8 +40,11 @@ public final class ReplayedTable implements MemoryTable {
 
   /** Collects edits in any order. It keeps each one's whole array. */
   public static final class Builder {
-    /** Bounds what a sort needs for scratch. */
+    /** A larger sort would miss the processor's cache for nearly every cell. */
     private static final int FULL_CELLS = 1 << 20;
+
+    /** Two arrays that may be a third empty, and two more while they grow or are sorted. */
+    private static final int PEAK_BYTES_PER_CELL = 5 * Long.BYTES;
 
     private final List<byte[]> chunks = new ArrayList<>();
     private final IntConsumer addCell = this::addCell;
@@ -75,8 +77,8 @@ public final class ReplayedTable implements MemoryTable {
 
     private void addCell(int position) {
       if (cells == addresses.length) {
-        addresses = Arrays.copyOf(addresses, 2 * cells);
-        rowHeads = Arrays.copyOf(rowHeads, 2 * cells);
+        addresses = Arrays.copyOf(addresses, cells + cells / 2);
+        rowHeads = Arrays.copyOf(rowHeads, cells + cells / 2);
       }
       rowHeads[cells] = rowHead;
       addresses[cells++] = Chunks.address(chunks.size() - 1, position);
@@ -91,8 +93,21 @@ public final class ReplayedTable implements MemoryTable {
       return cells >= FULL_CELLS;
     }
 
-    public long heapBytes() {
+    /** The most that it takes from now until it has been built. */
+    public long peakBytes() {
+      return chunkBytes + (long) PEAK_BYTES_PER_CELL * cells;
+    }
+
+    private long heapBytes() {
       return chunkBytes + (long) Long.BYTES * cells;
+    }
+
+    /** Lets go of the scratch, since whoever builds a table may keep its builder. */
+    private long[] sortedAddresses(Chunks cellsIn) {
+      CellSorter.sort(cellsIn, addresses, rowHeads, cells);
+      rowHeads = new long[0];
+      addresses = Arrays.copyOf(addresses, cells);
+      return addresses;
     }
 
     /** Only once. */

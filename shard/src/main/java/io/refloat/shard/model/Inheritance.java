@@ -13,10 +13,12 @@ import java.util.List;
  * @param runs in order of counter
  * @param tail array-backed buffers of whole edits of the epoch, in order of counter, whose bytes
  *     never change. It is gone through once, by the opening thread, and may block or throw
+ * @param bufferBytes the most memory that going through the tail takes, beyond what it has now
  */
 public record Inheritance(
     Epoch epoch,
     KeyRange range,
     long flushedThrough,
     List<InheritedRun> runs,
-    Iterator<ByteBuffer> tail) {}
+    Iterator<ByteBuffer> tail,
+    long bufferBytes) {}

@@ -14,11 +14,20 @@ import java.util.function.Supplier;
 public record InheritedRun(
     RunOutline outline, StoragePath path, FileReader file, long offset, Supplier<ByteBuffer> tail) {
 
-  /** Begins to read the run's tail, so that this overlaps whatever else the opening waits for. */
-  public static InheritedRun fetch(
+  /** Reads the run's tail only when the opening comes to it, and does not keep it. */
+  public static InheritedRun later(
       RunOutline outline, StoragePath path, FileReader file, long offset) {
-    long tailStart = offset + outline.bytes() - outline.tailBytes();
-    return new InheritedRun(
-        outline, path, file, offset, file.beginRead(tailStart, outline.tailBytes()));
+    Supplier<ByteBuffer> tail = () -> file.read(tailStart(outline, offset), outline.tailBytes());
+    return new InheritedRun(outline, path, file, offset, tail);
+  }
+
+  /** The same run, with the read of its tail begun. */
+  public InheritedRun prefetched() {
+    Supplier<ByteBuffer> begun = file.beginRead(tailStart(outline, offset), outline.tailBytes());
+    return new InheritedRun(outline, path, file, offset, begun);
+  }
+
+  private static long tailStart(RunOutline outline, long offset) {
+    return offset + outline.bytes() - outline.tailBytes();
   }
 }

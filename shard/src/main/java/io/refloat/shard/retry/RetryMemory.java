@@ -101,8 +101,8 @@ public final class RetryMemory {
       heapBytes -= client.heapBytes();
       client.absorb(in);
       heapBytes += client.heapBytes();
+      keepWithinCapacity(); // the other may have had far more room
     }
-    keepWithinCapacity();
   }
 
   private ClientOutcomes client(long id) {

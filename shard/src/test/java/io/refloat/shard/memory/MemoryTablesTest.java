@@ -26,7 +26,7 @@ class MemoryTablesTest {
   private final TestCluster cluster = new TestCluster();
   private final SplittableRandom random = new SplittableRandom(1);
 
-  /** Rows of mixed lengths, some with long shared prefixes, and some written many times. */
+  /** Rows of mixed lengths, some with long shared prefixes, and some with thousands of cells. */
   private String row() {
     String digits = Integer.toString(random.nextInt(1 << random.nextInt(1, 24)), 3);
     return List.of("", "a long shared prefix ", "é").get(random.nextInt(3))
