@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       SimulationCommand.class,
       WitnessCommand.class,
       StuckLockCommand.class,
+      SplitBurstCommand.class,
       CoordinatorRestartCommand.class,
       FleetCommand.class,
       SteadyCommand.class,

@@ -1,0 +1,2 @@
+/** The drill in which every shard of a table under load is split at once. */
+package io.refloat.drill.splitburst;
