@@ -51,6 +51,10 @@ public final class LocalNode implements AutoCloseable {
     return address;
   }
 
+  public Path folder() {
+    return settings.folder();
+  }
+
   public FaultyDisk disk() {
     return disk;
   }

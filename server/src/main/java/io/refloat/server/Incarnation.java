@@ -67,7 +67,14 @@ final class Incarnation {
         new MemoryGauge(
             shards, log, settings.flush().memoryBytes(), settings.flush().memoryLimit());
     upkeep =
-        new Upkeep(settings.flush(), settings.retryMemoryBytes(), shards, host, memory, counters);
+        new Upkeep(
+            settings.flush(),
+            settings.retryMemoryBytes(),
+            shards,
+            host,
+            memory,
+            process.storage(),
+            counters);
     rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
     LongSupplier splitBytes = () -> settings.splitBytes(memory.freeBytes());
     stretches = new StretchCache(process.storage(), splitBytes, lifetime, counters);

@@ -13,6 +13,7 @@ import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +60,9 @@ final class FileMaker {
       return SortedFile.writtenBy(writer, stored, context.cache(), ref);
     } catch (RuntimeException e) {
       // A commit that failed may yet take effect, so the name is never used again.
-      abandoned.add(path);
+      if (!(e instanceof StorageException it && it.reason() == StorageException.Reason.FULL)) {
+        abandoned.add(path);
+      }
       throw e;
     }
   }

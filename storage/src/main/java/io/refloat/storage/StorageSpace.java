@@ -12,12 +12,15 @@ public record StorageSpace(Level level, long unflushedBytes, String detail) {
   /** Far from full. */
   public static final StorageSpace AMPLE = new StorageSpace(Level.AVAILABLE, Long.MAX_VALUE, "");
 
+  /** A file of up to this size may still be written when storage is {@link Level#EXHAUSTED}. */
+  public static final long SMALL_FILE_BYTES = 1 << 20;
+
   /** From best to worst. */
   public enum Level {
     AVAILABLE,
     /** Only the reserve is left. It takes logs and files, but no new data should be accepted. */
     FULL,
-    /** Files are refused. What remains is for the small appends of leases and procedures. */
+    /** What remains is for leases and procedures, and for a small file that lets a log go. */
     EXHAUSTED
   }
 

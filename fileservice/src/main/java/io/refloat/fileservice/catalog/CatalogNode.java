@@ -3,16 +3,23 @@ package io.refloat.fileservice.catalog;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
 import io.refloat.fileservice.catalog.group.Member;
+import io.refloat.fileservice.space.Ballast;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** One running member of the catalog. */
 public final class CatalogNode implements AutoCloseable {
+  private static final long BALLAST_BYTES = 16 << 20;
+
+  /** Ratis does its own writing, a megabyte ahead, so room must be made before it is needed. */
+  private static final long LEAST_FREE_BYTES = 3 << 20;
+
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   private CatalogNode() {}
@@ -52,6 +59,7 @@ public final class CatalogNode implements AutoCloseable {
               network,
               environment);
       closers.push(member::close);
+      keepBallast(settings.directory(), environment);
       var service = new CatalogService(member, network, environment);
       var routes = new Routes();
       member.addRoutesTo(routes);
@@ -64,6 +72,12 @@ public final class CatalogNode implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  private void keepBallast(Path directory, Environment environment) {
+    var ballast = new Ballast(directory, BALLAST_BYTES, directory.toFile()::getUsableSpace);
+    closers.push(ballast::close);
+    ballast.tend(environment, LEAST_FREE_BYTES);
   }
 
   private MemberDisk openDisk(CatalogSettings settings) {

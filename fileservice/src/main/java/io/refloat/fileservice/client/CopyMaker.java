@@ -47,10 +47,12 @@ final class CopyMaker {
   }
 
   /**
-   * Has other nodes fetch a segment from {@code holders} until {@code wanted} have it, and returns
-   * them all. Settles for two rather than wait for a suspect; fewer is {@code UNAVAILABLE}.
+   * Has other nodes fetch a segment from {@code holders} until three have it, or two for a seal,
+   * and returns them all. Settles for two rather than wait for a suspect; fewer is {@code
+   * UNAVAILABLE}.
    */
-  List<Node> spread(SegmentId segment, long length, List<Node> holders, int wanted) {
+  List<Node> spread(SegmentId segment, long length, List<Node> holders, boolean forSeal) {
+    int wanted = forSeal ? Placement.MIN_COPIES : Placement.COPIES;
     var all = new ArrayList<>(holders);
     var tried = new HashSet<Node>();
     while (all.size() < wanted) {
@@ -62,7 +64,7 @@ final class CopyMaker {
         break;
       }
       tried.add(target.get());
-      if (fetch(target.get(), segment, length, all)) {
+      if (fetch(target.get(), segment, length, all, forSeal)) {
         all.add(target.get());
       }
     }
@@ -82,12 +84,14 @@ final class CopyMaker {
     }
   }
 
-  private boolean fetch(Node target, SegmentId segment, long length, List<Node> holders) {
+  private boolean fetch(
+      Node target, SegmentId segment, long length, List<Node> holders, boolean forSeal) {
     var request =
         FetchRequest.newBuilder()
             .setNode(target.name())
             .setSegment(segment.toProto())
             .setLength(length)
+            .setForSeal(forSeal)
             .setUrgent(true);
     holders.forEach(
         node ->

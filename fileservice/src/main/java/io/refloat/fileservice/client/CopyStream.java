@@ -18,6 +18,7 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
   private final Node node;
   private final ClientCall<AppendRequest, AppendReply> call;
   private final Environment environment;
+  private final FreeSpace freeSpace;
   private final Observer observer;
   private volatile AppendReply progress = AppendReply.getDefaultInstance();
   private volatile long heardAtNanos;
@@ -34,6 +35,7 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
   CopyStream(NodeDirectory nodes, SegmentId segment, OpenSegment.Grant grant, Observer observer) {
     this.node = grant.node();
     this.environment = nodes.environment();
+    this.freeSpace = nodes.freeSpace();
     this.observer = observer;
     // A stream opened while answering a call must not end with that call.
     Context answering = Context.ROOT.attach();
@@ -90,6 +92,9 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
 
   @Override
   public void onMessage(AppendReply reply) {
+    if (reply.getFull()) {
+      freeSpace.heardFull(node.name());
+    }
     AppendReply before = progress;
     heardAtNanos = environment.nanos();
     progress = reply;
@@ -99,6 +104,9 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
 
   @Override
   public void onClose(Status status, Metadata trailers) {
+    if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+      freeSpace.heardFull(node.name());
+    }
     ending = status;
     observer.closed();
   }

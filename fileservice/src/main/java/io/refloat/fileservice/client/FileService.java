@@ -17,6 +17,7 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,11 @@ public final class FileService implements SharedStorage {
   @Override
   public long clusterId() {
     return names.catalog().id(names.patience());
+  }
+
+  @Override
+  public StorageSpace space() {
+    return nodes.freeSpace().space();
   }
 
   @Override

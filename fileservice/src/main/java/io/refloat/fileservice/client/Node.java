@@ -1,7 +1,9 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.fileservice.space.NodeSpace;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.storage.StorageSpace;
 
 /** A file node, as the catalog last described it. {@code boot} changes when it restarts. */
 record Node(
@@ -11,7 +13,21 @@ record Node(
     long boot,
     boolean alive,
     boolean writable,
-    boolean tight) {
+    boolean tight,
+    StorageSpace space) {
+
+  /** One that is far from full. */
+  Node(
+      String name,
+      String rack,
+      Address address,
+      long boot,
+      boolean alive,
+      boolean writable,
+      boolean tight) {
+    this(name, rack, address, boot, alive, writable, tight, StorageSpace.AMPLE);
+  }
+
   static Node of(NodeInfo info) {
     return new Node(
         info.getName(),
@@ -20,10 +36,11 @@ record Node(
         info.getBoot(),
         info.getAlive(),
         info.getWritable(),
-        info.getTight());
+        info.getTight(),
+        NodeSpace.decode(info));
   }
 
-  boolean takesCopies() {
+  boolean isWorking() {
     return alive && writable;
   }
 }

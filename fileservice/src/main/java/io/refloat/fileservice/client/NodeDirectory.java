@@ -48,6 +48,7 @@ final class NodeDirectory implements AutoCloseable {
   private final Suspects slowReaders;
   private final ReadPace readPace = new ReadPace();
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
+  private final FreeSpace freeSpace;
   private final Thread refresher;
   private volatile NodeView view = NodeView.NONE;
   private volatile long loadedNanos;
@@ -61,6 +62,7 @@ final class NodeDirectory implements AutoCloseable {
     this.patience = patience;
     this.slowWriters = new Suspects(environment);
     this.slowReaders = new Suspects(environment);
+    this.freeSpace = new FreeSpace(environment, LONGEST_HOLD);
     this.calmFromNanos = environment.nanos();
     this.refresher = environment.start("file-node-directory", this::keepFresh);
   }
@@ -85,6 +87,10 @@ final class NodeDirectory implements AutoCloseable {
 
   ReadPace readPace() {
     return readPace;
+  }
+
+  FreeSpace freeSpace() {
+    return freeSpace;
   }
 
   SegmentId newId() {
@@ -119,7 +125,7 @@ final class NodeDirectory implements AutoCloseable {
   /** Whether, as far as the catalog knows, the same process still runs and has room. */
   boolean isUnchanged(Node node) {
     Node now = view().byName().get(node.name());
-    return now != null && now.takesCopies() && now.boot() == node.boot();
+    return now != null && freeSpace.takesCopies(now) && now.boot() == node.boot();
   }
 
   /** Whether the catalog has not heard the node lately, even if it has yet to give it up. */
@@ -189,6 +195,7 @@ final class NodeDirectory implements AutoCloseable {
     if (view.version() == known.version() || view.version() <= loaded.version()) {
       view = loaded;
     }
+    freeSpace.update(view);
     loadedNanos = environment.nanos();
     if (loaded.showsUnrest()) {
       calmFromNanos = environment.nanos() + UNREST.toNanos();

@@ -85,7 +85,7 @@ record Placement(NodeDirectory nodes) {
   }
 
   Stream<Node> candidates(Predicate<Node> allowed) {
-    return nodes.all().stream().filter(Node::takesCopies).filter(allowed);
+    return nodes.all().stream().filter(nodes.freeSpace()::takesCopies).filter(allowed);
   }
 
   private Rank rankOf(Node node, List<String> racksChosen) {

@@ -111,9 +111,7 @@ final class ReplicatedFileWriter implements FileWriter {
         copies.nodes().size() == copies.segment().grants().size()
             ? copies.nodes()
             : retries.call(
-                () ->
-                    maker.spread(
-                        copies.segment().id(), frames.length(), copies.nodes(), Placement.COPIES));
+                () -> maker.spread(copies.segment().id(), frames.length(), copies.nodes(), false));
     return OpenSegment.sealed(copies.segment().id(), frames, holders);
   }
 
@@ -133,8 +131,15 @@ final class ReplicatedFileWriter implements FileWriter {
   private void awaitAtMost(CopyStreams copies, int batchesInFlight) {
     for (copies.advance(); copies.batchesInFlight() > batchesInFlight; copies.advance()) {
       List<Node> lost = copies.isBroken() ? copies.ended() : copies.lagging(LAG_ALLOWED);
-      lost.forEach(nodes.slowWriters()::add);
+      // A node that has no room for a file is not slow, and logs should not flee from it.
+      List<Node> full = lost.stream().filter(nodes.freeSpace()::isFull).toList();
+      lost.stream().filter(node -> !full.contains(node)).forEach(nodes.slowWriters()::add);
       lost.forEach(copies::drop);
+      if (!full.isEmpty()
+          && copies.nodes().size() < Placement.MIN_COPIES
+          && nodes.freeSpace().space().isFull()) {
+        throw new StorageException(Reason.FULL, "there is no room for " + path);
+      }
       if (copies.nodes().isEmpty() || copies.hasBeenSilentFor(retries.patience())) {
         throw new StorageException(
             Reason.UNAVAILABLE, "every copy of " + path + " failed while it was written");

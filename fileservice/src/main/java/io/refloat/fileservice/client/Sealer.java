@@ -81,7 +81,7 @@ final class Sealer {
     SealChoice choice = hearCopies(segment);
     List<Node> holders =
         choice.needsCopying()
-            ? maker.spread(id, choice.frames().length(), choice.holders(), Placement.MIN_COPIES)
+            ? maker.spread(id, choice.frames().length(), choice.holders(), true)
             : choice.holders();
     return OpenSegment.sealed(id, choice.frames(), holders);
   }

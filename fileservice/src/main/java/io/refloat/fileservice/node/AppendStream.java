@@ -185,7 +185,11 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
     }
     if (sync || written.length() > before) {
       call.sendMessage(
-          AppendReply.newBuilder().setWritten(written.length()).setSynced(syncedLength).build());
+          AppendReply.newBuilder()
+              .setWritten(written.length())
+              .setSynced(syncedLength)
+              .setFull(host.folder().disk().isFull())
+              .build());
     }
   }
 
@@ -197,8 +201,12 @@ final class AppendStream extends ServerCall.Listener<AppendRequest> {
           .withDescription("damaged or misplaced frames for segment " + to.segment)
           .asRuntimeException();
     }
+    long bytes = frames.range().length();
     if (to.copy.forLog()) {
-      to.padding.prepare(written.length(), frames.range().length());
+      host.folder().disk().admitLog(bytes);
+      to.padding.prepare(written.length(), bytes);
+    } else {
+      host.folder().disk().admitFile(bytes, written.length() + bytes);
     }
     to.file.write(written.length(), frames);
     written = written.plus(frames.range());

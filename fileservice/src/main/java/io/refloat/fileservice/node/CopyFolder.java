@@ -30,13 +30,13 @@ final class CopyFolder implements AutoCloseable {
 
   private static final String DRAFT = ".draft";
 
-  private final Disk disk;
+  private final RationedDisk disk;
   private final Path copies;
   private final Path identity;
   private final FileChannel lock;
 
   private CopyFolder(Disk disk, Path root, FileChannel lock) {
-    this.disk = disk;
+    this.disk = new RationedDisk(disk, root);
     this.copies = root.resolve("copies-v1");
     this.identity = root.resolve("identity");
     this.lock = lock;
@@ -123,15 +123,13 @@ final class CopyFolder implements AutoCloseable {
         .toList();
   }
 
-  /** Unlimited if the folder has gone, since making a copy brings it back. */
-  Disk.Space space() {
-    return Files.exists(copies)
-        ? new Disk.Space(copies.toFile().getUsableSpace(), copies.toFile().getTotalSpace())
-        : new Disk.Space(Long.MAX_VALUE, Long.MAX_VALUE);
+  RationedDisk disk() {
+    return disk;
   }
 
   @Override
   public void close() throws IOException {
+    disk.close();
     lock.close();
   }
 

@@ -177,10 +177,12 @@ final class CopyStore {
     }
   }
 
-  /** Keeps new segments away for a while. */
+  /** Keeps new segments away for a while, unless the disk is only full: logs must go on there. */
   void writeFailed(IOException failure) {
     log.warn("A write to the disk failed: {}", failure.toString());
-    shunnedUntilNanos = environment.nanos() + SHUN_AFTER_FAILURE.toNanos();
+    if (!folder.disk().explainsFailure()) {
+      shunnedUntilNanos = environment.nanos() + SHUN_AFTER_FAILURE.toNanos();
+    }
   }
 
   boolean hasFailedLately() {

@@ -3,6 +3,7 @@ package io.refloat.fileservice.node;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 
 /** The calls through which a disk can be slow, full or broken. The defaults are the real disk. */
 public interface Disk {
@@ -19,6 +20,14 @@ public interface Disk {
   /** Makes a file's bytes and size durable, or a folder's names. */
   default void sync(FileChannel file) throws IOException {
     file.force(false);
+  }
+
+  /** Unlimited if the folder has gone, since making a copy brings it back. */
+  default Space space(Path folder) {
+    long total = folder.toFile().getTotalSpace();
+    return total == 0
+        ? new Space(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2)
+        : new Space(folder.toFile().getUsableSpace(), total);
   }
 
   /** The size of a disk, and how much of that can still be written. */

@@ -134,6 +134,11 @@ final class Fetcher {
       while (have.length() < request.getLength()) {
         Frames frames = readFromAny(sources, segment, have, request.getLength());
         pace.accept((int) frames.range().length());
+        if (request.getForSeal()) {
+          folder.disk().admitLog(frames.range().length());
+        } else {
+          folder.disk().admitFile(frames.range().length(), request.getLength());
+        }
         draft.write(have.length(), frames);
         have = have.plus(frames.range());
         // One great sync at the end would hold up every log on this disk.

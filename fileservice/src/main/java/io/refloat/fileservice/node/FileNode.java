@@ -48,6 +48,7 @@ public final class FileNode implements AutoCloseable {
             .setAddress(new Address(advertised.host(), port).toString())
             .setBoot(new SecureRandom().nextLong())
             .build();
+    folder.disk().tendBallast(environment);
     heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self));
   }
 

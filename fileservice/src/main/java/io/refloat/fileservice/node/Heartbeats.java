@@ -3,6 +3,7 @@ package io.refloat.fileservice.node;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.space.NodeSpace;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.HeldCopy;
@@ -33,7 +34,6 @@ final class Heartbeats {
   private final CopyFolder folder;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
   private boolean bound;
-  private Room room = Room.AMPLE;
 
   Heartbeats(
       Environment environment,
@@ -69,12 +69,13 @@ final class Heartbeats {
 
   private void beat(NodeInfo self) {
     Map<SegmentId, Long> reports = Map.copyOf(unreported);
-    room = room.after(folder.space());
+    RationedDisk.Reading disk = folder.disk().measure();
     var heartbeat = NodeHeartbeat.newBuilder().setNode(self);
     heartbeat
         .getNodeBuilder()
-        .setWritable(room != Room.NONE && !store.hasFailedLately())
-        .setTight(room != Room.AMPLE);
+        .setWritable(!store.hasFailedLately())
+        .setTight(disk.room() != Room.AMPLE)
+        .mergeFrom(NodeSpace.encode(disk.room().toSpace(disk.space().totalBytes())));
     reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
     try {
       heartbeat.setCatalog(catalog.id(PATIENCE));

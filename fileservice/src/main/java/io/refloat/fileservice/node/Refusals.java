@@ -30,6 +30,10 @@ final class Refusals {
     return refusal(Status.UNAVAILABLE, why);
   }
 
+  static StatusRuntimeException noRoom() {
+    return refusal(Status.RESOURCE_EXHAUSTED, "the disk is full");
+  }
+
   static StatusRuntimeException diskFailed(IOException failure) {
     return switch (failure) {
       case NoSuchFileException _ -> refusal(Status.NOT_FOUND, "no such copy");

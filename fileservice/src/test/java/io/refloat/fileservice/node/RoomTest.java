@@ -11,15 +11,17 @@ class RoomTest {
       delimiter = '|',
       textBlock =
           """
-          an empty disk                      | AMPLE | 8000 |    8000 | AMPLE
-          a fifth is left                    | AMPLE | 1590 |    8000 | TIGHT
-          a little is deleted                | TIGHT | 1700 |    8000 | TIGHT
-          much is deleted                    | TIGHT | 1900 |    8000 | AMPLE
-          the reserve is reached             | TIGHT |  240 |    8000 | NONE
-          a little of that is deleted        | NONE  |  270 |    8000 | NONE
-          more of that is deleted            | NONE  |  300 |    8000 | TIGHT
-          a small disk has the least reserve | AMPLE |   60 |     200 | NONE
-          a large disk is used nearly whole  | AMPLE |  600 | 8000000 | TIGHT
+          an empty disk                      | AMPLE  |   8000 |    8000 | AMPLE
+          a fifth is left                    | AMPLE  |   1590 |    8000 | SCARCE
+          a little is deleted                | SCARCE |   1700 |    8000 | SCARCE
+          much is deleted                    | SCARCE |   1900 |    8000 | AMPLE
+          the reserve is reached             | SCARCE |    240 |    8000 | FULL
+          a little of that is deleted        | FULL   |    270 |    8000 | FULL
+          more of that is deleted            | FULL   |    300 |    8000 | SCARCE
+          half of the reserve is gone        | FULL   |    120 |    8000 | EXHAUSTED
+          a small disk has the least reserve | AMPLE  |     90 |     200 | FULL
+          a large disk is long only tight    | AMPLE  | 100000 | 8000000 | TIGHT
+          a large disk is used nearly whole  | AMPLE  |   2100 | 8000000 | SCARCE
           """)
   void getsWorseAtOnceAndBetterOnlyByAMargin(
       String situation, Room before, long freeMib, long totalMib, Room expected) {

@@ -11,6 +11,7 @@ import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageSpace;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,13 @@ public final class Rounds {
       long before = host.log().end().offset();
       environment.sleep(pace.interval());
       long end = host.log().end().offset();
-      if (pace.isDue(end - tailOffset, end - before, waited) && tryRound()) {
+      // On full disks a round is worth having only if it adds next to nothing. Then it is urgent,
+      // since it lets go of the runs of all that has been flushed or dropped.
+      boolean due =
+          storage.space().isFull()
+              ? unsplitBytes() < StorageSpace.SMALL_FILE_BYTES
+              : pace.isDue(end - tailOffset, end - before, waited);
+      if (due && tryRound()) {
         waited = 0;
       }
     }

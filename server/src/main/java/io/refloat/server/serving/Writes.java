@@ -170,6 +170,10 @@ public final class Writes {
       return switch (Route.find(shards, request.getChanges(index).getShardId(), change.row())) {
         case Route.Elsewhere(Refusal refusal) -> new Refused(refusal);
         case Route.Here here -> {
+          Refusal noRoom = SpaceCheck.refusalOf(request.getChanges(index), upkeep.space());
+          if (noRoom != null) {
+            yield new Refused(noRoom);
+          }
           String overload = upkeep.overload(here.hosted());
           yield overload == null
               ? new Begun(here.shard().write(change))

@@ -80,7 +80,10 @@ final class Chores {
       done = true;
       succeeded.increment();
     } catch (CancellationException | StorageException | CorruptDataException e) {
-      if (!shard.isLeaving() && !lifetime.isOver()) {
+      // That storage is full has been said once, and need not be said for every shard.
+      boolean full =
+          e instanceof StorageException it && it.reason() == StorageException.Reason.FULL;
+      if (!full && !shard.isLeaving() && !lifetime.isOver()) {
         log.warn("A {} of {} failed, and will be tried again: {}", kind, shard.id(), e.toString());
       }
     }

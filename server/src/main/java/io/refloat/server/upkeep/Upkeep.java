@@ -13,6 +13,8 @@ import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardUsage;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,9 @@ public final class Upkeep {
   /** However small, a file costs the catalog a commit, and every survivor is an heir at once. */
   private static final Duration LEAST_BETWEEN_BEQUESTS = Duration.ofSeconds(1);
 
+  /** On full disks a flush makes room, since it lets go of both the log and the runs. */
+  private static final Duration OLDEST_ON_FULL_DISKS = BEQUESTS_WAIT;
+
   private static final Backoff AFTER_FAILED_FLUSH =
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
   private static final Backoff AFTER_FAILED_COMPACTION =
@@ -46,6 +51,7 @@ public final class Upkeep {
   private final HostedShards shards;
   private final Host host;
   private final MemoryGauge memory;
+  private final SharedStorage storage;
   private final Chores flushes;
   private final Chores compactions;
   private final RetryBudget retryBudget;
@@ -58,7 +64,9 @@ public final class Upkeep {
       HostedShards shards,
       Host host,
       MemoryGauge memory,
+      SharedStorage storage,
       Counters counters) {
+    this.storage = storage;
     this.thresholds = thresholds;
     this.shards = shards;
     this.host = host;
@@ -91,6 +99,11 @@ public final class Upkeep {
       return "the server's log is too long until its flushes are recorded";
     }
     return shard.overload();
+  }
+
+  /** Takes no lock. */
+  public StorageSpace space() {
+    return storage.space();
   }
 
   public int flushesRunning() {
@@ -153,8 +166,14 @@ public final class Upkeep {
 
   /** Those with too much to replay, and those that hold on to old log, be it with one edit. */
   private void flushOverdue(List<Sight> sights) {
-    long oldOffset = host.log().end().offset() - thresholds.logBytes();
-    long oldNanos = host.lifetime().environment().nanos() - thresholds.age().toNanos();
+    StorageSpace space = space();
+    long oldOffset =
+        host.log().end().offset() - Math.min(thresholds.logBytes(), space.unflushedBytes());
+    long age =
+        Math.min(
+            thresholds.age().toNanos(),
+            space.isFull() ? OLDEST_ON_FULL_DISKS.toNanos() : Long.MAX_VALUE);
+    long oldNanos = host.lifetime().environment().nanos() - age;
     sights.stream()
         .filter(
             sight ->
@@ -183,10 +202,20 @@ public final class Upkeep {
   }
 
   private boolean flush(Sight sight, int most) {
+    if (isExhausted() && sight.hosted().ledger().unwrittenBytes() > StorageSpace.SMALL_FILE_BYTES) {
+      return false;
+    }
     return flushes.tryStart(sight.hosted(), most, () -> sight.hosted().flush(sight.shard()));
   }
 
+  private boolean isExhausted() {
+    return space().level() == StorageSpace.Level.EXHAUSTED;
+  }
+
   private void compact(List<Sight> sights) {
+    if (isExhausted()) {
+      return;
+    }
     sights.stream()
         .filter(sight -> !sight.hosted().isLeaving() && sight.shard().needsCompaction())
         .sorted(comparingInt(Sight::files).reversed())

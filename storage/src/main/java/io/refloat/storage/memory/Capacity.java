@@ -6,8 +6,8 @@ import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
 
 /**
- * The size of a storage in memory. A quarter of it is its reserve, of which files may take half.
- * Logs are never refused, so a test can see by {@link #used} whether its writers held back.
+ * The size of a storage in memory. A quarter of it is its reserve, of which large files may take
+ * half. Logs are never refused, so a test can see by {@link #used} whether its writers held back.
  */
 final class Capacity {
   private long total = Long.MAX_VALUE;
@@ -26,7 +26,7 @@ final class Capacity {
   }
 
   synchronized void requireRoomForFile(StoragePath path, long bytes) {
-    if (total - used - bytes < reserve() / 2) {
+    if (total - used - bytes < (bytes <= StorageSpace.SMALL_FILE_BYTES ? 0 : reserve() / 2)) {
       throw new StorageException(StorageException.Reason.FULL, "there is no room for " + path);
     }
   }

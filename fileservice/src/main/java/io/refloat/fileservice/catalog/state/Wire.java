@@ -6,6 +6,7 @@ import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.fileservice.space.NodeSpace;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.files.Copy;
@@ -42,7 +43,8 @@ public final class Wire {
         node.getBoot(),
         node.getWritable(),
         node.getTight(),
-        node.getAlive());
+        node.getAlive(),
+        NodeSpace.decode(node));
   }
 
   public static NodeInfo of(NodeRecord node) {
@@ -54,6 +56,7 @@ public final class Wire {
         .setWritable(node.writable())
         .setTight(node.tight())
         .setAlive(node.alive())
+        .mergeFrom(NodeSpace.encode(node.space()))
         .build();
   }
 

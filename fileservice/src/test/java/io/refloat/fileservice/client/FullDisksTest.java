@@ -1,0 +1,101 @@
+package io.refloat.fileservice.client;
+
+import static io.refloat.fileservice.LocalFileService.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.refloat.fileservice.LocalFileService;
+import io.refloat.fileservice.LocalNode;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageSpace.Level;
+import java.io.File;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each disk here has 1 GiB, of which 96 MiB are its reserve. */
+class FullDisksTest extends FaultScenario {
+  private static final int MIB = 1 << 20;
+
+  @Test
+  void twoFullNodesAmongManyStopNothingAndKeepTheirReserves() {
+    LocalFileService service = start(3, 2);
+    List<LocalNode> full = service.nodes().subList(0, 2);
+    full.forEach(node -> node.disk().leaveFree(80 * MIB));
+    FileService storage = service.connect();
+    await().atMost(PATIENCE).until(() -> storage.space().detail().startsWith("2 of 6"));
+
+    append(storage.createLog(PATH), 0, 100);
+    IntStream.range(0, 10).forEach(i -> write(storage, "file-" + i, 1000));
+
+    assertThat(storage.space().level()).isEqualTo(Level.AVAILABLE);
+    assertThat(full).allSatisfy(node -> assertThat(node.disk().bytesWritten()).isZero());
+  }
+
+  @Test
+  void whenAllAreFullFilesGetHalfOfTheReserveAndLogsTheRestUntilThereIsRoomAgain() {
+    LocalFileService service = start(3, 1);
+    FileService storage = service.connect();
+    service.nodes().forEach(node -> node.disk().leaveFree(52 * MIB));
+    awaitLevel(storage, Level.FULL);
+
+    write(storage, "fits", 2 * MIB);
+    assertFails(Reason.FULL, () -> write(storage, "does-not", 8 * MIB));
+    append(storage.createLog(PATH), 0, 100);
+    assertFencesAt(storage, 100);
+
+    service.nodes().forEach(node -> node.disk().leaveFree(500 * MIB));
+    awaitLevel(storage, Level.AVAILABLE);
+    write(storage, "does-now", 8 * MIB);
+  }
+
+  @Test
+  void logsGoOnWhenSomebodyElseHasTakenTheLastByteEvenAfterARestart() {
+    LocalFileService service = start(3, 1);
+    FileService storage = service.connect();
+    LogWriter writer = storage.createLog(PATH);
+    append(writer, 0, 100);
+    for (LocalNode node : service.nodes()) {
+      File ballast = node.folder().resolve("ballast").toFile();
+      await().atMost(PATIENCE).until(() -> ballast.length() > 0);
+    }
+
+    service.nodes().forEach(node -> node.disk().leaveFree(0));
+    append(writer, 100, 200);
+    awaitLevel(storage, Level.EXHAUSTED);
+    service.nodes().forEach(LocalNode::start);
+
+    append(writer, 200, 300);
+    assertFencesAt(storage, 300);
+    storage.delete(PATH);
+  }
+
+  /** Without this, a flood would be through a small reserve before the catalog's news had come. */
+  @Test
+  void aWriterHearsThatDisksAreFullFromTheNodesThemselves() {
+    LocalFileService service = start(3, 1);
+    FileService storage = service.connect();
+    LogWriter writer = storage.createLog(PATH);
+    service.catalog().stopAll();
+    service.nodes().forEach(node -> node.disk().leaveFree(80 * MIB));
+
+    writer.append(new byte[2 * MIB]).join();
+
+    assertThat(storage.space().isFull()).isTrue();
+  }
+
+  private static void awaitLevel(FileService storage, Level level) {
+    await().atMost(PATIENCE).until(() -> storage.space().level() == level);
+  }
+
+  private static void write(FileService storage, String name, int bytes) {
+    try (FileWriter writer = storage.createFile(new StoragePath(name))) {
+      writer.write(ByteBuffer.allocate(bytes));
+      writer.commit();
+    }
+  }
+}
