@@ -77,7 +77,7 @@ public final class Coordinator implements AutoCloseable {
                 lead(new Term(engine, environment, network, storage, settings.timeouts()), started),
             settings.log(address));
     started.complete(runner);
-    lookout = new Lookout(runner, address, environment, network);
+    lookout = new Lookout(runner, address, environment, network, settings.timeouts());
   }
 
   /** Where it listens. */

@@ -65,7 +65,7 @@ public record CoordinatorSettings(
   /** The settings of the procedure log, for the process at {@code address}. */
   RunnerSettings log(Address address) {
     return RunnerSettings.named(address.toString())
-        .withSuspectAfter(timeouts.takeover())
+        .withTimeouts(timeouts)
         .withSnapshotEvery(snapshotEvery);
   }
 }

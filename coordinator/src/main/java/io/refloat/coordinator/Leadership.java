@@ -9,6 +9,7 @@ import io.refloat.coordinator.assignment.SchemaSpreader;
 import io.refloat.coordinator.assignment.TailPlans;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.detection.Vigil;
 import io.refloat.coordinator.garbage.Collector;
@@ -46,14 +47,15 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
     this.term = term;
     this.onEnd = onEnd;
-    var detector = new FailureDetector(term.timeouts().silence(), term.nanos());
-    var muster = new Muster(detector);
+    var detector = new FailureDetector(term.timeouts(), term.nanos());
+    var evictions = new Evictions(term.environment().metrics());
+    var muster = new Muster(detector, term.timeouts());
     var leases = new Leases(term.environment());
-    vigil = new Vigil(term, detector);
+    vigil = new Vigil(term, detector, evictions);
     var tails = new TailPlans(detector, settings.shortTailBytes());
     assignments = new Assignments(term, detector, muster, loads, leases, tails);
     deadLogs = new DeadLogs(term, leases, loads);
-    membership = new MembershipService(term.engine(), detector, loads);
+    membership = new MembershipService(term.engine(), detector, evictions, loads);
     admin = new AdminService(term.engine(), term.storage());
     maps = new MapService(term.engine(), term.environment());
   }

@@ -1,6 +1,8 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.Runner;
 import io.refloat.procedure.runner.RunnerStatus;
 import io.refloat.protocol.Address;
@@ -15,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * its log has been silent for long enough. The log gives that process's address as its name.
  */
 final class Lookout implements AutoCloseable {
-  private static final Duration EVERY = Duration.ofMillis(50);
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
   /** From a process that has never answered, a refusal may be left over from its predecessor. */
   private static final int REFUSALS_FROM_A_STRANGER = 4;
 
@@ -25,6 +24,7 @@ final class Lookout implements AutoCloseable {
   private final Address own;
   private final Environment environment;
   private final Network network;
+  private final Duration timeout;
   private volatile boolean closed;
 
   // Each look begins when the one before has ended.
@@ -33,11 +33,17 @@ final class Lookout implements AutoCloseable {
   private int refusals;
   private boolean hasBeenActive;
 
-  Lookout(Runner<?, ?, ?> runner, Address own, Environment environment, Network network) {
+  Lookout(
+      Runner<?, ?, ?> runner,
+      Address own,
+      Environment environment,
+      Network network,
+      Timeouts timeouts) {
     this.runner = runner;
     this.own = own;
     this.environment = environment;
     this.network = network;
+    this.timeout = timeouts.late();
     lookLater();
   }
 
@@ -48,7 +54,7 @@ final class Lookout implements AutoCloseable {
 
   private void lookLater() {
     if (!closed) {
-      environment.after(EVERY, this::look);
+      environment.after(FailureDetector.TICK, this::look);
     }
   }
 
@@ -69,7 +75,7 @@ final class Lookout implements AutoCloseable {
             Address.parse(status.activeName()),
             AdminGrpc.getLocateMethod(),
             LocateRequest.getDefaultInstance(),
-            TIMEOUT)
+            timeout)
         .whenComplete((_, failure) -> saw(failure));
   }
 

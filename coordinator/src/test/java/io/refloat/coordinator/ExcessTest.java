@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.coordinator.api.MembershipService;
+import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.Loads;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.Inbox;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -90,8 +93,10 @@ class ExcessTest {
 
   @Test
   void heartbeatsDoNotPileUpBehindACoreThatIsHeldUp() {
-    var detector = new FailureDetector(Duration.ofSeconds(2), 0);
-    var membership = new MembershipService(new Inbox<>(1, () -> {}), detector, new Loads());
+    var detector = new FailureDetector(Timeouts.DEFAULT, 0);
+    var membership =
+        new MembershipService(
+            new Inbox<>(1, () -> {}), detector, new Evictions(Metrics.NONE), new Loads());
 
     assertThat(
             IntStream.range(0, 100_000)

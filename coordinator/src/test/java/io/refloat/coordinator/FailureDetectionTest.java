@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.SimulatedCluster.Member;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.admin.Recovery;
+import io.refloat.protocol.control.ShardCommand;
 import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.Faults;
@@ -137,6 +138,13 @@ class FailureDetectionTest {
           assertThat(cluster.recoveries())
               .extracting(Recovery::getCause)
               .containsExactly("cannot write its log");
+          assertThat(
+                  cluster
+                      .active()
+                      .node()
+                      .metrics()
+                      .value("refloat_evictions_total", "cause", "log_stalled"))
+              .isEqualTo(1);
         });
   }
 
@@ -188,6 +196,28 @@ class FailureDetectionTest {
             cluster.sleep(Duration.ofMillis(500));
           }
           assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  /** Such a burst is more likely the coordinator's own doing, or that of storage. */
+  @Test
+  void nobodyIsEvictedWhenMostServersAreSlowToClose() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.standIn().failing = ShardCommand::hasClose);
+          for (char key = 'a'; key < 'q'; key++) {
+            cluster.submit(Ask.split("t", key + "m"));
+          }
+          cluster.sleep(A_WHILE);
+          for (SimulatedServer server : cluster.servers) {
+            server.standIn().failing = _ -> false;
+            cluster.sleep(Duration.ofSeconds(2));
+          }
+          assertThat(cluster.recoveries()).isEmpty();
+          assertThat(cluster.status().getOfflineShards()).isZero();
         });
   }
 

@@ -161,8 +161,10 @@ class OperationsTest {
           SimulatedServer source = cluster.ownerOf("m");
           source.standIn().failing = ShardCommand::hasClose;
           long move = cluster.submit(Ask.move("t", "m", cluster.otherThan(source).name));
-          cluster.sleep(Duration.ofSeconds(10));
+          cluster.sleep(Duration.ofMillis(6_500));
           assertThat(cluster.shardAt("m").getState()).isEqualTo(ShardLocation.State.CLOSING);
+          assertThat(awaitState(cluster, "m", ShardLocation.State.OPEN))
+              .isLessThan(Duration.ofSeconds(2));
           assertThat(cluster.awaitEnd(move).getState()).isEqualTo(Operation.State.COMPLETED);
           assertThat(cluster.recoveries())
               .extracting(Recovery::getServer)

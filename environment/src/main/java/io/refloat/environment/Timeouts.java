@@ -39,10 +39,6 @@ public record Timeouts(
     return new Timeouts(limit, takeover, stall, call, open);
   }
 
-  public Timeouts withStall(Duration limit) {
-    return new Timeouts(silence, takeover, limit, call, open);
-  }
-
   /** How often a server says that it lives. */
   public Duration heartbeat() {
     return silence.dividedBy(8);
@@ -51,6 +47,21 @@ public record Timeouts(
   /** A sign of life or an append that has kept us waiting this long is late, and gives no work. */
   public Duration late() {
     return silence.dividedBy(2);
+  }
+
+  /** The most time that stragglers get after a trouble which most nodes had. */
+  public Duration longestGrace() {
+    return silence.plus(stall);
+  }
+
+  /** After this long without any success a node starts afresh, though nobody is known to blame. */
+  public Duration giveUp() {
+    return longestGrace().multipliedBy(2);
+  }
+
+  /** After this long a server that holds things up is evicted, even if most others do the same. */
+  public Duration lastResort() {
+    return giveUp().multipliedBy(3);
   }
 
   private static void check(String name, Duration limit, long leastMillis) {

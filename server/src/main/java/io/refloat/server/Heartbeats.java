@@ -1,6 +1,7 @@
 package io.refloat.server;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.MembershipGrpc;
@@ -8,15 +9,12 @@ import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.storage.StorageProbe;
-import java.time.Duration;
 
 /**
  * Tells the coordinator that an incarnation lives. Load must not pass for death, so this has a
  * thread of its own, joins no queue, and does not wait for one answer before it sends the next.
  */
 final class Heartbeats {
-  private static final Duration EVERY = Duration.ofMillis(250);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int BEATS_PER_LOAD_REPORT = 20;
 
   private final long incarnation;
@@ -25,21 +23,35 @@ final class Heartbeats {
   private final HostedShards shards;
   private final StorageProbe probe;
   private final Environment environment;
+  private final Timeouts timeouts;
   private long loadsReportedNanos;
+  private volatile long answeredNanos;
 
   Heartbeats(
       long incarnation,
       ActiveCoordinator coordinator,
       Host host,
       HostedShards shards,
-      StorageProbe probe) {
+      StorageProbe probe,
+      Timeouts timeouts) {
     this.incarnation = incarnation;
     this.coordinator = coordinator;
     this.host = host;
     this.shards = shards;
     this.probe = probe;
+    this.timeouts = timeouts;
     this.environment = host.lifetime().environment();
     this.loadsReportedNanos = environment.nanos();
+    this.answeredNanos = loadsReportedNanos;
+  }
+
+  /**
+   * Whether neither a coordinator nor the log has answered for so long that the server has probably
+   * been replaced, with no way to find out. For any thread.
+   */
+  boolean isCutOff() {
+    long limit = timeouts.silence().toNanos();
+    return environment.nanos() - answeredNanos > limit && host.log().nanosSinceProven() > limit;
   }
 
   void beatUntilOver() throws InterruptedException {
@@ -54,14 +66,15 @@ final class Heartbeats {
         addLoads(request);
       }
       coordinator
-          .call(MembershipGrpc.getHeartbeatMethod(), request.build(), TIMEOUT)
+          .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
           .thenAccept(
               reply -> {
                 if (reply.getDismissed()) {
                   host.lifetime().end("the coordinator has declared it dead");
                 }
+                answeredNanos = environment.nanos();
               });
-      environment.sleep(EVERY);
+      environment.sleep(timeouts.heartbeat());
     }
   }
 

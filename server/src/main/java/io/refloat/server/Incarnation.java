@@ -27,6 +27,7 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageProbe;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server from its joining to the loss of its log. It is never repaired: when its lifetime ends,
@@ -96,7 +97,8 @@ final class Incarnation {
             new Writes(shards, host, upkeep, lease, settings.largestValueBytes()),
             new Reads(shards, lease));
     probe = new StorageProbe(process.storage(), lifetime.environment());
-    heartbeats = new Heartbeats(number, process.coordinator(), host, shards, probe);
+    heartbeats =
+        new Heartbeats(number, process.coordinator(), host, shards, probe, settings.timeouts());
   }
 
   /**
@@ -135,8 +137,12 @@ final class Incarnation {
     return stretches;
   }
 
-  DataService.Desk desk() {
-    return desk;
+  /**
+   * Null while it is cut off. A request could then only wait for the log to give up, whereas a
+   * refusal sends its client to look for the new owner. It serves again as soon as it is answered.
+   */
+  DataService.@Nullable Desk desk() {
+    return heartbeats.isCutOff() ? null : desk;
   }
 
   void describe(InspectReply.Builder reply) {

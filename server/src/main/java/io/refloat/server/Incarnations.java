@@ -2,6 +2,7 @@ package io.refloat.server;
 
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.JoinRequest;
@@ -10,6 +11,7 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,15 +21,12 @@ import org.slf4j.LoggerFactory;
 final class Incarnations {
   private static final Logger log = LoggerFactory.getLogger(Incarnations.class);
 
-  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
   private static final Backoff BETWEEN_TRIES =
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(5));
 
-  /** Each incarnation costs the cluster a recovery, so those that end sooner come ever slower. */
-  private static final Duration SHORT_LIFE = Duration.ofSeconds(10);
-
   private final Surroundings process;
   private final Environment environment;
+  private final Timeouts timeouts;
   private final String name;
   private volatile @Nullable Incarnation current;
   private volatile long lastEnded;
@@ -36,6 +35,7 @@ final class Incarnations {
   Incarnations(Surroundings process) {
     this.process = process;
     this.environment = process.environment();
+    this.timeouts = process.settings().timeouts();
     this.name = process.settings().identity().name();
   }
 
@@ -59,8 +59,11 @@ final class Incarnations {
         long number = join(address);
         long bornNanos = environment.nanos();
         liveAs(number);
-        shortLives = environment.since(bornNanos).compareTo(SHORT_LIFE) < 0 ? shortLives + 1 : 0;
+        // Each incarnation costs the cluster a recovery, so those that end soon come ever slower.
+        shortLives =
+            environment.since(bornNanos).compareTo(timeouts.giveUp()) < 0 ? shortLives + 1 : 0;
         environment.sleep(BETWEEN_TRIES.after(shortLives, environment.random()));
+        awaitStorage();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -72,6 +75,20 @@ final class Incarnations {
     Incarnation latest = current;
     if (latest != null) {
       latest.lifetime().end("the server is stopping");
+    }
+  }
+
+  /** Whatever ended the last incarnation may end the next, for as long as the trouble lasts. */
+  private void awaitStorage() throws InterruptedException {
+    for (int attempt = 1; !stopped; attempt++) {
+      Optional<String> failure = StorageTrial.run(process.storage(), lastEnded, attempt);
+      if (failure.isEmpty()) {
+        return;
+      }
+      if (Integer.bitCount(attempt) == 1) {
+        log.warn("{} will join again once it can write a log: {}", name, failure.get());
+      }
+      environment.sleep(BETWEEN_TRIES.after(attempt, environment.random()));
     }
   }
 
@@ -93,14 +110,14 @@ final class Incarnations {
         process.network().bindTo(process.storage().clusterId());
         return process
             .coordinator()
-            .call(MembershipGrpc.getJoinMethod(), request, JOIN_TIMEOUT)
+            .call(MembershipGrpc.getJoinMethod(), request, timeouts.call())
             .get()
             .getIncarnation();
       } catch (ExecutionException | StorageException e) {
         if (Integer.bitCount(failures) == 1) {
           log.warn("{} could not join, and will keep trying: {}", name, e.getMessage());
         }
-        if (environment.since(sentNanos).compareTo(JOIN_TIMEOUT) < 0) {
+        if (environment.since(sentNanos).compareTo(timeouts.call()) < 0) {
           environment.sleep(BETWEEN_TRIES.after(failures, environment.random()));
         }
       }

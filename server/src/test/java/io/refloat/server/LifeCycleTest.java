@@ -4,12 +4,14 @@ import static io.refloat.protocol.data.Refusal.Reason.NOT_SERVING;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.server.Testbed.Gate;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -82,10 +84,47 @@ class LifeCycleTest {
 
           bed.sleep(ofSeconds(10));
 
-          assertThat(bed.coordinator.joins).hasSize(2);
+          assertThat(bed.coordinator.joins).hasSize(1);
           assertThat(server.incarnation()).isEqualTo(first);
           appends.open();
           bed.await("it asks for shards", () -> server.incarnation() > first);
+        });
+  }
+
+  @Test
+  void aServerThatCannotReachStorageStaysAwayUntilItCan() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a");
+          long first = server.incarnation();
+          server.storage().inject((_, _) -> new Faults.Fate.Refuse());
+
+          bed.sleep(Duration.ofMinutes(5));
+
+          assertThat(bed.coordinator.joins).hasSize(1);
+          server.storage().inject(Faults.NONE);
+          bed.await("it has joined again", () -> server.incarnation() > first);
+          assertThat(server.storage().list(StorageLayout.AHEAD_FILES, "", 1)).isEmpty();
+        });
+  }
+
+  @Test
+  void aServerThatHearsFromNobodyRefusesAtOnceAndServesAgainWhenItDoes() {
+    Testbed.runWithShard(
+        (bed, server, shard) -> {
+          server.put(shard, "r", "v");
+          var appends = new Gate(Call.APPEND, "");
+          server.storage().inject(appends);
+          bed.simulation.links().isolate("coordinator");
+          bed.sleep(ofSeconds(3));
+
+          Duration asked = bed.simulation.elapsed();
+          assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
+          assertThat(bed.simulation.elapsed().minus(asked)).isLessThan(Duration.ofMillis(100));
+
+          appends.open();
+          bed.sleep(ofSeconds(2));
+          assertThat(server.valueOf(shard, "r")).isEqualTo("v");
         });
   }
 

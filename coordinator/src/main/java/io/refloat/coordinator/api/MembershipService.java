@@ -2,9 +2,10 @@ package io.refloat.coordinator.api;
 
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.detection.Cause;
+import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.Loads;
-import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
@@ -50,12 +51,17 @@ public final class MembershipService {
   private final Semaphore roomForHeartbeats = new Semaphore(MAX_HEARTBEATS_WAITING);
   private final Engine<ClusterState, Change, Effect> engine;
   private final FailureDetector detector;
+  private final Evictions evictions;
   private final Loads loads;
 
   public MembershipService(
-      Engine<ClusterState, Change, Effect> engine, FailureDetector detector, Loads loads) {
+      Engine<ClusterState, Change, Effect> engine,
+      FailureDetector detector,
+      Evictions evictions,
+      Loads loads) {
     this.engine = engine;
     this.detector = detector;
+    this.evictions = evictions;
     this.loads = loads;
   }
 
@@ -83,7 +89,7 @@ public final class MembershipService {
                 .build());
   }
 
-  private static Incarnation join(
+  private Incarnation join(
       Transaction<ClusterState, Change, Effect> transaction,
       Change.ServerJoined joined,
       Incarnation former) {
@@ -101,7 +107,7 @@ public final class MembershipService {
             .withDescription("the name now belongs to the server at " + namesake.address())
             .asRuntimeException();
       }
-      RecoverServer.declareDead(transaction, namesake.incarnation(), "it joined again");
+      evictions.evict(transaction, namesake.incarnation(), Cause.REPLACED, "it joined again");
     }
     transaction.change(joined);
     return servers.named(joined.name()).orElseThrow().incarnation();
@@ -128,8 +134,8 @@ public final class MembershipService {
           if (transaction.state().servers().isLiving(server)) {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
-          detector.heardOfCatalog(server, unanswered);
-          living.complete(heard(transaction, server, stalled, shards));
+          detector.heartbeat(server, stalled, unanswered);
+          living.complete(heard(transaction, server, shards));
         });
     return living.thenCompose(
         known ->
@@ -151,7 +157,6 @@ public final class MembershipService {
   private boolean heard(
       Transaction<ClusterState, Change, Effect> transaction,
       Incarnation server,
-      Duration stalled,
       Map<ShardId, Loads.Load> shards) {
     Servers servers = transaction.state().servers();
     if (!servers.isLiving(server)) {
@@ -160,7 +165,6 @@ public final class MembershipService {
     if (servers.get(server).stage() == Server.Stage.JOINING) {
       transaction.change(new Change.ServerReady(server));
     }
-    detector.heard(server, stalled);
     if (!shards.isEmpty()) {
       loads.report(server, shards);
     }

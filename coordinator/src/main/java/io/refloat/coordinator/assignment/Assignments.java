@@ -109,6 +109,8 @@ public final class Assignments {
   /** Returns whether the shard now waits to be placed. */
   private boolean follow(Transaction<ClusterState, Change, Effect> transaction, Shard shard) {
     book.follow(shard, term.nanos());
+    detector.setClosing(
+        shard.id(), shard.phase() == Phase.CLOSING ? shard.server() : Incarnation.NONE);
     unplaced.remove(shard.id());
     if (shard.phase() == Phase.OPEN) {
       patience.forget(shard.id());
@@ -197,6 +199,7 @@ public final class Assignments {
 
   private void forget(ShardId shard) {
     book.withdraw(shard);
+    detector.setClosing(shard, Incarnation.NONE);
     patience.forget(shard);
     leases.forget(shard);
     resting.remove(shard);

@@ -5,7 +5,6 @@ import io.refloat.coordinator.core.Answer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.core.Wire;
-import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.Change.Advance;
@@ -50,7 +49,6 @@ final class Commands {
 
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
   private static final Duration BREATH = Duration.ofMillis(1);
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final Term term;
   private final OrderBook book;
@@ -77,7 +75,9 @@ final class Commands {
       CommandRequest request = requestFor(state, server.incarnation(), batch, deadLogs);
       Answer.Handler<CommandReply> handler = (next, answer) -> answered(next, batch, answer);
       Runnable call =
-          () -> term.call(server, HostingGrpc.getCommandMethod(), request, TIMEOUT, handler);
+          () ->
+              term.call(
+                  server, HostingGrpc.getCommandMethod(), request, term.timeouts().call(), handler);
       // Encoding and sending were a fifth of the core's work. Commands may arrive in any order.
       transaction.send(new Effect.Start(() -> term.environment().start("command", call)));
     }
@@ -192,14 +192,9 @@ final class Commands {
     for (Order order : orders.stream().filter(book::isCurrent).toList()) {
       if (!patience.isHopeless(order)) {
         again.add(order);
-      } else if (order.need.kind() == Kind.OPEN) {
+      } else {
         abandoned.add(order.need.shard());
         patience.abandonOpen(order.need.shard());
-      } else {
-        // Only a fence can take the place of a confirmed close.
-        String cause = "could not close " + order.need.shard();
-        RecoverServer.declareDead(transaction, order.need.server(), cause);
-        return;
       }
     }
     book.sendAgain(again);

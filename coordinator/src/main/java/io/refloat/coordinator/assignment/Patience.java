@@ -11,7 +11,6 @@ import java.util.Map;
 final class Patience {
   private static final int OPEN_FAILURES = 3;
   private static final Duration OPEN_LIMIT = Duration.ofSeconds(30);
-  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(15);
   private static final Duration EXCUSE_LASTS = Duration.ofSeconds(10);
 
   private final Environment environment;
@@ -58,8 +57,8 @@ final class Patience {
     Duration waited = environment.since(order.sinceNanos);
     return switch (order.need.kind()) {
       case OPEN -> order.failures >= OPEN_FAILURES || isOverdue(order, waited);
-      case FLUSH -> false;
-      case CLOSE, DISCARD -> order.calls > 3 && waited.compareTo(CLOSE_LIMIT) > 0;
+      // The detector evicts a server that does not close.
+      case FLUSH, CLOSE, DISCARD -> false;
     };
   }
 

@@ -23,7 +23,6 @@ import java.util.List;
  * its place throughout: then no other server, even a dead one, answers with the old schema.
  */
 public final class SchemaSpreader {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
   private final Term term;
@@ -59,7 +58,7 @@ public final class SchemaSpreader {
           state.servers().get(server),
           HostingGrpc.getCommandMethod(),
           request,
-          TIMEOUT,
+          term.timeouts().call(),
           this::answered);
     }
   }

@@ -4,7 +4,6 @@ import io.grpc.Status;
 import io.refloat.coordinator.core.Answer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
-import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Server;
@@ -22,29 +21,33 @@ import java.util.Optional;
  * server having found this coordinator; and when the process dies, the call breaks at once.
  */
 final class Attendance {
-  private static final int HOLD_MILLIS = 400;
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(2), Duration.ofMillis(200));
 
   private final Term term;
   private final FailureDetector detector;
+  private final Evictions evictions;
   private final Server server;
   private boolean hasAnswered;
   private int failures;
 
-  Attendance(Term term, FailureDetector detector, Server server) {
+  Attendance(Term term, FailureDetector detector, Evictions evictions, Server server) {
+    this.evictions = evictions;
     this.term = term;
     this.detector = detector;
     this.server = server;
   }
 
   void attend() {
+    Duration timeout = term.timeouts().late();
+    // A pause of the server's, on top of this hold, must still be shorter than the limit on
+    // silence.
+    long holdMillis = timeout.toMillis() * 2 / 5;
     var request =
         AttendRequest.newBuilder()
             .setTo(term.addressee(server.incarnation()))
-            .setWaitMillis(hasAnswered ? HOLD_MILLIS : 0)
+            .setWaitMillis(hasAnswered ? (int) holdMillis : 0)
             .build();
-    term.call(server, HostingGrpc.getAttendMethod(), request, TIMEOUT, this::answered);
+    term.call(server, HostingGrpc.getAttendMethod(), request, timeout, this::answered);
   }
 
   private void answered(
@@ -52,9 +55,10 @@ final class Attendance {
     if (!transaction.state().servers().isLiving(server.incarnation())) {
       return;
     }
-    Optional<String> death = deathShownBy(answer);
+    Optional<Cause> death = deathShownBy(answer);
     if (death.isPresent()) {
-      RecoverServer.declareDead(transaction, server.incarnation(), death.get());
+      evictions.evict(
+          transaction, server.incarnation(), death.get(), "seen at " + server.address());
     } else if (answer instanceof Answer.Replied) {
       hasAnswered = true;
       failures = 0;
@@ -69,18 +73,18 @@ final class Attendance {
     }
   }
 
-  private Optional<String> deathShownBy(Answer<AttendReply> answer) {
+  private Optional<Cause> deathShownBy(Answer<AttendReply> answer) {
     return switch (answer) {
       case Answer.Replied(AttendReply reply) ->
-          reply.getResigned() ? Optional.of("resigned") : Optional.empty();
+          reply.getResigned() ? Optional.of(Cause.RESIGNED) : Optional.empty();
       // The other meaning, that we have been deposed, is harmless: the verdict cannot be recorded.
       case Answer.Failed(Throwable cause)
           when Status.fromThrowable(cause).getCode() == Status.Code.FAILED_PRECONDITION ->
-          Optional.of("another incarnation answers at its address");
+          Optional.of(Cause.REPLACED);
       // Until it has answered, a refusal may be left over from the process that had the address.
       case Answer.Failed(Throwable cause) ->
           Network.refused(cause) && (hasAnswered || detector.isSuspect(server.incarnation()))
-              ? Optional.of("its process is gone")
+              ? Optional.of(Cause.PROCESS_GONE)
               : Optional.empty();
     };
   }

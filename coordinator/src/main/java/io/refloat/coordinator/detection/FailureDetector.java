@@ -1,276 +1,259 @@
 package io.refloat.coordinator.detection;
 
-import static java.util.stream.Collectors.toSet;
+import static io.refloat.coordinator.detection.Cause.CANNOT_CLOSE;
+import static io.refloat.coordinator.detection.Cause.LOG_STALLED;
+import static io.refloat.coordinator.detection.Cause.NOT_JOINED;
+import static io.refloat.coordinator.detection.Cause.NO_CATALOG;
+import static io.refloat.coordinator.detection.Cause.NO_HEARTBEATS;
+import static io.refloat.coordinator.detection.Cause.SILENT;
+import static io.refloat.coordinator.detection.Symptom.Quorum.COORDINATOR;
+import static io.refloat.coordinator.detection.Symptom.Quorum.HALF;
+import static java.util.Objects.requireNonNull;
 
+import io.refloat.coordinator.detection.Symptom.Quorum;
+import io.refloat.coordinator.detection.Symptom.Spread;
 import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.environment.Timeouts;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
- * Judges servers by their signs of life. It does no I/O, and learns the time from {@link #tick}.
- *
- * <p>Three things keep it from blaming the innocent. Its clock hardly moves while the coordinator
- * is paused. Silence is not held against anyone while most servers are silent, since then the
- * coordinator has more likely been cut off. And a stalled log or a lost catalog is not held against
- * anyone while the coordinator or most servers have the same trouble.
+ * Judges servers by a table of {@link Symptom}s. It does no I/O, and learns the time from {@link
+ * #tick}. Its clock hardly moves while the coordinator is paused, so that is held against nobody.
  */
 public final class FailureDetector {
   /** How often {@link #tick} should be called. */
   public static final Duration TICK = Duration.ofMillis(50);
 
-  private static final long LONGEST_TICK = Duration.ofMillis(200).toNanos();
-  private static final long JOINING_LIMIT = Duration.ofSeconds(30).toNanos();
+  private static final int MOST_TICKS_AT_ONCE = 4;
 
-  /**
-   * An append that has waited this long is stalled; after the limit more, the server is evicted.
-   */
-  private static final Duration STALLED = Duration.ofSeconds(1);
+  private final Timeouts timeouts;
+  private final List<Symptom> fatal;
 
-  private static final long STALL_LIMIT = Duration.ofSeconds(3).toNanos();
-
-  /** A server that only answers calls can report neither a stalled log nor its flushes. */
-  private static final long MUTE_LIMIT = Duration.ofSeconds(15).toNanos();
-
-  /** Connections come back slowly after a partition, as TCP's retries have backed off. */
-  private static final long LONGEST_GRACE = Duration.ofSeconds(5).toNanos();
-
-  /** For this long after it has answered the coordinator, the catalog counts as being there. */
-  private static final long CATALOG_SEEN_FOR = Duration.ofSeconds(3).toNanos();
-
-  private final Map<Incarnation, Watch> live = new TreeMap<>();
-  private final Map<Incarnation, Long> joiningSince = new TreeMap<>();
-  private final long silenceLimit;
-  private long lastTickNanos;
-  private long clock;
-
-  private long lastHeardMost;
-  private long lastHeardNobody;
-  private long lastHeardAnybody;
-  private boolean hasHeardMost;
-  private boolean hasLostAny;
-  private boolean inDoubt;
-  private long pardonedUntil;
-  private boolean storageStalled;
-  private boolean mostHeartbeat;
-  private long catalogSeenUntil;
-  private int withoutCatalog;
-  private boolean mostReachCatalog;
-
-  /** What a tick has found: causes of death, and whether another coordinator would do better. */
-  public record Verdict(Map<Incarnation, String> dead, boolean cutOff) {}
-
-  private static final class Watch {
-    final String rack;
-    long lastHeard;
-    boolean everHeard;
-    boolean hungUp;
-    boolean stalled;
-    long stalledFor;
-    long lastHeartbeat;
-    long muteFor;
-    final CatalogReach catalog = new CatalogReach();
-
-    Watch(String rack) {
-      this.rack = rack;
-    }
-  }
-
-  public FailureDetector(Duration silenceLimit, long nowNanos) {
-    this.silenceLimit = silenceLimit.toNanos();
-    this.lastTickNanos = nowNanos;
-  }
-
-  /** Expects a first heartbeat from a server that has just joined. */
-  public void expect(Incarnation server) {
-    joiningSince.putIfAbsent(server, clock);
-  }
-
-  /** Begins to watch a live server, and says whether it is new here. */
-  public boolean watch(Incarnation server, String rack) {
-    joiningSince.remove(server);
-    var watch = new Watch(rack);
-    watch.lastHeard = clock;
-    watch.lastHeartbeat = clock;
-    return live.putIfAbsent(server, watch) == null;
-  }
-
-  public void forget(Incarnation server) {
-    hasLostAny = true;
-    joiningSince.remove(server);
-    live.remove(server);
-  }
-
-  public void heard(Incarnation server) {
-    Watch watch = live.get(server);
-    if (watch != null) {
-      watch.lastHeard = clock;
-      watch.everHeard = true;
-      watch.hungUp = false;
-    }
-  }
-
-  /** Its connection has broken. That proves nothing, but it may be dying: give it no shards yet. */
-  void hungUp(Incarnation server) {
-    Watch watch = live.get(server);
-    if (watch != null) {
-      watch.hungUp = true;
-    }
-  }
-
-  /** A heartbeat, which also says how long the server's oldest append has waited. */
-  public void heard(Incarnation server, Duration logStalled) {
-    heard(server);
-    Watch watch = live.get(server);
-    if (watch != null) {
-      watch.lastHeartbeat = clock;
-      watch.stalled = logStalled.compareTo(STALLED) >= 0;
-    }
-  }
-
-  /** A heartbeat says how long the server's probe of the catalog has been overdue. */
-  public void heardOfCatalog(Incarnation server, Duration unanswered) {
-    Watch watch = live.get(server);
-    if (watch != null) {
-      watch.catalog.report(unanswered);
-    }
-  }
-
-  /** Whether any server has lost the catalog, so that it matters if the coordinator has it. */
-  boolean isCatalogInQuestion() {
-    return withoutCatalog > 0;
-  }
-
-  void catalogAnswered() {
-    catalogSeenUntil = clock + CATALOG_SEEN_FOR;
-  }
-
-  /** Whether it has been heard from lately, and can use storage. Only such servers get work. */
-  public boolean isResponsive(Incarnation server) {
-    Watch watch = live.get(server);
-    return watch != null
-        && isRecent(watch)
-        && !watch.hungUp
-        && (!watch.stalled || storageStalled)
-        && !watch.catalog.callsForAvoiding();
-  }
-
-  /** Whether it is gone, or well on its way to being declared dead. */
-  public boolean isSuspect(Incarnation server) {
-    Watch watch = live.get(server);
-    return watch == null
-        || clock - watch.lastHeard > silenceLimit / 2
-        || watch.catalog.callsForAvoiding();
-  }
-
-  public int liveServers() {
-    return live.size();
-  }
-
-  /** False while any server's failure to do its work is more likely not its own fault. */
-  public boolean canBlameServers() {
-    return !inDoubt && !storageStalled;
-  }
-
-  /** Moves the clock on, given how long the coordinator's own log has kept it waiting. */
-  public Verdict tick(long nowNanos, Duration ownLogStalled) {
-    long passed = Math.min(nowNanos - lastTickNanos, LONGEST_TICK);
-    lastTickNanos = nowNanos;
-    clock += passed;
-    takeStock(ownLogStalled);
-    Set<String> silentRacks = racksWithASilentServer();
-    var dead = new TreeMap<Incarnation, String>();
-    live.forEach(
-        (server, watch) -> {
-          boolean toBlame = isRecent(watch) && canBlameServers();
-          watch.stalledFor = toBlame && watch.stalled ? watch.stalledFor + passed : 0;
-          watch.muteFor = toBlame && mostHeartbeat && isMute(watch) ? watch.muteFor + passed : 0;
-          watch.catalog.pass(passed, clock < catalogSeenUntil, toBlame && mostReachCatalog);
-          if (isSilent(watch) || (silentRacks.contains(watch.rack) && isNearlySilent(watch))) {
-            dead.put(server, "silent for " + (clock - watch.lastHeard) / 1_000_000 + " ms");
-          } else if (watch.stalledFor > STALL_LIMIT) {
-            dead.put(server, "cannot write its log");
-          } else if (watch.muteFor > MUTE_LIMIT) {
-            dead.put(server, "it sends no heartbeats");
-          } else if (watch.catalog.callsForEviction()) {
-            dead.put(server, "cannot reach the catalog");
-          }
-        });
-    joiningSince.forEach(
-        (server, since) -> {
-          if (clock - since > JOINING_LIMIT && canBlameServers()) {
-            dead.put(server, "never finished joining");
-          }
-        });
-    return new Verdict(dead, isCutOff());
-  }
-
-  private void takeStock(Duration ownLogStalled) {
-    int heard = 0;
-    int stalled = 0;
-    int mute = 0;
-    withoutCatalog = 0;
-    for (Watch watch : live.values()) {
-      heard += isRecent(watch) ? 1 : 0;
-      stalled += isRecent(watch) && watch.stalled ? 1 : 0;
-      mute += isRecent(watch) && isMute(watch) ? 1 : 0;
-      withoutCatalog += isRecent(watch) && watch.catalog.isLost() ? 1 : 0;
-    }
-    mostHeartbeat = 2 * mute <= heard;
-    mostReachCatalog = 2 * withoutCatalog <= heard;
-    storageStalled = 2 * stalled > heard || ownLogStalled.compareTo(STALLED) >= 0;
-    boolean heardMost = 2 * heard >= live.size();
-    if (heardMost) {
-      if (inDoubt) {
-        pardonedUntil = clock + silenceLimit + Math.min(clock - lastHeardMost, LONGEST_GRACE);
-      }
-      lastHeardMost = clock;
-      hasHeardMost = heard > 0;
-    }
-    inDoubt = !heardMost;
-    lastHeardNobody = heard == 0 && inDoubt ? clock : lastHeardNobody;
-    lastHeardAnybody = heard > 0 || (!inDoubt && !hasLostAny) ? clock : lastHeardAnybody;
-  }
-
-  private Set<String> racksWithASilentServer() {
-    return live.values().stream().filter(this::isSilent).map(watch -> watch.rack).collect(toSet());
-  }
+  /** These keep new shards away from a server, long before they could evict it. */
+  private final List<Symptom> warnings;
 
   /**
    * Servers that are lost in the same instant were last heard up to a heartbeat apart. One that has
    * been missing for nearly as long as a dead neighbour goes with it, and its shards do not wait.
    */
-  private boolean isNearlySilent(Watch watch) {
-    return !inDoubt && clock - watch.lastHeard > silenceLimit - silenceLimit / 5;
+  private final Symptom silentWithItsRack;
+
+  private final IsolationCheck isolation;
+  private final Map<Incarnation, ServerHealth> servers = new TreeMap<>();
+  private final Map<ShardId, Incarnation> closers = new HashMap<>();
+  private final Map<Cause, Spread> spreads = new EnumMap<>(Cause.class);
+  private long lastTickNanos;
+  private long clock;
+
+  /** What a tick has found: who is dead, and whether another coordinator would do better. */
+  record Verdict(Map<Incarnation, Diagnosis> dead, boolean cutOff) {}
+
+  record Diagnosis(Cause cause, String evidence) {}
+
+  public FailureDetector(Timeouts timeouts, long nowNanos) {
+    this.timeouts = timeouts;
+    lastTickNanos = nowNanos;
+    isolation = new IsolationCheck(timeouts);
+    Duration silence = timeouts.silence();
+    fatal =
+        List.of(
+            symptom(SILENT, silence, HALF),
+            symptom(LOG_STALLED, timeouts.stall(), HALF),
+            // A server that only answers calls can report neither a stalled log nor its flushes.
+            symptom(NO_HEARTBEATS, timeouts.stall(), HALF),
+            symptom(NO_CATALOG, timeouts.stall(), HALF),
+            // Only a fence can take the place of a confirmed close, which includes a flush.
+            symptom(CANNOT_CLOSE, timeouts.stall().multipliedBy(2), HALF),
+            // Shards are offline, so in the end even most servers must be given up.
+            symptom(SILENT, silence.multipliedBy(3), COORDINATOR),
+            symptom(CANNOT_CLOSE, timeouts.lastResort(), COORDINATOR),
+            symptom(NOT_JOINED, timeouts.lastResort(), COORDINATOR));
+    warnings =
+        List.of(
+            symptom(LOG_STALLED, Duration.ZERO, HALF),
+            symptom(NO_CATALOG, timeouts.late(), COORDINATOR));
+    silentWithItsRack = symptom(SILENT, silence.multipliedBy(4).dividedBy(5), HALF);
+    survey(Duration.ZERO, Duration.ZERO);
   }
 
-  /** If a few can be heard all along while most stay silent, then in the end most are dead. */
-  private boolean isSilent(Watch watch) {
-    long silence = clock - watch.lastHeard;
-    if (inDoubt) {
-      long doubted = clock - Math.max(lastHeardMost, lastHeardNobody);
-      return Math.min(silence, doubted) > 3 * silenceLimit;
+  private Symptom symptom(Cause cause, Duration limit, Quorum quorum) {
+    return new Symptom(cause, limit, quorum, timeouts.longestGrace());
+  }
+
+  /** Expects a first heartbeat from a server that has just joined. */
+  void expect(Incarnation server, String rack) {
+    servers.putIfAbsent(server, new ServerHealth(rack, true, timeouts, clock));
+  }
+
+  /** Begins to watch a live server, and says whether it is new here. */
+  public boolean watch(Incarnation server, String rack) {
+    boolean isNew = !isWatched(server);
+    if (isNew) {
+      servers.put(server, new ServerHealth(rack, false, timeouts, clock));
     }
-    return silence > silenceLimit && clock > pardonedUntil;
+    return isNew;
+  }
+
+  public void forget(Incarnation server) {
+    isolation.serverDied();
+    servers.remove(server);
+  }
+
+  void heard(Incarnation server) {
+    update(server, health -> health.heard(clock));
+  }
+
+  /** Its connection has broken. That proves nothing, but it may be dying: give it no shards yet. */
+  void hungUp(Incarnation server) {
+    update(server, ServerHealth::hungUp);
+  }
+
+  /** It says how long its oldest append has waited, and how overdue the catalog's answer is. */
+  public void heartbeat(Incarnation server, Duration logStalled, Duration catalogUnanswered) {
+    update(server, health -> health.heartbeat(logStalled, catalogUnanswered, clock));
+  }
+
+  /** Says which server owes a close of this shard now: {@link Incarnation#NONE} if none does. */
+  public void setClosing(ShardId shard, Incarnation server) {
+    Incarnation before =
+        server.equals(Incarnation.NONE) ? closers.remove(shard) : closers.put(shard, server);
+    if (before != null && !before.equals(server)) {
+      update(before, health -> health.closed(shard));
+    }
+    update(server, health -> health.closing(shard, clock));
+  }
+
+  /** Whether it has been heard from lately, and can use storage. Only such servers get work. */
+  public boolean isResponsive(Incarnation server) {
+    ServerHealth health = servers.get(server);
+    return health != null && health.isHeard(clock) && !health.hasHungUp() && !isAiling(health);
+  }
+
+  /** Whether it is gone, or well on its way to being declared dead. */
+  public boolean isSuspect(Incarnation server) {
+    ServerHealth health = servers.get(server);
+    return health == null || health.isJoining() || health.isLate(clock) || isAiling(health);
+  }
+
+  public int liveServers() {
+    return spreadOf(SILENT).servers();
+  }
+
+  /** False while any server's failure to do its work is more likely not its own fault. */
+  public boolean canBlameServers() {
+    return spreadOf(LOG_STALLED).spares(HALF);
+  }
+
+  /** Whether any server has lost the catalog, so that it matters if the coordinator has it. */
+  boolean isCatalogInQuestion() {
+    return spreadOf(NO_CATALOG).affected() > 0;
+  }
+
+  /** Moves the clock on, given how long storage has kept the coordinator itself waiting. */
+  Verdict tick(long nowNanos, Duration ownLogStalled, Duration ownCatalogUnanswered) {
+    clock += Math.min(nowNanos - lastTickNanos, MOST_TICKS_AT_ONCE * TICK.toNanos());
+    lastTickNanos = nowNanos;
+    survey(ownLogStalled, ownCatalogUnanswered);
+    fatal.forEach(this::assess);
+    warnings.forEach(this::assess);
+    assess(silentWithItsRack);
+    int heard = liveServers() - spreadOf(SILENT).affected();
+    return new Verdict(findDead(), isolation.isCutOff(heard, liveServers(), clock));
   }
 
   /**
-   * A coordinator that has lost most servers lets another try. One that never heard most of them is
-   * probably that other, and stays for as long as it hears anyone. So does one whose servers are
-   * all dead, since they may be trying in vain to join it.
+   * Counts who has each trouble. One that is common excuses those that it could cause, as if the
+   * coordinator had them too: nobody can close a shard while storage or the catalog is away.
    */
-  private boolean isCutOff() {
-    return hasHeardMost
-        ? clock - lastHeardMost > silenceLimit
-        : clock - lastHeardAnybody > 5 * silenceLimit;
+  private void survey(Duration ownLogStalled, Duration ownCatalogUnanswered) {
+    int live = servers.size() - count(NOT_JOINED);
+    int heard = live - count(SILENT);
+    boolean hearsMost = tally(SILENT, live, heard == 0 && live > 0);
+    boolean mostLog = tally(LOG_STALLED, heard, !hearsMost || isLate(ownLogStalled));
+    boolean mostHeartbeat = tally(NO_HEARTBEATS, heard, !mostLog);
+    boolean mostHaveCatalog = tally(NO_CATALOG, heard, !mostLog || isLate(ownCatalogUnanswered));
+    tally(CANNOT_CLOSE, heard, !mostHeartbeat || !mostHaveCatalog);
+    tally(NOT_JOINED, servers.size(), !mostLog);
   }
 
-  private boolean isRecent(Watch watch) {
-    return watch.everHeard && clock - watch.lastHeard <= silenceLimit / 2;
+  /** Returns whether the coordinator and half of the servers are free of it. */
+  private boolean tally(Cause cause, int among, boolean affectsCoordinator) {
+    spreads.put(cause, new Spread(count(cause), among, affectsCoordinator));
+    return spreadOf(cause).spares(HALF);
   }
 
-  private boolean isMute(Watch watch) {
-    return clock - watch.lastHeartbeat > silenceLimit;
+  private int count(Cause cause) {
+    int count = 0;
+    for (ServerHealth health : servers.values()) {
+      count += health.shows(cause, clock) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private Map<Incarnation, Diagnosis> findDead() {
+    var dead = new TreeMap<Incarnation, Diagnosis>();
+    var silentRacks = new HashSet<String>();
+    servers.forEach(
+        (server, health) -> {
+          for (Symptom symptom : fatal) {
+            if (symptom.blames(health, clock)) {
+              dead.putIfAbsent(server, diagnose(health, symptom.cause));
+              if (symptom.cause == SILENT) {
+                silentRacks.add(health.rack);
+              }
+            }
+          }
+        });
+    servers.forEach(
+        (server, health) -> {
+          if (silentRacks.contains(health.rack) && silentWithItsRack.blames(health, clock)) {
+            dead.putIfAbsent(server, diagnose(health, SILENT));
+          }
+        });
+    return dead;
+  }
+
+  private Diagnosis diagnose(ServerHealth health, Cause cause) {
+    long millis = Duration.ofNanos(clock - health.onset(cause)).toMillis();
+    Spread spread = spreadOf(cause);
+    return new Diagnosis(
+        cause,
+        "for %d ms; %d of %d servers are affected"
+            .formatted(millis, spread.affected(), spread.servers()));
+  }
+
+  private void assess(Symptom symptom) {
+    symptom.assess(spreadOf(symptom.cause), clock);
+  }
+
+  private Spread spreadOf(Cause cause) {
+    return requireNonNull(spreads.get(cause));
+  }
+
+  private boolean isAiling(ServerHealth health) {
+    return warnings.stream().anyMatch(symptom -> symptom.blames(health, clock));
+  }
+
+  private boolean isLate(Duration wait) {
+    return wait.compareTo(timeouts.late()) >= 0;
+  }
+
+  private boolean isWatched(Incarnation server) {
+    ServerHealth health = servers.get(server);
+    return health != null && !health.isJoining();
+  }
+
+  private void update(Incarnation server, Consumer<ServerHealth> news) {
+    if (isWatched(server)) {
+      news.accept(servers.get(server));
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.refloat.coordinator.detection;
 import io.refloat.coordinator.core.Answer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
-import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
@@ -13,17 +12,18 @@ import java.time.Duration;
 
 /** Feeds the {@link FailureDetector} during one term, and carries out its verdicts. */
 public final class Vigil {
-  private static final Duration PROBE_EVERY = Duration.ofMillis(250);
-
   private final Term term;
   private final FailureDetector detector;
+  private final Evictions evictions;
   private long probedNanos;
+  private long catalogAnsweredNanos;
   private boolean probing;
   private boolean askingCatalog;
 
-  public Vigil(Term term, FailureDetector detector) {
+  public Vigil(Term term, FailureDetector detector, Evictions evictions) {
     this.term = term;
     this.detector = detector;
+    this.evictions = evictions;
     this.probedNanos = term.nanos();
   }
 
@@ -35,27 +35,38 @@ public final class Vigil {
     }
     Server server = state.servers().get(incarnation);
     if (server.stage() == Server.Stage.JOINING) {
-      detector.expect(incarnation);
+      detector.expect(incarnation, server.rack());
     } else if (detector.watch(incarnation, server.rack())) {
-      new Attendance(term, detector, server).attend();
+      new Attendance(term, detector, evictions, server).attend();
     }
   }
 
   public void tick(Transaction<ClusterState, Change, Effect> transaction) {
-    FailureDetector.Verdict verdict = detector.tick(term.nanos(), probeOwnLog(transaction));
+    FailureDetector.Verdict verdict =
+        detector.tick(term.nanos(), probeOwnLog(transaction), probeOwnCatalog());
     verdict
         .dead()
-        .forEach((server, cause) -> RecoverServer.declareDead(transaction, server, cause));
-    if (detector.isCatalogInQuestion() && !askingCatalog) {
-      probeCatalog();
-    }
+        .forEach(
+            (server, why) -> evictions.evict(transaction, server, why.cause(), why.evidence()));
     if (verdict.cutOff()) {
       term.engine().resign("it cannot hear most of the servers");
     }
   }
 
-  /** Evicting a server for want of the catalog helps only if the coordinator can fence it. */
-  private void probeCatalog() {
+  /**
+   * How long the catalog has not answered the coordinator. Evicting a server for want of it helps
+   * only if the coordinator can fence that server; until then, there is no need to ask.
+   */
+  private Duration probeOwnCatalog() {
+    if (!detector.isCatalogInQuestion()) {
+      catalogAnsweredNanos = term.nanos();
+    } else if (!askingCatalog) {
+      askCatalog();
+    }
+    return term.environment().since(catalogAnsweredNanos);
+  }
+
+  private void askCatalog() {
     askingCatalog = true;
     term.inBackground(
         "probe the catalog",
@@ -65,9 +76,9 @@ public final class Vigil {
         },
         (transaction, answer) -> {
           if (answer instanceof Answer.Replied) {
-            detector.catalogAnswered();
+            catalogAnsweredNanos = term.nanos();
           }
-          transaction.after(PROBE_EVERY, _ -> askingCatalog = false);
+          transaction.after(term.timeouts().heartbeat(), _ -> askingCatalog = false);
         });
   }
 
@@ -77,7 +88,7 @@ public final class Vigil {
     if (probing) {
       return waited;
     }
-    if (waited.compareTo(PROBE_EVERY) > 0) {
+    if (waited.compareTo(term.timeouts().heartbeat()) > 0) {
       probing = true;
       probedNanos = term.nanos();
       transaction.send(new Effect.Start(() -> probing = false));

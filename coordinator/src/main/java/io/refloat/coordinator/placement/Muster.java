@@ -4,6 +4,7 @@ import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
+import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -14,16 +15,18 @@ import java.util.stream.Collectors;
  * holds back until the servers have gathered, or else the first to return would get every shard.
  */
 public final class Muster {
-  /** How long to wait for one more server after the latest has come. */
-  private static final Duration STRAGGLERS = Duration.ofSeconds(3);
-
   private final FailureDetector detector;
+
+  /** How long to wait for one more server after the latest has come. */
+  private final Duration stragglers;
+
   private boolean gathering = true;
   private Set<Incarnation> veterans = Set.of();
   private int mostPresent;
   private long lastArrivalNanos;
 
-  public Muster(FailureDetector detector) {
+  public Muster(FailureDetector detector, Timeouts timeouts) {
+    this.stragglers = timeouts.stall();
     this.detector = detector;
   }
 
@@ -43,7 +46,7 @@ public final class Muster {
       gathering =
           present.size() < state.servers().latest().size()
               && !areMostVeteransAmong(present)
-              && nowNanos - lastArrivalNanos < STRAGGLERS.toNanos();
+              && nowNanos - lastArrivalNanos < stragglers.toNanos();
     }
     return gathering ? List.of() : present;
   }

@@ -18,8 +18,6 @@ import io.refloat.procedure.Resource;
 import io.refloat.procedure.Step;
 import io.refloat.procedure.Transaction;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Recovers one dead server. It locks nothing but that server, so no operator's procedure can hold
@@ -28,8 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public record RecoverServer(Incarnation server, String name)
     implements Procedure<ClusterState, Change, Effect> {
-  private static final Logger log = LoggerFactory.getLogger(RecoverServer.class);
-
   /**
    * The only way for a server to die. The death and its recovery are one record, and a death that
    * is noticed twice counts once.
@@ -40,8 +36,6 @@ public record RecoverServer(Incarnation server, String name)
       Server dead = transaction.state().servers().get(server);
       transaction.change(new Change.ServerDied(server, cause, transaction.wallMicros()));
       transaction.submit(new RecoverServer(server, dead.name()));
-      // Not before it is durable: a deposed coordinator's verdicts come to nothing.
-      transaction.send(new Effect.Start(() -> log.warn("Recovering {}: {}", dead, cause)));
     }
   }
 

@@ -11,6 +11,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.Splitter;
 import io.refloat.storage.FencedLog.Span;
@@ -29,7 +30,7 @@ class TailPlansTest {
   private final ClusterState state = new ClusterState();
 
   /** It hears from nobody, like that of a coordinator which has just taken over. */
-  private final FailureDetector detector = new FailureDetector(Duration.ofSeconds(2), 0);
+  private final FailureDetector detector = new FailureDetector(Timeouts.DEFAULT, 0);
 
   @Test
   void aShortTailHasNoSplitters() {

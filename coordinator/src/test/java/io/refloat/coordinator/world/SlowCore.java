@@ -1,6 +1,7 @@
 package io.refloat.coordinator.world;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -25,6 +26,11 @@ public final class SlowCore implements Environment {
       }
     }
     return node.wallMicros();
+  }
+
+  @Override
+  public Metrics metrics() {
+    return node.metrics();
   }
 
   @Override

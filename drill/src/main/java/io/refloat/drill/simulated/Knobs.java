@@ -17,7 +17,6 @@ record Knobs(
     int shards,
     int writesPerSecond,
     Duration lease,
-    Duration silenceLimit,
     FlushThresholds flush,
     long snapshotEvery,
     Duration storageLatency,
@@ -25,9 +24,43 @@ record Knobs(
     Duration betweenOperations,
     Duration betweenFaults,
     AheadPace ahead,
-    long shortTailBytes) {
+    long shortTailBytes,
+    Timeouts timeouts) {
 
   private static final int SHIPPED_LEASE_MILLIS = (int) ServerSettings.DEFAULT_LEASE.toMillis();
+
+  /** With the shipped limits on time, but for the one on silence. */
+  Knobs(
+      int servers,
+      int coordinators,
+      int shards,
+      int writesPerSecond,
+      Duration lease,
+      Duration silenceLimit,
+      FlushThresholds flush,
+      long snapshotEvery,
+      Duration storageLatency,
+      Duration clientTimeout,
+      Duration betweenOperations,
+      Duration betweenFaults,
+      AheadPace ahead,
+      long shortTailBytes) {
+    this(
+        servers,
+        coordinators,
+        shards,
+        writesPerSecond,
+        lease,
+        flush,
+        snapshotEvery,
+        storageLatency,
+        clientTimeout,
+        betweenOperations,
+        betweenFaults,
+        ahead,
+        shortTailBytes,
+        Timeouts.DEFAULT.withSilence(silenceLimit));
+  }
 
   static Knobs draw(RandomGenerator random) {
     return new Knobs(
@@ -36,7 +69,6 @@ record Knobs(
         oneOf(random, 1, 4, 12),
         oneOf(random, 40, 100, 250),
         Duration.ofMillis(oneOf(random, 0, SHIPPED_LEASE_MILLIS, 200, 200, 3_000)),
-        Duration.ofSeconds(oneOf(random, 1, 2)),
         new FlushThresholds(
             oneOf(random, 256, 16_384) << 10,
             oneOf(random, 32, 16_384) << 10,
@@ -49,12 +81,17 @@ record Knobs(
         Duration.ofMillis(oneOf(random, 500, 1_500, 4_000)),
         new AheadPace(
             oneOf(random, 0, 1, 1, 4_096), Duration.ofMillis(oneOf(random, 30, 200, 1_000))),
-        oneOf(random, 0, 8, 16_384) << 10);
+        oneOf(random, 0, 8, 16_384) << 10,
+        new Timeouts(
+            Duration.ofSeconds(oneOf(random, 1, 2)),
+            Duration.ofMillis(oneOf(random, 500, 1_500, 1_500)),
+            Duration.ofSeconds(oneOf(random, 1, 3, 3)),
+            Duration.ofSeconds(oneOf(random, 2, 3)),
+            Timeouts.DEFAULT.open()));
   }
 
-  /** The limits on time of every node. */
-  Timeouts timeouts() {
-    return Timeouts.DEFAULT.withSilence(silenceLimit);
+  Duration silenceLimit() {
+    return timeouts.silence();
   }
 
   private static int oneOf(RandomGenerator random, int... choices) {

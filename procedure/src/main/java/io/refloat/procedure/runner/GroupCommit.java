@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommit<E> {
   private static final int MAX_APPENDS = 4;
-  private static final Duration STALL_LIMIT = Duration.ofSeconds(10);
 
   private final Environment environment;
   private final LogWriter log;
   private final String writerName;
+  private final Duration stallLimit;
   private final Signal onAnswer;
   private final BooleanSupplier asksForRelief;
   private final Ledger<?, ?, E> ledger;
@@ -54,6 +54,7 @@ final class GroupCommit<E> {
     this.environment = context.environment();
     this.log = claim.log();
     this.writerName = context.settings().name();
+    this.stallLimit = context.settings().timeouts().giveUp();
     this.onAnswer = onAnswer;
     this.asksForRelief = asksForRelief;
     this.nextIndex = claim.index();
@@ -125,9 +126,9 @@ final class GroupCommit<E> {
       return null;
     }
     if (!oldest.answer().isDone()) {
-      if (environment.since(oldest.sentAt()).compareTo(STALL_LIMIT) > 0) {
+      if (environment.since(oldest.sentAt()).compareTo(stallLimit) > 0) {
         throw new StorageException(
-            Reason.UNAVAILABLE, "no answer in " + STALL_LIMIT.toSeconds() + " s");
+            Reason.UNAVAILABLE, "no answer in " + stallLimit.toSeconds() + " s");
       }
       return null;
     }

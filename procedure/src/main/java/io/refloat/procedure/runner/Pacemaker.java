@@ -13,18 +13,20 @@ import org.slf4j.LoggerFactory;
 final class Pacemaker implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Pacemaker.class);
 
-  /** After this the core counts as hung, and is left to be replaced. */
-  private static final Duration LONGEST_TURN = Duration.ofSeconds(20);
-
   private final Environment environment;
   private final GroupCommit<?> commits;
   private final Duration heartbeat;
+
+  /** After this the core counts as hung, and is left to be replaced. */
+  private final Duration longestTurn;
+
   private volatile boolean closed;
 
   Pacemaker(Context<?, ?, ?> context, GroupCommit<?> commits) {
     this.environment = context.environment();
     this.commits = commits;
     this.heartbeat = context.settings().heartbeat();
+    this.longestTurn = context.settings().timeouts().giveUp().multipliedBy(2);
     environment.startDedicated("procedure-pacemaker", this::run);
   }
 
@@ -37,7 +39,7 @@ final class Pacemaker implements AutoCloseable {
     try {
       for (environment.sleep(heartbeat); !closed; environment.sleep(heartbeat)) {
         Duration turn = commits.sinceCoreAppended();
-        if (turn.compareTo(heartbeat.multipliedBy(2)) >= 0 && turn.compareTo(LONGEST_TURN) < 0) {
+        if (turn.compareTo(heartbeat.multipliedBy(2)) >= 0 && turn.compareTo(longestTurn) < 0) {
           commits.appendHeartbeat();
         }
       }

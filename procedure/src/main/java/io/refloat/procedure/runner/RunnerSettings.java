@@ -2,6 +2,7 @@ package io.refloat.procedure.runner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.procedure.ledger.Retention;
 import io.refloat.procedure.log.Entry;
 import io.refloat.procedure.log.Layout;
@@ -14,7 +15,6 @@ import java.time.Duration;
  * @param name tells this process from the others, as an address does. A process that finds its own
  *     name on the log when it starts knows that the writer is dead, and takes over at once
  * @param layout where on shared storage the log is
- * @param suspectAfter how long a standby hears nothing before it takes over
  * @param snapshotEvery the records between snapshots, or for each 64 MiB of a larger one, where a
  *     heartbeat or 512 bytes count as one more; or 0 to write none
  * @param truncate whether what lies before the last snapshot but one is dropped
@@ -22,7 +22,7 @@ import java.time.Duration;
 public record RunnerSettings(
     String name,
     Layout layout,
-    Duration suspectAfter,
+    Timeouts timeouts,
     long snapshotEvery,
     boolean truncate,
     Retention retention) {
@@ -34,9 +34,6 @@ public record RunnerSettings(
     if (name.isEmpty() || name.getBytes(UTF_8).length > Entry.MAX_WRITER_BYTES) {
       throw new IllegalArgumentException("a name has 1 to " + Entry.MAX_WRITER_BYTES + " bytes");
     }
-    if (suspectAfter.toMillis() < HEARTBEATS_MISSED) {
-      throw new IllegalArgumentException("suspectAfter is at least " + HEARTBEATS_MISSED + " ms");
-    }
     if (snapshotEvery < 0) {
       throw new IllegalArgumentException("snapshotEvery cannot be negative");
     }
@@ -46,31 +43,31 @@ public record RunnerSettings(
   public static RunnerSettings named(String name) {
     var layout = new Layout(new StoragePath("procedures"));
     return new RunnerSettings(
-        name, layout, Duration.ofMillis(1500), USUAL_SNAPSHOT_EVERY, true, Retention.DEFAULT);
+        name, layout, Timeouts.DEFAULT, USUAL_SNAPSHOT_EVERY, true, Retention.DEFAULT);
   }
 
   public RunnerSettings withDirectory(StoragePath directory) {
     return new RunnerSettings(
-        name, new Layout(directory), suspectAfter, snapshotEvery, truncate, retention);
+        name, new Layout(directory), timeouts, snapshotEvery, truncate, retention);
   }
 
-  public RunnerSettings withSuspectAfter(Duration silence) {
-    return new RunnerSettings(name, layout, silence, snapshotEvery, truncate, retention);
+  public RunnerSettings withTimeouts(Timeouts limits) {
+    return new RunnerSettings(name, layout, limits, snapshotEvery, truncate, retention);
   }
 
   public RunnerSettings withSnapshotEvery(long records) {
-    return new RunnerSettings(name, layout, suspectAfter, records, truncate, retention);
+    return new RunnerSettings(name, layout, timeouts, records, truncate, retention);
   }
 
   public RunnerSettings withTruncation(boolean on) {
-    return new RunnerSettings(name, layout, suspectAfter, snapshotEvery, on, retention);
+    return new RunnerSettings(name, layout, timeouts, snapshotEvery, on, retention);
   }
 
   public RunnerSettings withRetention(Retention kept) {
-    return new RunnerSettings(name, layout, suspectAfter, snapshotEvery, truncate, kept);
+    return new RunnerSettings(name, layout, timeouts, snapshotEvery, truncate, kept);
   }
 
   Duration heartbeat() {
-    return suspectAfter.dividedBy(HEARTBEATS_MISSED);
+    return timeouts.takeover().dividedBy(HEARTBEATS_MISSED);
   }
 }

@@ -138,7 +138,7 @@ final class Standby<S, C, E> {
   }
 
   private boolean hasWaitedEnough(Duration look) {
-    Duration patience = context.settings().suspectAfter();
+    Duration patience = context.settings().timeouts().takeover();
     Duration most = patience.dividedBy(MIN_LOOKS);
     silence = silence.plus(look.compareTo(most) < 0 ? look : most);
     // Each claim that came to nothing earns the next more time, so slow takers do not duel for
@@ -154,7 +154,7 @@ final class Standby<S, C, E> {
       return false;
     }
     if (!freshProcess
-        && environment.since(createdAt).compareTo(context.settings().suspectAfter()) < 0) {
+        && environment.since(createdAt).compareTo(context.settings().timeouts().takeover()) < 0) {
       environment.sleep(poll);
       return false;
     }

@@ -30,9 +30,6 @@ final class Tenure<S, C, E> {
   private static final int FULL_BATCH_BYTES = 1 << 20;
   private static final int MAX_FALSE_STARTS = 5;
 
-  /** Longer than storage takes to get over the loss of a node of its own. */
-  private static final Duration STORAGE_PATIENCE = Duration.ofSeconds(5);
-
   private final Context<S, C, E> context;
   private final Environment environment;
   private final Claim<S, C, E> claim;
@@ -80,8 +77,11 @@ final class Tenure<S, C, E> {
     }
   }
 
+  /**
+   * A standby acts on this only while it has storage itself, so it need not outlast an election.
+   */
   private boolean isCutOff() {
-    return probe.unansweredFor().compareTo(STORAGE_PATIENCE) > 0;
+    return probe.unansweredFor().compareTo(context.settings().timeouts().silence()) > 0;
   }
 
   /** Works until there is a reason to resign, and returns it. */

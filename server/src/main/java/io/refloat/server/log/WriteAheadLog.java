@@ -110,7 +110,7 @@ public final class WriteAheadLog {
   }
 
   /** How long ago the latest append that succeeded was sent. The log was not fenced then. */
-  long nanosSinceProven() {
+  public long nanosSinceProven() {
     Append last = lastAcknowledged;
     return last == null ? Long.MAX_VALUE : environment.nanos() - last.sentNanos();
   }

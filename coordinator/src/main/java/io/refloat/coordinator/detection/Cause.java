@@ -1,0 +1,30 @@
+package io.refloat.coordinator.detection;
+
+import java.util.Locale;
+
+/**
+ * Why a server is declared dead. The first three are proofs, and count at once. The others could
+ * have an innocent explanation, so each is judged as a {@link Symptom}.
+ */
+public enum Cause {
+  PROCESS_GONE("its process is gone"),
+  RESIGNED("resigned"),
+  REPLACED("another incarnation has taken its place"),
+  SILENT("fell silent"),
+  LOG_STALLED("cannot write its log"),
+  NO_HEARTBEATS("it sends no heartbeats"),
+  NO_CATALOG("cannot reach the catalog"),
+  CANNOT_CLOSE("could not close a shard"),
+  NOT_JOINED("never finished joining");
+
+  /** As the procedure log records it, and as an operator reads it. */
+  final String text;
+
+  Cause(String text) {
+    this.text = text;
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,50 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Server;
+import io.refloat.environment.Metrics;
+import io.refloat.procedure.Transaction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Declares servers dead, and tells the operator why. */
+public final class Evictions {
+  private static final Logger log = LoggerFactory.getLogger(Evictions.class);
+
+  private final Metrics metrics;
+
+  public Evictions(Metrics metrics) {
+    this.metrics = metrics;
+    Stream.of(Cause.values()).forEach(this::counterOf);
+  }
+
+  /** Does nothing if the server is dead already. */
+  public void evict(
+      Transaction<ClusterState, Change, Effect> transaction,
+      Incarnation server,
+      Cause cause,
+      String evidence) {
+    if (!transaction.state().servers().isLiving(server)) {
+      return;
+    }
+    Server dead = transaction.state().servers().get(server);
+    RecoverServer.declareDead(transaction, server, cause.text);
+    // Not before it is durable: a deposed coordinator's verdicts come to nothing.
+    transaction.send(
+        new Effect.Start(
+            () -> {
+              log.warn("Recovering {}: {} ({})", dead, cause.text, evidence);
+              counterOf(cause).increment();
+            }));
+  }
+
+  private Metrics.Counter counterOf(Cause cause) {
+    return metrics.counter(
+        "refloat_evictions_total", "Servers that were declared dead.", "cause", cause.label());
+  }
+}

@@ -1,0 +1,38 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.environment.Timeouts;
+
+/**
+ * Decides that another coordinator would do better. One that has lost most servers lets another
+ * try. One that never heard most of them is probably that other, and stays for as long as it hears
+ * anyone. So does one whose servers are all dead, since they may be trying in vain to join it.
+ */
+final class IsolationCheck {
+  private final Timeouts timeouts;
+  private long lastHeardMost;
+  private long lastHeardAnybody;
+  private boolean hasHeardMost;
+  private boolean hasLostAny;
+
+  IsolationCheck(Timeouts timeouts) {
+    this.timeouts = timeouts;
+  }
+
+  void serverDied() {
+    hasLostAny = true;
+  }
+
+  /** Called at every tick, with the number of servers that are heard and that should be. */
+  boolean isCutOff(int heard, int live, long now) {
+    if (2 * heard >= live) {
+      lastHeardMost = now;
+      hasHeardMost = heard > 0;
+    }
+    if (heard > 0 || (live == 0 && !hasLostAny)) {
+      lastHeardAnybody = now;
+    }
+    return hasHeardMost
+        ? now - lastHeardMost > timeouts.silence().toNanos()
+        : now - lastHeardAnybody > timeouts.giveUp().toNanos();
+  }
+}

@@ -1,0 +1,99 @@
+package io.refloat.coordinator.detection;
+
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.environment.Timeouts;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Which troubles one server shows, and since when on the detector's clock. It judges nothing. */
+final class ServerHealth {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final String rack;
+  private final boolean joining;
+  private final long late;
+  private final long silence;
+  private final SequencedMap<ShardId, Long> closingSince = new LinkedHashMap<>();
+  private long lastHeard;
+  private long lastHeartbeat;
+  private long stalledSince = NEVER;
+  private long withoutCatalogSince = NEVER;
+  private boolean everHeard;
+  private boolean hungUp;
+
+  /** One that is still {@code joining} has no shards, and owes nothing but its first heartbeat. */
+  ServerHealth(String rack, boolean joining, Timeouts timeouts, long now) {
+    this.rack = rack;
+    this.joining = joining;
+    late = timeouts.late().toNanos();
+    silence = timeouts.silence().toNanos();
+    lastHeard = now;
+    lastHeartbeat = now;
+  }
+
+  void heard(long now) {
+    lastHeard = now;
+    everHeard = true;
+    hungUp = false;
+  }
+
+  void hungUp() {
+    hungUp = true;
+  }
+
+  void heartbeat(Duration logStalled, Duration catalogUnanswered, long now) {
+    heard(now);
+    lastHeartbeat = now;
+    stalledSince = logStalled.toNanos() >= late ? Math.min(stalledSince, now) : NEVER;
+    withoutCatalogSince =
+        catalogUnanswered.toNanos() >= late ? Math.min(withoutCatalogSince, now) : NEVER;
+  }
+
+  void closing(ShardId shard, long now) {
+    closingSince.putIfAbsent(shard, now);
+  }
+
+  void closed(ShardId shard) {
+    closingSince.remove(shard);
+  }
+
+  boolean isJoining() {
+    return joining;
+  }
+
+  /** Whether it has been heard from in this term, and lately. */
+  boolean isHeard(long now) {
+    return everHeard && !isLate(now);
+  }
+
+  boolean isLate(long now) {
+    return now - lastHeard > late;
+  }
+
+  boolean hasHungUp() {
+    return hungUp;
+  }
+
+  /** What a server last said of itself counts only for as long as it is heard. */
+  boolean shows(Cause cause, long now) {
+    if (joining) {
+      return cause == Cause.NOT_JOINED;
+    }
+    return cause == Cause.SILENT ? !isHeard(now) : isHeard(now) && onset(cause) <= now;
+  }
+
+  /** When the trouble began to count, or will if nothing changes. */
+  long onset(Cause cause) {
+    return switch (cause) {
+      case SILENT -> lastHeard;
+      case LOG_STALLED -> stalledSince;
+      case NO_HEARTBEATS -> lastHeartbeat + silence;
+      case NO_CATALOG -> withoutCatalogSince;
+      case CANNOT_CLOSE ->
+          closingSince.isEmpty() ? NEVER : closingSince.firstEntry().getValue() + late;
+      case NOT_JOINED -> joining ? lastHeartbeat : NEVER;
+      case PROCESS_GONE, RESIGNED, REPLACED -> NEVER;
+    };
+  }
+}
