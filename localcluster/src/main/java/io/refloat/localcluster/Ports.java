@@ -19,13 +19,30 @@ import java.util.concurrent.ThreadLocalRandom;
  * also claimed, by a link to the cluster's folder, for as long as that folder exists.
  */
 record Ports(Path claims, int first, int end) {
+  private static final int FIRST = 10_000;
+  private static final int FEWEST = 5_000;
+  private static final int USUAL_FIRST_OUTGOING = 32_768;
   private static final int MOST_TRIES = 10_000;
   private static final int CONNECT_TIMEOUT_MILLIS = 200;
 
-  /** Below the ports that Linux and macOS give to outgoing connections. */
+  /**
+   * Below the ports that the system gives to outgoing connections, or one of those could take the
+   * port of a node that is down.
+   */
   static Ports ofThisMachine() {
     String folder = "refloat-ports-" + System.getProperty("user.name");
-    return new Ports(Path.of(System.getProperty("java.io.tmpdir"), folder), 10_000, 32_768);
+    return new Ports(Path.of(System.getProperty("java.io.tmpdir"), folder), FIRST, firstOutgoing());
+  }
+
+  private static int firstOutgoing() {
+    try {
+      String range =
+          Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst();
+      int first = Integer.parseInt(range.strip().split("\\s+", 2)[0]);
+      return first >= FIRST + FEWEST ? first : USUAL_FIRST_OUTGOING;
+    } catch (IOException e) {
+      return USUAL_FIRST_OUTGOING;
+    }
   }
 
   /** Whether something listens on {@code address} of this machine, even if it is paused. */
