@@ -37,7 +37,9 @@ record CaseDrill(FailoverCase subject) implements Drill {
 
   private static final int SHARDS = 24;
   private static final int WRITES_PER_SECOND = 500;
-  private static final Duration WARM_UP = Duration.ofSeconds(3);
+
+  /** Long enough for a flush, since an orphan with no files is opened without the catalog. */
+  private static final Duration WARM_UP = Duration.ofSeconds(6);
 
   /** The fault is in force by then, and nobody has had time to get used to it. */
   private static final Duration UNTIL_THE_DEATHS = Duration.ofMillis(500);
@@ -53,7 +55,7 @@ record CaseDrill(FailoverCase subject) implements Drill {
       Tuning.DEFAULTS
           .withJvmOptions(
               _ -> true, "-Xmx256m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1")
-          .withArguments(node -> node.role() == Role.SERVER, "--flush-age-s=8")
+          .withArguments(node -> node.role() == Role.SERVER, "--flush-age-s=4")
           .withArguments(node -> node.role() == Role.COORDINATOR, "--short-tail-kb=16");
 
   @Override
@@ -117,7 +119,10 @@ record CaseDrill(FailoverCase subject) implements Drill {
       }
       Thread.sleep(UNTIL_THE_DEATHS);
       killMore(run, topology, troubles);
-      run.pass(HELD, "holding the fault");
+      run.pass(HELD.dividedBy(2), "holding the fault");
+      List<Node> late = subject.killedLater(topology);
+      troubles.begin(killOf(late));
+      run.pass(HELD.dividedBy(2), "holding the fault, having killed " + late);
       // What still waits must be answered without the help of the healing.
       draining = Thread.ofVirtual().start(() -> stopLoad(stage));
       draining.join(LONGEST_WAIT.plusSeconds(1));

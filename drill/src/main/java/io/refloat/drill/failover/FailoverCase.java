@@ -64,11 +64,7 @@ public record FailoverCase(Victim victim, FaultKind fault) {
    * needs the victim, so a case would pass whatever the system did, unless it brought one about.
    */
   List<Node> alsoKilled(Topology cluster) {
-    Node server =
-        cluster.except(victim.in(cluster)).stream()
-            .filter(node -> node.role() == Role.SERVER)
-            .findFirst()
-            .orElseThrow();
+    Node server = otherServers(cluster).getFirst();
     return switch (victim) {
       case SERVER, RACK -> fault.isTotal() ? List.of() : List.of(server);
       case STANDBY, EVERY_STANDBY -> List.of(server, cluster.activeCoordinator());
@@ -76,10 +72,26 @@ public record FailoverCase(Victim victim, FaultKind fault) {
     };
   }
 
+  /**
+   * Who is killed once the cluster has settled into the fault, which may be in a worse state than
+   * it began in. Cases that have cost servers already spare the rest.
+   */
+  List<Node> killedLater(Topology cluster) {
+    List<Node> servers = otherServers(cluster);
+    return servers.equals(cluster.withRole(Role.SERVER)) ? servers.subList(1, 2) : List.of();
+  }
+
   /** Whether a server may be evicted for this fault. None is to blame for a disk. */
   boolean excuses(Node server, Topology cluster) {
     return alsoKilled(cluster).contains(server)
+        || killedLater(cluster).contains(server)
         || (victim.in(cluster).contains(server) && !fault.isOfDisks());
+  }
+
+  private List<Node> otherServers(Topology cluster) {
+    return cluster.except(victim.in(cluster)).stream()
+        .filter(node -> node.role() == Role.SERVER)
+        .toList();
   }
 
   private boolean isCalled(String name) {
