@@ -3,6 +3,8 @@
 **Problem.** Find a silent server within 3 s and a killed one at once, but evict nobody for a pause of 1 s, or
 because the coordinator is the one in trouble. A wrong verdict loses nothing, but 600 of them are an outage.
 
+This is the first design. Its rules have since been [merged into one](coordinator-symptoms.md), and some limits are shorter.
+
 ## What we chose
 
 - **A fixed limit of 2 s.** An adaptive detector (phi accrual) was considered and not built: the requirement is in

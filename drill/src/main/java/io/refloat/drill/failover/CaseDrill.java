@@ -32,7 +32,7 @@ import java.util.SplittableRandom;
 record CaseDrill(FailoverCase subject) implements Drill {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
-  /** Three catalog members, as in the default cluster, and a standby to spare. */
+  /** Three catalog members, which is the fewest that can lose one, and a standby to spare. */
   private static final ClusterShape SHAPE = new ClusterShape(4, 4, 4, 3);
 
   private static final int SHARDS = 24;

@@ -1,0 +1,57 @@
+# Ten causes of death, one rule
+
+**Problem.** The coordinator could declare a server dead for ten reasons. Four were proofs, such as a refused connection. The other six
+each had their own timer, and their own version of one idea: blame a server only if most others, and the coordinator itself, are fine.
+An independent review found that idea written out five times, no two alike. Three of the limits were about 15 s, so they could not
+meet the new goal that no single fault makes a request wait over 10 s. And none but the limit on silence could be set by an operator.
+
+## The rule
+
+A `Symptom` is a cause, a limit and a quorum. A server is blamed when it has shown the trouble for the limit, and the quorum has been free
+of it all that while. The quorum is the coordinator and half of the servers, or the coordinator alone. `FailureDetector` is now a table of them:
+
+| trouble | counts once it has lasted | then evicts after | quorum | in all, before |
+|---|---|---|---|---|
+| silence | | 2 s | half | 2 s |
+| a stalled log | 1 s | 3 s | half | 4 s |
+| no heartbeats, though it answers calls | 2 s | 3 s | half | 17 s |
+| no catalog | up to 3.5 s, most of it the probe's | 3 s | half | about 15 s |
+| a shard that it does not close | 1 s | 6 s | half | 15 s, whatever the others did |
+| silence | | 6 s | the coordinator | 7 s |
+| a shard that it does not close | 1 s | 30 s | the coordinator | |
+| joining, and never asking for shards | | 30 s | the coordinator | 30 s |
+
+Two more rows only keep new shards away from a server, and one takes a nearly silent server along with a dead neighbour in its rack.
+A trouble that most servers have also excuses those that it could cause. Nobody can close a shard while the catalog is away, for example.
+
+**What made shorter limits possible was the grace, which only silence had.** When a trouble that most servers shared comes to an end, they get
+over it one by one. Once half have, the rest look guilty. The limits of 15 s were long mainly to outlast that. Now the stragglers get as long
+again as the common trouble lasted, up to 5 s, and the limit itself has to cover only a server that is alone in its trouble. The tests in which
+servers come back 2 s apart pass unchanged, with limits a third as long.
+
+**Closing gained a quorum.** Before, a burst of splits that slowed every server's closes got one of them evicted, which only added work.
+
+## Options that we did not take
+
+- *Limits that adapt to the machine* (phi accrual, or a multiple of the median). The goal is in seconds, and the quorum already adapts in the
+  way that matters: on a starved host most servers are late together, and then nobody is blamed.
+- *Counting a close as stuck only when the server finishes no close at all.* That forgives a busy server, but one shard that never closes would
+  stay offline for as long as other operations kept coming. Each close has its own clock instead.
+- *One limit for everything, as Kafka has.* Silence must be found in 2 s, and a close includes a flush, which can honestly take longer.
+
+## The server's side
+
+**A server that is cut off from everything cannot learn that it was fenced.** A client that still reached it waited until the server's log gave
+up. Now it refuses requests while neither a coordinator nor its log has answered for the limit on silence, and the client looks for the new owner.
+It does not end its incarnation. That was the first idea, but when all of shared storage is away every server sees just this, and they would all
+have to be recovered afterwards. Refusing is undone by the first answer.
+
+**A server that could not reach storage joined, failed to make its log, was declared dead and joined again,** for as long as the fault lasted.
+Each round cost a recovery. Now, before it joins *again*, it creates a scratch log, appends to it and deletes it. A probe of the catalog would
+not do, since it does not touch the file nodes. A process's first join does not wait for this, so that a cluster starts as quickly as before;
+a server that starts with no storage therefore dies once.
+
+## Limits in one place
+
+`Timeouts` has five base values, which are options of every node, and derives the rest. The simulation draws all but the one for opening, so it
+also runs with a takeover after 0.5 s and evictions after 1 s.
