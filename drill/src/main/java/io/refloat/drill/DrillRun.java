@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,22 +33,30 @@ public final class DrillRun {
     this.observer = observer;
   }
 
-  /** Runs {@code drill} on this thread, and removes the clusters that were made for it. */
-  public Verdict judge(Drill drill) throws IOException {
-    Optional<Drill.Findings> findings = Optional.empty();
+  /**
+   * Runs {@code drill} on this thread, and removes the clusters that were made for it. There is a
+   * verdict whatever the drill throws, and whether or not they can be removed.
+   */
+  public Verdict judge(Drill drill) {
     Thread.UncaughtExceptionHandler before = Thread.getDefaultUncaughtExceptionHandler();
     // A drill that has lost a thread checks less than it claims to.
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> violations.add("the drill's thread " + thread.getName(), failure));
+    Optional<Drill.Findings> findings = attempt(drill);
+    Thread.setDefaultUncaughtExceptionHandler(before);
+    // What is seen once the clusters are taken away means nothing.
+    var seen = new ArrayList<>(violations.list());
+    List<Path> logs = removeClusters(!seen.isEmpty(), seen::add);
+    return new Verdict(seed, seen, findings, logs);
+  }
+
+  private Optional<Drill.Findings> attempt(Drill drill) {
     try {
-      findings = Optional.of(drill.run(this));
-    } catch (Exception e) {
+      return Optional.of(drill.run(this));
+    } catch (Exception | Error e) {
       violations.add("the drill could not finish", e);
-    } finally {
-      Thread.setDefaultUncaughtExceptionHandler(before);
+      return Optional.empty();
     }
-    List<String> seen = violations.list();
-    return new Verdict(seed, seen, findings, removeClusters(!seen.isEmpty()));
   }
 
   /**
@@ -56,15 +65,10 @@ public final class DrillRun {
    */
   public Optional<Drill.Findings> judgePart(String name, Drill drill) throws IOException {
     var part = new DrillRun(seed, venue, new PartObserver(name, observer));
-    Optional<Drill.Findings> findings = Optional.empty();
-    try {
-      findings = Optional.of(drill.run(part));
-    } catch (Exception e) {
-      part.violations.add("it could not finish", e);
-    }
-    List<String> seen = part.violations.list();
+    Optional<Drill.Findings> findings = part.attempt(drill);
+    var seen = new ArrayList<>(part.violations.list());
     seen.forEach(violation -> part.step("violation: " + violation));
-    List<Path> logs = part.removeClusters(!seen.isEmpty());
+    List<Path> logs = part.removeClusters(!seen.isEmpty(), seen::add);
     if (!seen.isEmpty()) {
       String more = seen.size() > 1 ? ", and " + (seen.size() - 1) + " more" : "";
       violations.add("%s: %s%s %s".formatted(name, seen.getFirst(), more, logs));
@@ -147,7 +151,7 @@ public final class DrillRun {
     return cluster;
   }
 
-  private List<Path> removeClusters(boolean keepLogs) throws IOException {
+  private List<Path> removeClusters(boolean keepLogs, Consumer<String> failures) {
     observer.progress("cleaning up");
     var kept = new ArrayList<Path>();
     for (ThrowawayCluster throwaway : throwaways) {
@@ -156,6 +160,8 @@ public final class DrillRun {
           throwaway.keepLogs();
           kept.add(throwaway.cluster().logs());
         }
+      } catch (IOException | RuntimeException e) {
+        failures.accept("the drill could not remove its cluster: " + e);
       }
     }
     return kept;

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.grpc.Status;
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.drill.Drill;
+import io.refloat.drill.stage.Stage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine.Command;
@@ -51,6 +55,33 @@ class DrillSubcommandTest {
 
     assertThat(result.get("ok").asBoolean()).isFalse();
     assertThat(result.get("violations").get(0).asText()).contains("no room");
+  }
+
+  @Test
+  void aDrillThatThrowsAnErrorStillGivesAVerdict() throws IOException {
+    Drill drill =
+        _ -> {
+          throw new AssertionError("a planted bug");
+        };
+
+    assertThat(run(drill).json().get("violations").get(0).asText()).contains("a planted bug");
+  }
+
+  @Test
+  void aDrillWhoseOwnConnectionBreaksAsksAgain() throws IOException {
+    var looks = new AtomicInteger();
+    var broken = Status.UNAVAILABLE.withDescription("Keepalive failed").asRuntimeException();
+    Drill drill =
+        _ -> {
+          Stage.await(
+              "the woken server answers",
+              () ->
+                  looks.incrementAndGet() > 2
+                      || CompletableFuture.<Boolean>failedFuture(broken).join());
+          return FINDINGS;
+        };
+
+    assertThat(run(drill).json().get("ok").asBoolean()).isTrue();
   }
 
   @Test

@@ -1,6 +1,9 @@
 package io.refloat.drill.load;
 
 import io.refloat.client.RefloatException;
+import io.refloat.drill.history.HistoryCheck;
+import io.refloat.drill.history.Violation;
+import io.refloat.drill.history.ViolationLog;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +107,18 @@ final class Crew {
       sleep(POLL);
     }
     return ended.getAsBoolean();
+  }
+
+  /** What goes wrong in the threads from here on is the doing of the drill, and is left out. */
+  List<Violation> breakOff(Runnable disconnect, int checkThreads) throws InterruptedException {
+    var found = new ViolationLog();
+    ledger.violations.list().forEach(found::add);
+    abandon();
+    disconnect.run();
+    if (awaitEnd(environment.nanos())) {
+      HistoryCheck.checkPart(environment, checkThreads, ledger.recorder.finish(), 0, 1, found);
+    }
+    return found.list();
   }
 
   /** Ends the threads without waiting for anything. */

@@ -377,6 +377,11 @@ public final class Load implements AutoCloseable {
         .toList();
   }
 
+  /** Checks the rows' calls with no last scan, once {@code disconnect} has ended them all. */
+  public List<Violation> breakOff(Runnable disconnect) throws InterruptedException {
+    return crew.breakOff(disconnect, CHECK_THREADS);
+  }
+
   /** Abandons whatever still runs. The history's file stays the caller's to delete. */
   @Override
   public void close() {

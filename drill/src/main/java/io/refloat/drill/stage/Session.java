@@ -49,6 +49,7 @@ public sealed class Session implements AutoCloseable permits Stage {
   private final String table;
   private final Load load;
   private final Inspector inspector;
+  private boolean verified;
 
   /** The shards of the load's table that a server has. */
   public record Holding(String server, List<RowRange> shards) {}
@@ -158,14 +159,27 @@ public sealed class Session implements AutoCloseable permits Stage {
         .distinct()
         .filter(violation -> !own.contains(violation))
         .forEach(run.violations()::add);
+    verified = true;
     return run.verify(load);
   }
 
+  /** If the drill broke off before it came to {@link #verify}, checks the record as it stands. */
   @Override
   public void close() throws IOException {
-    load.close();
+    try (load) {
+      if (!verified && team.size() == 1) {
+        load.breakOff(this::disconnect).forEach(it -> run.violations().add(it.toString()));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      disconnect();
+      Files.deleteIfExists(history);
+    }
+  }
+
+  private void disconnect() {
     clients.forEach(RefloatClient::close);
     network.close();
-    Files.deleteIfExists(history);
   }
 }

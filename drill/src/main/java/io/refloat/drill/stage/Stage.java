@@ -1,5 +1,6 @@
 package io.refloat.drill.stage;
 
+import io.grpc.Status;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.Load;
@@ -56,7 +57,17 @@ public final class Stage extends Session {
         .toList();
   }
 
+  /** Asks until it answers. */
   public InspectReply inspect(Node server) {
+    try {
+      return awaitValue(server + " answers", () -> Optional.of(inspectOnce(server)));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while waiting for " + server, e);
+    }
+  }
+
+  private InspectReply inspectOnce(Node server) {
     var request = InspectRequest.getDefaultInstance();
     return network()
         .call(server.address(), HostingGrpc.getInspectMethod(), request, PATIENCE)
@@ -77,15 +88,34 @@ public final class Stage extends Session {
     awaitValue(what, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
   }
 
+  /**
+   * Looks until it sees a value. A look whose call is lost has seen nothing yet: the drill's own
+   * connections suffer from its faults too, and that breaks no promise.
+   */
   public static <T> T awaitValue(String what, Supplier<Optional<T>> look)
       throws InterruptedException {
+    RuntimeException lost = null;
     for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); ) {
-      Optional<T> value = look.get();
-      if (value.isPresent()) {
-        return value.get();
+      try {
+        Optional<T> value = look.get();
+        if (value.isPresent()) {
+          return value.get();
+        }
+      } catch (RuntimeException e) {
+        if (!isLostCall(e)) {
+          throw e;
+        }
+        lost = e;
       }
       Thread.sleep(POLL);
     }
-    throw new IllegalStateException("waited " + PATIENCE.toSeconds() + " s in vain until " + what);
+    throw new IllegalStateException(
+        "waited " + PATIENCE.toSeconds() + " s in vain until " + what, lost);
+  }
+
+  /** The client has retried for longer than a promise allows by the time that it fails. */
+  private static boolean isLostCall(RuntimeException failure) {
+    Status.Code code = Status.fromThrowable(failure).getCode();
+    return code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED;
   }
 }
