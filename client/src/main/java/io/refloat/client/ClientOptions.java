@@ -6,7 +6,8 @@ import java.time.Duration;
  * A client's bounds.
  *
  * @param timeout how long a request is retried. The default outlasts the longest time for which a
- *     shard may be offline.
+ *     shard may be offline. While a server is overloaded, a request that would wait behind others
+ *     for over half of it fails at once, with {@code OVERLOADED}.
  * @param maxOutstandingBytes the memory for unanswered requests. Beyond it a new one fails at once,
  *     with {@code OVERLOADED}.
  */

@@ -2,7 +2,9 @@ package io.refloat.client;
 
 import io.grpc.Status;
 import io.refloat.client.routing.RequestFailure;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -17,7 +19,7 @@ public class RefloatException extends RuntimeException {
     NOT_FOUND,
     ALREADY_EXISTS,
     TIMED_OUT,
-    /** This client or the coordinator has too much waiting already. */
+    /** This client, a server or the coordinator has too much waiting. See {@link #retryAfter}. */
     OVERLOADED,
     /**
      * The cluster's disks are full. Reads and drops still work, and writes will once there is room.
@@ -47,11 +49,21 @@ public class RefloatException extends RuntimeException {
 
   private final Code code;
   private final Effect effect;
+  private final @Nullable Duration retryAfter;
 
   RefloatException(Code code, Effect effect, String message) {
     super(message);
     this.code = code;
     this.effect = effect;
+    this.retryAfter = null;
+  }
+
+  /** A refusal for overload has no stack trace, which would cost more than the request did. */
+  private RefloatException(@Nullable String message, Duration retryAfter) {
+    super(message, null, false, false);
+    this.code = Code.OVERLOADED;
+    this.effect = Effect.NONE;
+    this.retryAfter = retryAfter;
   }
 
   public Code code() {
@@ -60,6 +72,11 @@ public class RefloatException extends RuntimeException {
 
   public Effect effect() {
     return effect;
+  }
+
+  /** For a read or write that was refused for overload: about how long the backlog will last. */
+  public Optional<Duration> retryAfter() {
+    return Optional.ofNullable(retryAfter);
   }
 
   static RefloatException invalid(String message) {
@@ -75,7 +92,10 @@ public class RefloatException extends RuntimeException {
       return translated;
     }
     if (failure instanceof RequestFailure given) {
-      return of(codeOf(given.reason()), given.mayHaveApplied(), given.getMessage());
+      Duration hint = given.retryAfter();
+      return hint != null
+          ? new RefloatException(given.getMessage(), hint)
+          : of(codeOf(given.reason()), given.mayHaveApplied(), given.getMessage());
     }
     Status status = Status.fromThrowable(failure);
     Code code = codeOf(status.getCode());
@@ -126,8 +146,8 @@ public class RefloatException extends RuntimeException {
       case INVALID -> Code.INVALID;
       case NO_SUCH_TABLE -> Code.NOT_FOUND;
       case TIMED_OUT -> Code.TIMED_OUT;
-      case TOO_MUCH_OUTSTANDING -> Code.OVERLOADED;
       case STORAGE_FULL -> Code.STORAGE_FULL;
+      case OVERLOADED -> Code.OVERLOADED;
       case FORGOTTEN -> Code.FORGOTTEN;
       case DENIED -> Code.PERMISSION_DENIED;
       case CLOSED -> Code.ABORTED;

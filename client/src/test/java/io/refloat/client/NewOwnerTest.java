@@ -89,23 +89,6 @@ class NewOwnerTest {
         });
   }
 
-  @Test
-  void aShardThatHasJustOpenedSharesNoCallWithBystandersUntilItIsWarm() {
-    run(
-        scene -> {
-          scene.finishOpening();
-          scene.pass(ofSeconds(3));
-          scene.cluster.opened();
-          scene.pass(ofMillis(20));
-
-          scene.table.writeAll(List.of(put("a"), put("m")));
-          scene.pass(ofSeconds(3));
-          scene.table.writeAll(List.of(put("a"), put("m")));
-
-          assertThat(scene.heir.requests).map(it -> it.getChangesCount()).containsExactly(1, 1, 2);
-        });
-  }
-
   private static RowChange put(String row) {
     return RowChange.of(row).put("f", "q", "v");
   }

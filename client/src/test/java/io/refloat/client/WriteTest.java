@@ -42,7 +42,10 @@ class WriteTest {
 
           server.node.resume();
           simulation.await("it arrives", ofSeconds(1), () -> server.changes().size() == 2);
-          assertThat(heir.changes()).containsExactly(server.changes().getLast());
+          assertThat(heir.changes())
+              .map(WriteTest::withoutTimeLeft)
+              .containsExactly(withoutTimeLeft(server.changes().getLast()));
+          assertThat(heir.changes().getFirst().getTimeoutMillis()).isBetween(67_900, 68_000);
         });
   }
 
@@ -249,6 +252,10 @@ class WriteTest {
     assertThatThrownBy(() -> RowChange.of("")).hasMessageContaining("cannot be empty");
     assertThatThrownBy(() -> RowChange.of("a").put("f", ByteString.EMPTY, huge))
         .hasMessageContaining("a value may have");
+  }
+
+  private static Change withoutTimeLeft(Change change) {
+    return change.toBuilder().clearTimeoutMillis().build();
   }
 
   private static RowChange put(String row) {

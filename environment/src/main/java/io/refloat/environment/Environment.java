@@ -42,6 +42,11 @@ public interface Environment {
     return Duration.ZERO;
   }
 
+  /** How many threads can compute at once. */
+  default int processors() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
   /** Randomness for the calling thread. Use it at once rather than keeping it. */
   RandomGenerator random();
 

@@ -6,7 +6,10 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +17,9 @@ import java.util.function.Supplier;
  * reads no further request while the caller is not taking its answers.
  */
 final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
+  /** The caller is not taking its answers once so much of them waits to be sent. */
+  private static final int MOST_UNSENT_BYTES = 64 << 10;
+
   private final ServerCall<Supplier<Asked>, Answered> call;
   private final Routes.Route<Q, R> route;
 
@@ -21,6 +27,9 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
   private boolean reading = true;
 
   // Guarded by this, as is sending.
+  private List<CompletableFuture<Boolean>> unsent = new ArrayList<>();
+  private long unsentBytes;
+  private boolean gone;
   private int unanswered;
   private boolean allAsked;
   private boolean ended;
@@ -28,6 +37,7 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
   AnsweringStream(ServerCall<Supplier<Asked>, Answered> call, Routes.Route<Q, R> route) {
     this.call = call;
     this.route = route;
+    call.setOnReadyThreshold(1); // so that "ready" means that everything has been sent
     call.sendHeaders(new Metadata());
     call.request(1);
   }
@@ -45,22 +55,32 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
       unanswered++;
     }
     long number = asked.getNumber();
-    route
-        .parseAndAnswer(
-            () -> CallStreams.decode(route.method().getRequestMarshaller(), asked.getRequest()))
+    CompletableFuture<R> answered =
+        route.parseAndAnswer(
+            () -> CallStreams.decode(route.method().getRequestMarshaller(), asked.getRequest()));
+    CompletableFuture<Boolean> sent = StreamGuard.track(answered);
+    answered
         .thenApply(reply -> Answered.newBuilder().setReply(CallStreams.encode(reply)))
         .exceptionally(this::refusalFor)
-        .thenAccept(answer -> send(answer.setNumber(number).build()));
+        .thenAccept(answer -> send(answer.setNumber(number).build(), sent));
     reading = false;
-    onReady();
+    readIfAnswersAreTaken();
   }
 
   @Override
   public void onReady() {
-    if (!reading && call.isReady()) {
-      reading = true;
-      call.request(1);
-    }
+    takeSent(false).forEach(sent -> sent.complete(true));
+    readIfAnswersAreTaken();
+  }
+
+  @Override
+  public void onCancel() {
+    onComplete();
+  }
+
+  @Override
+  public void onComplete() {
+    takeSent(true).forEach(sent -> sent.complete(true));
   }
 
   @Override
@@ -76,12 +96,43 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
         .setDescription(Objects.requireNonNullElse(status.getDescription(), ""));
   }
 
-  private synchronized void send(Answered answer) {
-    if (!ended) {
-      call.sendMessage(answer);
+  private void send(Answered answer, CompletableFuture<Boolean> sent) {
+    boolean queued;
+    synchronized (this) {
+      queued = !ended && !gone;
+      if (queued) {
+        call.sendMessage(answer);
+        unsent.add(sent);
+        unsentBytes += answer.getSerializedSize();
+      }
+      unanswered--;
+      closeIfDone();
     }
-    unanswered--;
-    closeIfDone();
+    if (!queued) {
+      sent.complete(true);
+    }
+  }
+
+  private synchronized List<CompletableFuture<Boolean>> takeSent(boolean callIsOver) {
+    gone |= callIsOver;
+    if (unsent.isEmpty() || !(gone || call.isReady())) {
+      return List.of();
+    }
+    List<CompletableFuture<Boolean>> sent = unsent;
+    unsent = new ArrayList<>();
+    unsentBytes = 0;
+    return sent;
+  }
+
+  private void readIfAnswersAreTaken() {
+    boolean taken;
+    synchronized (this) {
+      taken = unsentBytes < MOST_UNSENT_BYTES;
+    }
+    if (!reading && taken) {
+      reading = true;
+      call.request(1);
+    }
   }
 
   private void closeIfDone() {

@@ -131,6 +131,7 @@ public final class GrpcNetwork implements Network {
             .permitKeepAliveWithoutCalls(true)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .intercept(guard)
+            .addStreamTracerFactory(StreamGuard.factoryFor(routes))
             .addServices(streaming)
             .fallbackHandlerRegistry(registryOf(routes))
             .build();
@@ -219,19 +220,20 @@ public final class GrpcNetwork implements Network {
 
   private static <Q, R> void answer(
       Routes.Route<Q, R> route, Supplier<Q> request, StreamObserver<R> caller) {
+    CompletableFuture<R> answered = route.parseAndAnswer(request);
+    CompletableFuture<Boolean> sent = StreamGuard.track(answered);
     // With a handler set, answering a caller who has left is ignored rather than thrown.
-    ((ServerCallStreamObserver<R>) caller).setOnCancelHandler(() -> {});
-    route
-        .parseAndAnswer(request)
-        .whenComplete(
-            (reply, failure) -> {
-              if (failure != null) {
-                caller.onError(route.statusOf(failure).asRuntimeException());
-              } else {
-                caller.onNext(reply);
-                caller.onCompleted();
-              }
-            });
+    ((ServerCallStreamObserver<R>) caller).setOnCancelHandler(() -> sent.complete(true));
+    ((ServerCallStreamObserver<R>) caller).setOnCloseHandler(() -> sent.complete(true));
+    answered.whenComplete(
+        (reply, failure) -> {
+          if (failure != null) {
+            caller.onError(route.statusOf(failure).asRuntimeException());
+          } else {
+            caller.onNext(reply);
+            caller.onCompleted();
+          }
+        });
   }
 
   private static final class Peer {

@@ -19,7 +19,7 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
       Metadata.Key.of("refloat-request-bytes", Metadata.ASCII_STRING_MARSHALLER);
 
   /** A smaller request arrives in a few frames, and so is never held for long. */
-  private static final int LARGE_BYTES = 64 << 10;
+  static final int LARGE_BYTES = 64 << 10;
 
   private final ServerCallHandler<Q, R> handler;
   private final long limitBytes;

@@ -1,5 +1,7 @@
 package io.refloat.protocol;
 
+import java.time.Duration;
+
 /** The sizes that clients check before sending, and that nodes enforce. */
 public final class Limits {
   /** A row key also has at least one byte. */
@@ -26,6 +28,15 @@ public final class Limits {
   public static final int MAX_NAME_LENGTH = 128;
 
   public static final int MAX_FAMILIES = 100;
+
+  /** What a change, a get or a scan counts against a caller's credit, beyond its own bytes. */
+  public static final int ITEM_OVERHEAD_BYTES = 512;
+
+  /**
+   * A read or write that has had no reply for this long was lost. It says nothing of how long the
+   * work may take: a server that is still at it says so well before.
+   */
+  public static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private Limits() {}
 }

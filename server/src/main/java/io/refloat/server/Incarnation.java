@@ -75,6 +75,7 @@ final class Incarnation {
             host,
             memory,
             process.storage(),
+            process.scheduler(),
             counters);
     rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
     LongSupplier splitBytes = () -> settings.splitBytes(memory.freeBytes());
@@ -94,7 +95,8 @@ final class Incarnation {
     var lease = new ReadLease(log, settings.lease(), lifetime);
     desk =
         new DataService.Desk(
-            new Writes(shards, host, upkeep, lease, settings.largestValueBytes()),
+            shards,
+            new Writes(shards, host, upkeep, lease, settings.budgetBytes()),
             new Reads(shards, lease));
     probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats =

@@ -109,19 +109,14 @@ public record ServerSettings(
     return spareBytes() / 8;
   }
 
-  /** As they are on the wire. While it is being handled a request takes several times that. */
-  long requestBytes() {
-    return Math.min(spareBytes() / 8, 256L << 20) / 4;
+  /** Of large requests that are still on their way in, which is outside the heap. */
+  long arrivingBytes() {
+    return Math.min(spareBytes() / 16, 128L << 20);
   }
 
   /** Of all shards together. */
   long retryMemoryBytes() {
     return spareBytes() / 8;
-  }
-
-  /** Compactions hold a few blocks of each of their files, and one value can be a whole block. */
-  long largestValueBytes() {
-    return Math.max(heapBytes / 96, 1 << 20);
   }
 
   /** A splitter has a little of its own, and borrows what the memory tables leave unused. */

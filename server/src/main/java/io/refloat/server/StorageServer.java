@@ -6,6 +6,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.server.life.Counters;
+import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.server.serving.DataService;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
@@ -26,8 +27,8 @@ public final class StorageServer implements AutoCloseable {
     Environment environment = process.environment();
     incarnations = new Incarnations(process);
     var routes = new Routes();
-    new DataService(this::desk, settings.requestBytes(), environment, process.counters())
-        .addTo(routes);
+    new DataService(this::desk, process.scheduler(), environment, process.counters())
+        .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
     listener = process.network().listen(settings.identity().listen(), routes);
     address = settings.identity().advertisedWhenBoundTo(listener.address());
@@ -42,9 +43,17 @@ public final class StorageServer implements AutoCloseable {
       ServerSettings settings, Environment environment, Network network, SharedStorage storage) {
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
+    var scheduler = new RequestScheduler(environment, budget);
     return new StorageServer(
         new Surroundings(
-            settings, environment, network, storage, coordinator, budget, new Counters()));
+            settings,
+            environment,
+            network,
+            storage,
+            coordinator,
+            budget,
+            scheduler,
+            new Counters()));
   }
 
   /** Where others reach this server. */

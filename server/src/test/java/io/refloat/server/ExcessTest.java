@@ -31,20 +31,21 @@ class ExcessTest {
   private static final int CLIENTS = 1_000;
 
   @Test
-  void aSmallServerRefusesAValueThatItCouldNotCompact() {
+  void onlyATinyServerRefusesTheLargestValue() {
     Testbed.run(
         1,
         bed -> {
-          TestServer server = bed.server("a", settings -> settings.withHeap(256 << 20));
-          ShardRecord shard = bed.newShardOn(server);
-          assertThat(
-                  server
-                      .write(bed.changes.put(shard, "r", "v".repeat(3 << 20)))
-                      .getRefusal()
-                      .getMessage())
-              .contains("heap allows values of at most");
-          assertThat(server.write(bed.changes.put(shard, "r", "v".repeat(2 << 20))).hasRefusal())
-              .isFalse();
+          TestServer small = bed.server("a", settings -> settings.withHeap(256 << 20));
+          TestServer tiny = bed.server("b", settings -> settings.withHeap(64 << 20));
+          String largest = "v".repeat(Limits.MAX_VALUE_BYTES);
+          ShardRecord shard = bed.newShardOn(small);
+
+          small.put(shard, "r", largest);
+          bed.move(shard, small, small);
+
+          assertThat(small.valueOf(shard, "r")).hasSameSizeAs(largest);
+          Outcome refused = tiny.write(bed.changes.put(bed.newShardOn(tiny), "r", largest));
+          assertThat(refused.getRefusal().getMessage()).contains("heap allows changes of at most");
         });
   }
 

@@ -89,7 +89,7 @@ class ReadBacklogTest {
   }
 
   @Test
-  void getsThatCouldNotBeFetchedInTimeAreNotThenReadOneByOne() {
+  void aBacklogOfColdGetsIsFetchedHundredsAtATimeAndNoneIsRefused() {
     Testbed.runWithShard(
         1,
         (bed, server, shard) -> {
@@ -100,7 +100,7 @@ class ReadBacklogTest {
             batch.addGetsBuilder().setShardId(shard.id).setRow(ByteString.copyFromUtf8("r" + i));
           }
           bed.move(shard, server, server);
-          // With the indexes cached, a row is one read, and two waves of them begin in time.
+          // With the indexes cached, a row is one read, and the batch is four waves of them.
           for (int i = 1_000; i < 1_800; i += 50) {
             server.readLater(shard, "r" + i).join();
           }
@@ -110,8 +110,8 @@ class ReadBacklogTest {
 
           ReadReply reply = server.send(DataGrpc.getReadMethod(), batch.build()).join();
 
-          assertThat(reply.getResultsList()).anyMatch(Got::hasRow).anyMatch(Got::hasRefusal);
-          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(2_300));
+          assertThat(reply.getResultsList()).allMatch(Got::hasRow);
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(4 * 1_200 + 300));
         });
   }
 
@@ -270,7 +270,7 @@ class ReadBacklogTest {
   }
 
   /** Slows the server's reads of files, and counts them. */
-  private static AtomicInteger slowFetchesOf(TestServer server, Duration eachWay) {
+  static AtomicInteger slowFetchesOf(TestServer server, Duration eachWay) {
     var fetches = new AtomicInteger();
     var slowly = new Fate.Succeed(eachWay, eachWay);
     server

@@ -3,7 +3,6 @@ package io.refloat.server;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.refloat.protocol.data.Refusal.Reason.INVALID;
 import static io.refloat.protocol.data.Refusal.Reason.NOT_SERVING;
-import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
 import static io.refloat.protocol.data.Refusal.Reason.UNCERTAIN;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,11 +18,9 @@ import io.refloat.server.Testbed.Gate;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -162,40 +159,6 @@ class WriteTest {
           assertThat(server.rowsOf(shard)).containsExactly("good");
           assertThat(server.inspect().getChangesApplied()).isEqualTo(1);
           assertThat(server.inspect().getRequestsRefused()).isEqualTo(batch.size() - 1);
-        });
-  }
-
-  @Test
-  void aBatchThatWouldOutlastItsCallerIsAnsweredInPart() {
-    Testbed.runWithShard(
-        1,
-        (bed, server, shard) -> {
-          // More than the server fetches side by side.
-          List<String> rows = IntStream.range(0, 400).mapToObj(i -> "r" + i).toList();
-          rows.forEach(row -> server.write(bed.changes.put(shard, row, "g", "x".repeat(40_000))));
-          bed.move(shard, server, server);
-          server
-              .storage()
-              .inject(
-                  Faults.on(Call.READ_FILE, "", new Fate.Succeed(ofMillis(100), ofMillis(100))));
-          List<Change> left =
-              new ArrayList<>(
-                  rows.stream().map(row -> bed.changes.increment(shard, row, 1)).toList());
-
-          while (!left.isEmpty()) {
-            Duration sent = bed.simulation.elapsed();
-            List<Outcome> outcomes = server.writeAll(left).join();
-
-            assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(Duration.ofSeconds(2));
-            int done = (int) outcomes.stream().takeWhile(outcome -> !outcome.hasRefusal()).count();
-            assertThat(outcomes.subList(0, done))
-                .isNotEmpty()
-                .allMatch(outcome -> outcome.getCounters(0) == 1);
-            assertThat(outcomes.subList(done, left.size()))
-                .allMatch(outcome -> outcome.getRefusal().getReason() == OVERLOADED);
-            left.subList(0, done).clear();
-          }
-          assertThat(server.inspect().getRequestsRefused()).isPositive();
         });
   }
 

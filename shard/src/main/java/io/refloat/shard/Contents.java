@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
 import io.refloat.shard.cells.CellCursor;
-import io.refloat.shard.cells.SmallRead;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Row;
 import io.refloat.shard.read.ReadPlan;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A shard's current {@link Sources}, and reading them. Reads take no lock. */
@@ -39,16 +40,14 @@ final class Contents {
    * with an earlier one, the read might need versions that a flush has since left out.
    */
   <T> T read(
-      LongSupplier through, ReadStart start, ReadSize size, Function<List<CellCursor>, T> read) {
+      LongSupplier through, ReadStart start, ReadScope scope, Function<List<CellCursor>, T> read) {
     Sources held = hold();
     try {
-      fetchSideBySide(held.stored(), start);
-      if (size == ReadSize.ANY) {
-        return read.apply(held.cursors(through.getAsLong(), start::mayNeed, SortedFile::cursor));
+      if (scope.mayWait()) {
+        fetchSideBySide(held.stored(), start, scope);
       }
-      var cursors = held.cursors(through.getAsLong(), start::mayNeed, SortedFile::smallCursor);
-      cursors.replaceAll(new SmallRead()::meter);
-      return read.apply(cursors);
+      Predicate<SortedFile> needed = file -> start.mayNeed(file, scope);
+      return read.apply(held.cursors(through.getAsLong(), needed, file -> file.cursor(scope)));
     } finally {
       held.readers().leave();
     }
@@ -57,28 +56,10 @@ final class Contents {
   /**
    * A merge seeks in one file after another, and on a cold shard would add up their round trips.
    */
-  private void fetchSideBySide(List<SortedFile> stored, ReadStart start) {
-    if (stored.size() < 2) {
-      return;
-    }
+  private void fetchSideBySide(List<SortedFile> stored, ReadStart start, ReadScope scope) {
     List<SortedFile> cold = stored.stream().filter(start::wouldWaitFor).toList();
     if (cold.size() >= 2) {
-      Fetches.forEach(environment, cold, start::prefetch);
-    }
-  }
-
-  /** Caches the blocks with which a read would begin. A busy row has one in every run. */
-  void prefetch(ReadStart start) {
-    Sources held = hold();
-    try {
-      List<SortedFile> cold = held.stored().stream().filter(start::wouldWaitFor).toList();
-      if (cold.size() == 1) {
-        start.prefetch(cold.getFirst());
-      } else {
-        Fetches.forEach(environment, cold, start::prefetch);
-      }
-    } finally {
-      held.readers().leave();
+      scope.rehearse(() -> Fetches.forEach(environment, cold, file -> start.prefetch(file, scope)));
     }
   }
 
@@ -90,8 +71,9 @@ final class Contents {
     return held;
   }
 
-  Row row(LongSupplier through, byte[] row, ReadPlan plan, long maxBytes, ReadSize size) {
+  Row row(LongSupplier through, byte[] row, ReadPlan plan, long maxBytes, ReadScope scope) {
     ReadStart start = ReadStart.ofRow(row);
-    return read(through, start, size, cursors -> Reads.row(cursors, start.key(), plan, maxBytes));
+    return read(
+        through, start, scope, cursors -> Reads.row(cursors, start.key(), plan, maxBytes, scope));
   }
 }

@@ -1,5 +1,7 @@
 package io.refloat.shard;
 
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.StoredCell;
@@ -7,6 +9,7 @@ import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.compaction.Sieve;
 import io.refloat.shard.file.Checkpoint;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.SortedFileWriter;
 import io.refloat.shard.model.FileRef;
@@ -21,10 +24,14 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Writes a shard's new sorted files, and keeps the names of those that it did not finish. */
 final class FileMaker {
   private static final int CELLS_BETWEEN_CHECKS = 256;
+
+  /** A block is built in a buffer that doubles, copied out of that, and compressed. */
+  private static final int WRITERS_COPIES = 4;
 
   private final ShardContext context;
   private final ShardHost host;
@@ -43,18 +50,40 @@ final class FileMaker {
     }
   }
 
+  /** Opens the cursors of a flush, a compaction or a run, which charge {@code scope}. */
+  interface Inputs extends Function<ReadScope, List<CellCursor>> {}
+
+  /**
+   * @throws MemoryMeter.TooLargeException only if the plan could have fewer inputs
+   */
   SortedFile compact(CompactionPlan plan, Checkpoint checkpoint, BooleanSupplier cancelled) {
-    List<CellCursor> cursors = plan.inputs().stream().map(SortedFile::uncachedCursor).toList();
-    return write(cursors, plan.reach(), checkpoint, cancelled);
+    Inputs inputs = scope -> plan.inputs().stream().map(it -> it.uncachedCursor(scope)).toList();
+    try (var meter =
+        plan.canBeHalved()
+            ? MemoryMeter.limited(context.budget(), Use.COMPACTION)
+            : MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
+      return write(inputs, meter, plan.reach(), checkpoint, cancelled);
+    }
   }
 
-  SortedFile write(
-      List<CellCursor> cursors, Reach reach, Checkpoint checkpoint, BooleanSupplier cancelled) {
+  /** Writes what is in memory, or in runs. */
+  SortedFile write(Inputs inputs, Reach reach, Checkpoint checkpoint, BooleanSupplier cancelled) {
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
+      return write(inputs, meter, reach, checkpoint, cancelled);
+    }
+  }
+
+  private SortedFile write(
+      Inputs inputs,
+      MemoryMeter meter,
+      Reach reach,
+      Checkpoint checkpoint,
+      BooleanSupplier cancelled) {
     check(cancelled);
     StoragePath path = host.newFilePath();
     try (FileWriter file = context.storage().createFile(path)) {
       var writer = new SortedFileWriter(file::write, blockBytes());
-      sift(cursors, reach, writer, cancelled);
+      sift(inputs, meter, reach, writer, cancelled);
       var ref = new FileRef(path, writer.finish(checkpoint), range);
       FileReader stored = context.storage().openFile(path, file.commit());
       return SortedFile.writtenBy(writer, stored, context.cache(), ref);
@@ -69,13 +98,24 @@ final class FileMaker {
 
   /** Gives {@code writer} those of the cursors' cells that are worth keeping. */
   void sift(
-      List<CellCursor> cursors, Reach reach, SortedFileWriter writer, BooleanSupplier cancelled) {
+      Inputs inputs,
+      MemoryMeter meter,
+      Reach reach,
+      SortedFileWriter writer,
+      BooleanSupplier cancelled) {
     var sieve = new Sieve(host.schema(), context.environment().wallMicros(), reach);
-    var cells = new MergedCursor(cursors, StoredCell.beforeRow(range.start()));
+    long largestCell = 0;
+    var cells =
+        new MergedCursor(
+            inputs.apply(ReadScope.waiting(meter)), StoredCell.beforeRow(range.start()));
     for (StoredCell cell = cells.current();
         cell != null && cell.isBeforeEndOf(range);
         cells.next(), cell = cells.current()) {
       if (sieve.keeps(cell)) {
+        if (cell.columnBytes() > largestCell) {
+          meter.charge(WRITERS_COPIES * (cell.columnBytes() - largestCell));
+          largestCell = cell.columnBytes();
+        }
         writer.add(cell);
       }
       if (cells.moves() % CELLS_BETWEEN_CHECKS == 0) {

@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.compaction.Reach;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.memory.MemoryTable;
 import java.util.List;
@@ -20,9 +21,9 @@ record Inherited(
   static final Inherited NOTHING = new Inherited(List.of(), List.of(), List.of(), true);
 
   /** Cursors for reading once all that a flush must write. */
-  List<CellCursor> cursorsToFlush() {
+  List<CellCursor> cursorsToFlush(ReadScope scope) {
     return Stream.concat(
-            runs.stream().map(SortedFile::uncachedCursor),
+            runs.stream().map(run -> run.uncachedCursor(scope)),
             tables.stream().map(table -> table.cursor(Long.MAX_VALUE)))
         .toList();
   }

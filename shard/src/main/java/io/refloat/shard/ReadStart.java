@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.KeyRange;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +21,20 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned) {
   }
 
   /** May have to read the file's filter. */
-  boolean mayNeed(SortedFile file) {
-    return scanned == null ? file.mayHave(key) : file.ref().range().overlaps(scanned);
+  boolean mayNeed(SortedFile file, ReadScope scope) {
+    return scanned == null ? file.mayHave(key, scope) : file.ref().range().overlaps(scanned);
   }
 
   /** Touches no storage. */
   boolean wouldWaitFor(SortedFile file) {
-    return scanned == null ? file.wouldWaitForRow(key) : mayNeed(file) && file.wouldWaitAt(key);
+    return scanned == null
+        ? file.wouldWaitForRow(key)
+        : file.ref().range().overlaps(scanned) && file.wouldWaitAt(key);
   }
 
-  void prefetch(SortedFile file) {
-    if (mayNeed(file)) {
-      file.prefetch(key);
+  void prefetch(SortedFile file, ReadScope scope) {
+    if (mayNeed(file, scope)) {
+      file.cursor(scope).seek(key);
     }
   }
 }

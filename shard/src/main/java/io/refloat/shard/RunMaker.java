@@ -1,5 +1,7 @@
 package io.refloat.shard;
 
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.compaction.Reach;
@@ -64,7 +66,7 @@ final class RunMaker {
     frozen.table().forEachReceipt(receipts::add);
     history.addAll(receipts);
     List<CellCursor> cursors = List.of(frozen.table().cursor(Long.MAX_VALUE));
-    Run run = make(frozen.after(), frozen.through(), 1, cursors, history, cancelled);
+    Run run = make(frozen.after(), frozen.through(), 1, _ -> cursors, history, cancelled);
     contents.replace(sources -> sources.withUnflushed(all -> all.withSealed(frozen, run)));
     hasNewRuns.set(true);
   }
@@ -94,7 +96,8 @@ final class RunMaker {
   private void merge(List<Run> inputs, int depth, BooleanSupplier cancelled) {
     History history = context.newHistory();
     inputs.forEach(input -> history.absorb(input.cells().readCheckpoint()));
-    List<CellCursor> cursors = inputs.stream().map(run -> run.cells().uncachedCursor()).toList();
+    FileMaker.Inputs cursors =
+        scope -> inputs.stream().map(run -> run.cells().uncachedCursor(scope)).toList();
     long after = inputs.getFirst().outline().after();
     Run run = make(after, inputs.getLast().outline().through(), depth, cursors, history, cancelled);
     contents.replace(sources -> sources.withUnflushed(all -> all.withMerged(inputs, run)));
@@ -108,13 +111,15 @@ final class RunMaker {
       long after,
       long through,
       int depth,
-      List<CellCursor> cursors,
+      FileMaker.Inputs cursors,
       History history,
       BooleanSupplier cancelled) {
-    return format.make(
-        after,
-        depth,
-        writer -> files.sift(cursors, Reach.UNBROKEN, writer, cancelled),
-        history.checkpoint(new Sequence(format.epoch().value(), through)));
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
+      return format.make(
+          after,
+          depth,
+          writer -> files.sift(cursors, meter, Reach.UNBROKEN, writer, cancelled),
+          history.checkpoint(new Sequence(format.epoch().value(), through)));
+    }
   }
 }

@@ -1,5 +1,8 @@
 package io.refloat.shard;
 
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
@@ -12,6 +15,7 @@ import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
@@ -57,33 +61,36 @@ public final class Shard {
   /**
    * Prepares a change and gives its edit to {@link ShardHost#log}, unless its outcome is already
    * known. The future completes, never exceptionally, once the outcome is durable. A condition or
-   * an increment sees edits still in flight, and may block on storage; other changes never read.
+   * an increment reads its row within {@code scope}, and sees edits still in flight; other changes
+   * never read. Whatever one change waits for, it holds up no other.
    */
+  public CompletableFuture<Outcome> write(Change change, ReadScope scope) {
+    return writes.write(change, scope);
+  }
+
+  /** The same for a caller that has no deadline. */
   public CompletableFuture<Outcome> write(Change change) {
-    return writes.write(change);
+    return unhurried(scope -> write(change, scope));
   }
 
   /**
    * One row, with no cells if there is none, cut between two columns once it holds {@code
    * maxBytes}. A bad request is an {@code InvalidRequestException}.
    */
-  public Row get(byte[] row, Selection selection, int maxBytes) {
-    return get(row, selection, maxBytes, ReadSize.ANY);
-  }
-
-  public Row get(byte[] row, Selection selection, int maxBytes, ReadSize size) {
+  public Row get(byte[] row, Selection selection, int maxBytes, ReadScope scope) {
     if (!range.contains(row)) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
-    return contents.row(inFlight::durableThrough, row, plan(selection), maxBytes, size);
+    return contents.row(inFlight::durableThrough, row, plan(selection), maxBytes, scope);
+  }
+
+  /** The same for a caller that has no deadline. */
+  public Row get(byte[] row, Selection selection, int maxBytes) {
+    return unhurried(scope -> get(row, selection, maxBytes, scope));
   }
 
   /** One page of rows. A bad request is an {@code InvalidRequestException}. */
-  public Page scan(Scan scan) {
-    return scan(scan, ReadSize.ANY);
-  }
-
-  public Page scan(Scan scan, ReadSize size) {
+  public Page scan(Scan scan, ReadScope scope) {
     if (!range.contains(scan.range().start())) {
       throw new InvalidRequestException("the scan starts outside the shard");
     }
@@ -91,18 +98,19 @@ public final class Shard {
     return contents.read(
         inFlight::durableThrough,
         ReadStart.ofScan(scan.range()),
-        size,
-        cursors -> Reads.page(cursors, range, scan, plan, context.settings().pageWork()));
+        scope,
+        cursors -> Reads.page(cursors, range, scan, plan, context.settings().pageWork(), scope));
   }
 
-  /** Caches the blocks with which a {@link #get} would begin. It takes little memory. */
-  public void prefetchRow(byte[] row) {
-    contents.prefetch(ReadStart.ofRow(row));
+  /** The same for a caller that has no deadline. */
+  public Page scan(Scan scan) {
+    return unhurried(scope -> scan(scan, scope));
   }
 
-  /** Whether a read may have to wait for storage. */
-  public boolean readsStorage() {
-    return !contents.current().stored().isEmpty();
+  private <T> T unhurried(Function<ReadScope, T> request) {
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.READ)) {
+      return request.apply(ReadScope.waiting(meter));
+    }
   }
 
   private ReadPlan plan(Selection selection) {
@@ -167,7 +175,7 @@ public final class Shard {
     upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
   }
 
-  /** Forgets the oldest outcomes, until the rest take at most {@code bytes}. Waits for a write. */
+  /** Forgets the oldest outcomes, until the rest take at most {@code bytes}. */
   public void shrinkRetryMemory(long bytes) {
     writes.shrinkRetryMemory(bytes);
   }

@@ -52,7 +52,7 @@ final class Spills {
   }
 
   private SortedFile write(MemoryTable table, Reach reach) {
-    return files.write(List.of(table.cursor(Long.MAX_VALUE)), reach, NO_CHECKPOINT, cancelled);
+    return files.write(_ -> List.of(table.cursor(Long.MAX_VALUE)), reach, NO_CHECKPOINT, cancelled);
   }
 
   boolean haveBegun() {

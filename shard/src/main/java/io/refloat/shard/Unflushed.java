@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.run.Run;
@@ -65,11 +66,11 @@ record Unflushed(List<Run> runs, List<Frozen> frozen, long takenThrough, long he
   }
 
   /** Cursors for reading once all that the flush has taken. */
-  List<CellCursor> takenCursors() {
+  List<CellCursor> takenCursors(ReadScope scope) {
     return Stream.concat(
             runs.stream()
                 .filter(run -> run.outline().after() < takenThrough)
-                .map(run -> run.cells().uncachedCursor()),
+                .map(run -> run.cells().uncachedCursor(scope)),
             frozen.stream()
                 .filter(table -> table.after() < takenThrough)
                 .map(table -> table.table().cursor(Long.MAX_VALUE)))

@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.SortedFile;
@@ -54,7 +55,9 @@ final class Upkeep {
   private void flush(Checkpoint checkpoint, BooleanSupplier cancelled) {
     Sources sources = contents.current();
     Inherited inherited = sources.inherited();
-    var cursors = Sources.plus(sources.unflushed().takenCursors(), inherited.cursorsToFlush());
+    FileMaker.Inputs cursors =
+        scope ->
+            Sources.plus(sources.unflushed().takenCursors(scope), inherited.cursorsToFlush(scope));
     SortedFile file = files.write(cursors, inherited.reachOfFlush(), checkpoint, cancelled);
     reporting.lock();
     try {
@@ -87,16 +90,24 @@ final class Upkeep {
     compacting.lockInterruptibly();
     try {
       CompactionPlan plan = compactionPlan();
-      if (plan == null) {
-        return;
+      while (plan != null) {
+        try {
+          compact(plan, cancelled);
+          return;
+        } catch (MemoryMeter.TooLargeException _) {
+          plan = plan.halved(contents.current().files());
+        }
       }
-      // The inputs' checkpoints go with them, and the present one knows all that they did.
-      SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled);
-      contents.replace(sources -> sources.withCompacted(plan.inputs(), output)).readers().drain();
-      report(List.of(output), plan.inputs());
     } finally {
       compacting.unlock();
     }
+  }
+
+  private void compact(CompactionPlan plan, BooleanSupplier cancelled) throws InterruptedException {
+    // The inputs' checkpoints go with them, and the present one knows all that they did.
+    SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled);
+    contents.replace(sources -> sources.withCompacted(plan.inputs(), output)).readers().drain();
+    report(List.of(output), plan.inputs());
   }
 
   private void report(List<SortedFile> added, List<SortedFile> removed) {

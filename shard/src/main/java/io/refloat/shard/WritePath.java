@@ -7,6 +7,7 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.edit.Draft;
 import io.refloat.shard.edit.Receipt;
 import io.refloat.shard.file.Checkpoint;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
@@ -78,9 +79,32 @@ final class WritePath {
     this.retryMemoryBytes = history.heapBytes();
   }
 
-  CompletableFuture<Outcome> write(Change change) {
+  /**
+   * Nothing waits under the lock. A change that needs storage reads its row first without it, which
+   * pins the blocks, and then again under it. That fails only if a flush or a compaction has
+   * brought a new file meanwhile, and then only that file is left to fetch.
+   */
+  CompletableFuture<Outcome> write(Change change, ReadScope scope) {
     List<Column> columnsRead = Draft.columnsRead(change);
-    warmCache(change.row(), columnsRead);
+    if (columnsRead.isEmpty() || !scope.mayWait()) {
+      return writeUnderLock(change, columnsRead, scope);
+    }
+    while (true) {
+      scope.allowWaiting(false);
+      try {
+        return writeUnderLock(change, columnsRead, scope);
+      } catch (ReadScope.WouldWaitException _) {
+        scope.allowWaiting(true);
+        fetchRow(change.row(), columnsRead, scope);
+      } finally {
+        scope.allowWaiting(true);
+        scope.dropResult();
+      }
+    }
+  }
+
+  private CompletableFuture<Outcome> writeUnderLock(
+      Change change, List<Column> columnsRead, ReadScope scope) {
     lockSoon();
     try {
       if (stopped || inFlight.isAbandoned()) {
@@ -92,7 +116,9 @@ final class WritePath {
         // The first attempt may be in flight. It is durable once the newest edit is.
         return lastEdit.thenApply(last -> last instanceof Outcome.Decided ? known : last);
       }
-      return known != null ? CompletableFuture.completedFuture(known) : log(change, columnsRead);
+      return known != null
+          ? CompletableFuture.completedFuture(known)
+          : log(change, columnsRead, scope);
     } catch (InvalidRequestException e) {
       return CompletableFuture.completedFuture(new Outcome.Invalid(requireNonNull(e.getMessage())));
     } finally {
@@ -127,10 +153,10 @@ final class WritePath {
     }
   }
 
-  private CompletableFuture<Outcome> log(Change change, List<Column> columnsRead) {
+  private CompletableFuture<Outcome> log(Change change, List<Column> columnsRead, ReadScope scope) {
     Schema schema = host.schema();
     long now = environment.wallMicros();
-    Row newest = newest(change.row(), columnsRead, schema, now);
+    Row newest = newest(change.row(), columnsRead, schema, now, scope);
     if (newest.more()) {
       throw new InvalidRequestException("the cells to increment are too large to be counters");
     }
@@ -150,22 +176,18 @@ final class WritePath {
     return edit.outcome().copy();
   }
 
-  /** Reads once without the lock, so that other writers seldom wait for this change's storage. */
-  private void warmCache(byte[] row, List<Column> columns) {
-    if (columns.isEmpty() || contents.current().stored().isEmpty()) {
-      return;
-    }
+  private void fetchRow(byte[] row, List<Column> columns, ReadScope scope) {
     Schema schema = host.schema();
     List<Column> known = columns.stream().filter(column -> schema.has(column.family())).toList();
-    newest(row, known, schema, environment.wallMicros());
+    scope.rehearse(() -> newest(row, known, schema, environment.wallMicros(), scope));
   }
 
-  private Row newest(byte[] row, List<Column> columns, Schema schema, long now) {
+  private Row newest(byte[] row, List<Column> columns, Schema schema, long now, ReadScope scope) {
     if (columns.isEmpty()) {
       return new Row(row, List.of(), false);
     }
     var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
-    return contents.row(() -> lastCounter, row, plan, MAX_BYTES_READ, ReadSize.ANY);
+    return contents.row(() -> lastCounter, row, plan, MAX_BYTES_READ, scope);
   }
 
   /**

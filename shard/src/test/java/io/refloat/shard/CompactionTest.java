@@ -7,11 +7,14 @@ import static io.refloat.shard.fixture.Words.putAt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.compaction.Sieve;
 import io.refloat.shard.file.BlockCache;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.fixture.Background;
 import io.refloat.shard.fixture.HostedShard;
@@ -112,8 +115,10 @@ class CompactionTest {
     assertThat(Reach.of(files.subList(1, 3), files)).isEqualTo(Reach.UNBROKEN);
     assertThat(Reach.of(files.subList(0, 2), files)).isEqualTo(Reach.FROM_THE_START);
     var sieve = new Sieve(cluster.schema(), 0, Reach.SCATTERED);
+    var scope = ReadScope.waiting(MemoryMeter.unlimited(cluster.context().budget(), Use.READ));
     var cells =
-        new MergedCursor(List.of(files.get(0).cursor(), files.get(2).cursor()), new StoredCell());
+        new MergedCursor(
+            List.of(files.get(0).cursor(scope), files.get(2).cursor(scope)), new StoredCell());
     for (StoredCell cell = cells.current(); cell != null; cells.next(), cell = cells.current()) {
       assertThat(sieve.keeps(cell)).isTrue();
     }

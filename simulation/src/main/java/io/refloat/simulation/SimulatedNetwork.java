@@ -7,6 +7,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.DataGrpc;
 import java.net.ConnectException;
@@ -158,19 +159,19 @@ final class SimulatedNetwork implements Network {
     }
 
     private <Q, R> void answer(Routes.Route<Q, R> route, Delivery<Q, R> delivery) {
-      route
-          .answer(delivery.request)
-          .whenComplete(
-              (value, failure) -> {
-                if (!unanswered.remove(delivery)) {
-                  return;
-                }
-                if (failure == null) {
-                  delivery.sendBack(caller -> caller.complete(value));
-                } else {
-                  delivery.fail(route.statusOf(failure));
-                }
-              });
+      CompletableFuture<R> answered = route.answer(delivery.request);
+      answered.thenRun(() -> TrackedReply.sentOf(answered).complete(true));
+      answered.whenComplete(
+          (value, failure) -> {
+            if (!unanswered.remove(delivery)) {
+              return;
+            }
+            if (failure == null) {
+              delivery.sendBack(caller -> caller.complete(value));
+            } else {
+              delivery.fail(route.statusOf(failure));
+            }
+          });
     }
   }
 }

@@ -99,6 +99,12 @@ public final class SimulatedNode implements Environment {
     return START_MICROS + wallOffsetMicros + scheduler.now() / 1_000;
   }
 
+  /** The same on any machine, or a seed would not replay on another. */
+  @Override
+  public int processors() {
+    return 2;
+  }
+
   @Override
   public RandomGenerator random() {
     return scheduler.random();

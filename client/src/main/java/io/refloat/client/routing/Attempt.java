@@ -10,6 +10,9 @@ final class Attempt {
   final long shardId;
   final long stamp;
 
+  /** Where it was queued. Used only under the router's lock. */
+  @Nullable Lane lane;
+
   private final @Nullable Route route;
 
   Attempt(Request request, long shardId) {
@@ -18,6 +21,10 @@ final class Attempt {
     this.shardId = shardId;
     this.stamp = request.stamp;
     this.route = request.route;
+  }
+
+  Lane lane() {
+    return Objects.requireNonNull(lane);
   }
 
   /** Whether there has been news of the shard since this try was made. */

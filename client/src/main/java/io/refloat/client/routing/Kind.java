@@ -1,5 +1,7 @@
 package io.refloat.client.routing;
 
+import static io.refloat.protocol.Limits.CALL_TIMEOUT;
+
 import com.google.protobuf.Message;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -8,12 +10,14 @@ import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,12 +33,9 @@ enum Kind {
   GET(256, 32),
   SCAN(1, 64);
 
-  /** Only for a lost message: a change of owner is learned from the map, not from a timeout. */
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-
   final int maxBatch;
 
-  /** In flight to one server. A backlog waits in the client, where it keeps its order. */
+  /** Of one lane, that the server has said nothing of yet. */
   final int maxCalls;
 
   Kind(int maxBatch, int maxCalls) {
@@ -45,39 +46,67 @@ enum Kind {
   /** What a server said about one attempt. */
   record Answer(Refusal refusal, Message reply) {}
 
-  /** Attempts that travel together, and what the client says of itself with them. */
-  record Batch(
-      Address server, long clientId, long finishedBelow, int outstanding, List<Attempt> attempts) {}
-
   /**
-   * One answer for each attempt, in order.
+   * Attempts that travel together, and what the client says of itself with them.
    *
-   * @param nextAppendNanos from a server that gathers writes, how soon it appends; otherwise zero
+   * @param admittedByNanos a request that was admitted at this time has no time left
    */
-  record Reply(List<Answer> answers, long nextAppendNanos) {
-    Reply(List<Answer> answers) {
-      this(answers, 0);
-    }
-
-    boolean serverIsBehind() {
-      return answers.stream().anyMatch(answer -> answer.refusal().getNotReached());
+  record Batch(
+      Address server,
+      long clientId,
+      long finishedBelow,
+      int outstanding,
+      long admittedByNanos,
+      List<Attempt> attempts) {
+    int timeoutMillis(Attempt attempt) {
+      long left = TimeUnit.NANOSECONDS.toMillis(attempt.request.admittedNanos - admittedByNanos);
+      return (int) Math.min(Math.max(left, 1), Integer.MAX_VALUE);
     }
   }
 
+  /**
+   * A reply, or one part of it.
+   *
+   * @param nextAppendNanos from a server that gathers writes, how soon it appends; otherwise zero
+   */
+  record Reply(List<Answer> answers, Progress progress, long nextAppendNanos) {}
+
   CompletableFuture<Reply> send(Network network, Batch batch) {
+    Message request =
+        switch (this) {
+          case WRITE -> write(batch);
+          case GET -> read(batch);
+          case SCAN -> scan(batch);
+        };
+    return call(network, batch.server(), request);
+  }
+
+  /** Asks for the next part of a reply. */
+  CompletableFuture<Reply> redeem(Network network, Address server, long ticket) {
+    Message request =
+        switch (this) {
+          case WRITE -> WriteRequest.newBuilder().setTicket(ticket).build();
+          case GET -> ReadRequest.newBuilder().setTicket(ticket).build();
+          case SCAN -> ScanRequest.newBuilder().setTicket(ticket).build();
+        };
+    return call(network, server, request);
+  }
+
+  /** The timeout is only for a lost message: a change of owner is learned from the map. */
+  private CompletableFuture<Reply> call(Network network, Address server, Message request) {
     return switch (this) {
       case WRITE ->
           network
-              .call(batch.server(), DataGrpc.getWriteMethod(), write(batch), CALL_TIMEOUT)
+              .call(server, DataGrpc.getWriteMethod(), (WriteRequest) request, CALL_TIMEOUT)
               .thenApply(Kind::replyOf);
       case GET ->
           network
-              .call(batch.server(), DataGrpc.getReadMethod(), read(batch), CALL_TIMEOUT)
-              .thenApply(reply -> new Reply(answers(reply.getResultsList(), Got::getRefusal)));
+              .call(server, DataGrpc.getReadMethod(), (ReadRequest) request, CALL_TIMEOUT)
+              .thenApply(Kind::replyOf);
       case SCAN ->
           network
-              .call(batch.server(), DataGrpc.getScanMethod(), scan(batch), CALL_TIMEOUT)
-              .thenApply(reply -> new Reply(List.of(new Answer(reply.getRefusal(), reply))));
+              .call(server, DataGrpc.getScanMethod(), (ScanRequest) request, CALL_TIMEOUT)
+              .thenApply(Kind::replyOf);
     };
   }
 
@@ -86,6 +115,7 @@ enum Kind {
         WriteRequest.newBuilder()
             .setClientId(batch.clientId())
             .setFinishedBelow(batch.finishedBelow())
+            .setAcceptsParts(true)
             .setOutstanding(batch.outstanding());
     for (Attempt attempt : batch.attempts()) {
       request.addChanges(
@@ -93,7 +123,8 @@ enum Kind {
               .toBuilder()
                   .setShardId(attempt.shardId)
                   .setNumber(attempt.request.number)
-                  .setStamp(attempt.stamp));
+                  .setStamp(attempt.stamp)
+                  .setTimeoutMillis(batch.timeoutMillis(attempt)));
     }
     return request.build();
   }
@@ -101,20 +132,40 @@ enum Kind {
   private static Reply replyOf(WriteReply reply) {
     return new Reply(
         answers(reply.getOutcomesList(), Outcome::getRefusal),
+        reply.getProgress(),
         TimeUnit.MICROSECONDS.toNanos(reply.getNextAppendMicros()));
   }
 
+  private static Reply replyOf(ReadReply reply) {
+    return new Reply(answers(reply.getResultsList(), Got::getRefusal), reply.getProgress(), 0);
+  }
+
+  private static Reply replyOf(ScanReply reply) {
+    boolean ready = reply.getProgress().getTicket() == 0;
+    List<Answer> page = ready ? List.of(new Answer(reply.getRefusal(), reply)) : List.of();
+    return new Reply(page, reply.getProgress(), 0);
+  }
+
   private static ReadRequest read(Batch batch) {
-    var request = ReadRequest.newBuilder();
+    var request = ReadRequest.newBuilder().setAcceptsParts(true);
     for (Attempt attempt : batch.attempts()) {
-      request.addGets(((Get) attempt.request.body).toBuilder().setShardId(attempt.shardId));
+      request.addGets(
+          ((Get) attempt.request.body)
+              .toBuilder()
+                  .setShardId(attempt.shardId)
+                  .setTimeoutMillis(batch.timeoutMillis(attempt)));
     }
     return request.build();
   }
 
   private static ScanRequest scan(Batch batch) {
     Attempt only = batch.attempts().get(0);
-    return ((ScanRequest) only.request.body).toBuilder().setShardId(only.shardId).build();
+    return ((ScanRequest) only.request.body)
+        .toBuilder()
+            .setShardId(only.shardId)
+            .setAcceptsParts(true)
+            .setTimeoutMillis(batch.timeoutMillis(only))
+            .build();
   }
 
   private static <M extends Message> List<Answer> answers(

@@ -2,59 +2,77 @@ package io.refloat.client.routing;
 
 import io.refloat.protocol.Pace;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
-/** Attempts of one kind on their way to one server, and the calls that are carrying others. */
+/**
+ * Like attempts on their way to one server, and those that it has not answered yet. The server says
+ * how much it may have, and the rest waits here, in order.
+ */
 final class Lane {
-  private static final int USUAL_CALLS = 2;
-  private static final int FULL_BATCH_BYTES = 2 << 20;
+  /**
+   * What may wait for different reasons has a lane of its own: one table's backlog holds up no
+   * other table, and changes that wait for their rows hold up no put.
+   */
+  record Key(Kind kind, String table, boolean readsRow) {}
 
-  /** A backlog waits here. In the server it would take memory, time out, and be sent again. */
-  private static final int MAX_SENT_BYTES = 8 * FULL_BATCH_BYTES;
+  static final int FULL_BATCH_BYTES = 2 << 20;
+
+  private static final int USUAL_CALLS = 2;
 
   /**
-   * How long each slow call may hold up those behind it. It adds up, or a server that is slow from
-   * too many calls would be sent ever more.
+   * Small batches gather while calls are out, but each call holds them up only this long. It adds
+   * up, or a server that is slow from too many calls would be sent ever more.
    */
   private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
 
-  final Kind kind;
-  final boolean cold;
+  final Key key;
+  final WaitEstimate estimate = new WaitEstimate();
 
-  /** Oldest first: a busy server refuses the end of a batch, and those must not queue again. */
+  /** Oldest first, so that a request that was refused does not lose its place. */
   private final AttemptQueue queue = new AttemptQueue();
 
   private long queuedBytes;
-  private long sentBytes;
+  private int unanswered;
+  private long unansweredBytes;
+  private long creditBytes = FULL_BATCH_BYTES;
+  private boolean heldBack;
+  private long heldBackUntilNanos;
+
+  /** Those of which the server has said nothing yet. */
   private int calls;
+
   private long lastSentNanos;
 
-  /** Narrows while the server cannot get through its calls, so that the queue is here, in order. */
-  private int mostCalls;
-
-  Lane(Kind kind, boolean cold) {
-    this.kind = kind;
-    this.cold = cold;
-    this.mostCalls = kind.maxCalls;
+  Lane(Key key) {
+    this.key = key;
   }
 
   void add(Attempt attempt) {
+    attempt.lane = this;
     queue.add(attempt);
     queuedBytes += attempt.request.bytes;
   }
 
   boolean isIdle() {
-    return queue.isEmpty() && calls == 0;
+    return backlog() == 0;
   }
 
-  /** Whether anything is queued, and the calls in flight leave room for it. */
+  int backlog() {
+    return queue.size() + unanswered;
+  }
+
+  /** Whether anything is queued, and the server and the calls in flight leave room for it. */
   boolean maySend(long nowNanos) {
-    boolean full = queue.size() >= kind.maxBatch || queuedBytes >= FULL_BATCH_BYTES;
+    while (!queue.isEmpty() && !queue.element().counts()) {
+      queuedBytes -= queue.remove().request.bytes;
+    }
+    heldBack &= nowNanos - heldBackUntilNanos < 0;
+    boolean full = queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
     boolean heldUp = nowNanos - lastSentNanos > PATIENCE_NANOS * (calls - 1);
     return !queue.isEmpty()
-        && sentBytes < MAX_SENT_BYTES
-        && (calls < USUAL_CALLS || (calls < mostCalls && (full || heldUp)));
+        && !heldBack
+        && unansweredBytes < creditBytes
+        && (calls < USUAL_CALLS || (calls < key.kind().maxCalls && (full || heldUp)));
   }
 
   boolean isWorthwhile() {
@@ -71,32 +89,47 @@ final class Lane {
         || (oldest.failures == 0 && pace.hasPassedSince(oldest.admittedNanos, nowNanos));
   }
 
-  /** The next batch, which counts as a call until {@link #callEnded} unless it is empty. */
-  List<Attempt> takeBatch(long nowNanos) {
-    var batch = new ArrayList<Attempt>();
-    int bytes = 0;
-    while (!queue.isEmpty() && batch.size() < kind.maxBatch && bytes < FULL_BATCH_BYTES) {
+  /**
+   * Adds to a batch that holds so many bytes, and returns how many it holds then. That counts as a
+   * call until {@link #callHeardOf}. Called only if it {@link #maySend}.
+   */
+  long fill(List<Attempt> batch, long batchBytes, long nowNanos) {
+    long bytes = batchBytes;
+    while (!queue.isEmpty()
+        && batch.size() < key.kind().maxBatch
+        && bytes < FULL_BATCH_BYTES
+        && unansweredBytes < creditBytes) {
       Attempt attempt = queue.remove();
       queuedBytes -= attempt.request.bytes;
       if (attempt.counts()) {
         batch.add(attempt);
         bytes += attempt.request.bytes;
+        unanswered++;
+        unansweredBytes += attempt.request.bytes;
       }
     }
-    if (!batch.isEmpty()) {
-      calls++;
-      sentBytes += bytes;
-      lastSentNanos = nowNanos;
-    }
-    return batch;
+    calls++;
+    lastSentNanos = nowNanos;
+    return bytes;
   }
 
-  void callEnded(long bytes, boolean serverIsBehind) {
-    mostCalls =
-        serverIsBehind
-            ? Math.max(Math.min(mostCalls, calls) / 2, USUAL_CALLS)
-            : Math.min(mostCalls + 1, kind.maxCalls);
+  /** A call has had its first reply, or has failed. */
+  void callHeardOf() {
     calls--;
-    sentBytes -= bytes;
+  }
+
+  /** An attempt that was sent has been answered, refused or lost. */
+  void ended(Attempt attempt) {
+    unanswered--;
+    unansweredBytes -= attempt.request.bytes;
+  }
+
+  void setCredit(long bytes) {
+    creditBytes = bytes;
+  }
+
+  void holdBackUntil(long nanos) {
+    heldBack = true;
+    heldBackUntilNanos = nanos;
   }
 }

@@ -4,7 +4,9 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Pace;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The lanes to one server. Its first request leaves at once; those that follow leave together, at
@@ -21,16 +23,18 @@ final class Link {
   /** After so long without a departure, a link knows nothing that a new one would need. */
   private static final long MEMORY_NANOS = 2 * Pace.LONGEST_BEAT.toNanos();
 
+  private static final int LANES_KEPT = 16;
+
   final Address server;
 
-  private final List<Lane> lanes = new ArrayList<>();
+  private final Map<Lane.Key, Lane> lanes = new LinkedHashMap<>();
   private long lastDepartureNanos;
   private boolean hasSent;
   private boolean followsBeat;
   private long writesDueNanos;
 
-  /** One call's worth of a lane's attempts. */
-  record Call(Link link, Lane lane, List<Attempt> attempts) {
+  /** One call's worth of attempts, from lanes of one kind. */
+  record Call(Link link, Kind kind, List<Lane> lanes, List<Attempt> attempts) {
     /** May be called without the router's lock. */
     long bytes() {
       return attempts.stream().mapToLong(attempt -> attempt.request.bytes).sum();
@@ -41,27 +45,51 @@ final class Link {
     this.server = server;
   }
 
-  /** A reply waits for all of its batch, so cold shards do not share a lane with the others. */
-  void add(Attempt attempt, boolean cold) {
-    laneFor(attempt.request.kind, cold).add(attempt);
+  Lane laneFor(Request request) {
+    return lanes.computeIfAbsent(request.laneKey, Lane::new);
   }
 
-  /** The calls to make now, each of which counts until its lane is told that it has ended. */
+  /** The calls to make now, each of which counts until its lanes have heard of it. */
   List<Call> takeCalls(long nowNanos, Pace pace) {
     if (!isDue(nowNanos, pace)) {
       return List.of();
     }
     var calls = new ArrayList<Call>();
-    for (Lane lane : lanes) {
+    for (Lane lane : lanes.values()) {
       while (maySend(lane, nowNanos)) {
-        List<Attempt> batch = lane.takeBatch(nowNanos);
-        if (!batch.isEmpty()) {
-          calls.add(new Call(this, lane, batch));
-        }
+        calls.add(takeCall(lane, nowNanos));
       }
     }
     calls.forEach(call -> departed(call, nowNanos));
     return calls;
+  }
+
+  /** Lanes with little in them share a call. One with a backlog has its own, and its own turn. */
+  private Call takeCall(Lane first, long nowNanos) {
+    Kind kind = first.key.kind();
+    var call = new Call(this, kind, new ArrayList<>(List.of(first)), new ArrayList<>());
+    boolean shares = !first.isWorthwhile();
+    long bytes = first.fill(call.attempts(), 0, nowNanos);
+    for (Lane other : lanes.values()) {
+      if (shares
+          && other.key.kind() == kind
+          && call.attempts().size() < kind.maxBatch
+          && bytes < Lane.FULL_BATCH_BYTES
+          && !other.isWorthwhile()
+          && !other.equals(first)
+          && other.maySend(nowNanos)) {
+        bytes = other.fill(call.attempts(), bytes, nowNanos);
+        call.lanes().add(other);
+      }
+    }
+    return call;
+  }
+
+  /** Keeps the lanes few, for a client that goes through many tables. */
+  void forgetIdleLanes() {
+    if (lanes.size() > LANES_KEPT) {
+      lanes.values().removeIf(Lane::isIdle);
+    }
   }
 
   /** Takes in what the answer to a write said. Zero means that the server keeps no beat. */
@@ -73,7 +101,7 @@ final class Link {
 
   /** Whether nothing is queued or in flight. */
   boolean isIdle() {
-    return lanes.stream().allMatch(Lane::isIdle);
+    return lanes.values().stream().allMatch(Lane::isIdle);
   }
 
   boolean isForgettable(long nowNanos) {
@@ -83,7 +111,7 @@ final class Link {
   private void departed(Call call, long nowNanos) {
     hasSent = true;
     lastDepartureNanos = nowNanos;
-    if (call.lane().kind == Kind.WRITE) {
+    if (call.kind() == Kind.WRITE) {
       // Its answer will tell of the next beat, unless it is late.
       writesDueNanos = nowNanos + Pace.LONGEST_GAP.toNanos();
     }
@@ -91,7 +119,7 @@ final class Link {
 
   private boolean isDue(long nowNanos, Pace pace) {
     boolean rested = !hasSent || pace.hasPassedSince(lastDepartureNanos, nowNanos);
-    for (Lane lane : lanes) {
+    for (Lane lane : lanes.values()) {
       if (maySend(lane, nowNanos)
           && (rested || isOnTheBeat(lane) || lane.cannotWait(nowNanos, pace))) {
         return true;
@@ -106,17 +134,6 @@ final class Link {
   }
 
   private boolean isOnTheBeat(Lane lane) {
-    return followsBeat && lane.kind == Kind.WRITE;
-  }
-
-  private Lane laneFor(Kind kind, boolean cold) {
-    for (Lane lane : lanes) {
-      if (lane.kind == kind && lane.cold == cold) {
-        return lane;
-      }
-    }
-    var lane = new Lane(kind, cold);
-    lanes.add(lane);
-    return lane;
+    return followsBeat && lane.key.kind() == Kind.WRITE;
   }
 }

@@ -24,21 +24,25 @@ final class Links {
   private final Set<Link> withNews = new LinkedHashSet<>();
   private long lastArrivalNanos;
 
-  void add(Address server, Attempt attempt, boolean cold, long nowNanos) {
+  /**
+   * The lane for a request that is about to be queued, unless that shows that it had better not.
+   */
+  Lane laneFor(Address server, Request request, long nowNanos) {
     Link link = byServer.computeIfAbsent(server, Link::new);
-    link.add(attempt, cold);
     withNews.add(link);
     lastArrivalNanos = nowNanos;
+    return link.laneFor(request);
   }
 
-  void callEnded(Link.Call call, long bytes, boolean serverIsBehind) {
-    call.lane().callEnded(bytes, serverIsBehind);
+  /** A reply, or its loss, may have made room in the lanes of {@code call}. */
+  void heardOf(Link.Call call) {
     withNews.add(call.link());
   }
 
   /** Time has passed, which may be all that a link was waiting for. */
   void tick(long nowNanos) {
     byServer.values().removeIf(link -> link.isForgettable(nowNanos));
+    byServer.values().forEach(Link::forgetIdleLanes);
     withNews.addAll(byServer.values());
   }
 

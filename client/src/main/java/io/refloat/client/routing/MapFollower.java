@@ -81,8 +81,7 @@ final class MapFollower {
   }
 
   private void apply(MapUpdate news) {
-    map.update(
-        news, environment.nanos(), step -> turns.take(() -> listener.displaced(step.take())));
+    map.update(news, step -> turns.take(() -> listener.displaced(step.take())));
     turns.take(this::ask);
   }
 

@@ -2,6 +2,7 @@ package io.refloat.client.routing;
 
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -56,8 +57,9 @@ final class Outstanding {
     return nextNumber;
   }
 
-  Kind.Batch batchFor(Address server, List<Attempt> attempts) {
-    return new Kind.Batch(server, clientId, finishedBelow(), count, attempts);
+  Kind.Batch batchFor(Address server, List<Attempt> attempts, Duration timeout) {
+    long admittedBy = environment.nanos() - timeout.toNanos();
+    return new Kind.Batch(server, clientId, finishedBelow(), count, admittedBy, attempts);
   }
 
   private long finishedBelow() {

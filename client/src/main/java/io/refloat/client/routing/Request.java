@@ -2,19 +2,19 @@ package io.refloat.client.routing;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.data.Change;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One write, get or page of a scan, from when it is admitted until it is answered or given up. */
 final class Request {
-  /** Roughly what the objects around a request's bytes take. */
-  private static final int OVERHEAD_BYTES = 512;
-
   final Kind kind;
   final String table;
   final byte[] row;
   final Message body;
   final int bytes;
+  final Lane.Key laneKey;
   final CompletableFuture<Message> result = new CompletableFuture<>();
 
   long number;
@@ -47,7 +47,16 @@ final class Request {
     this.table = table;
     this.row = row.toByteArray();
     this.body = body;
-    this.bytes = body.getSerializedSize() + OVERHEAD_BYTES;
+    this.bytes = body.getSerializedSize() + Limits.ITEM_OVERHEAD_BYTES;
+    this.laneKey = new Lane.Key(kind, table, body instanceof Change change && readsRow(change));
+  }
+
+  private static boolean readsRow(Change change) {
+    boolean reads = change.hasCondition();
+    for (int i = 0; i < change.getMutationsCount(); i++) {
+      reads |= change.getMutations(i).hasIncrement();
+    }
+    return reads;
   }
 
   boolean mayHaveApplied() {

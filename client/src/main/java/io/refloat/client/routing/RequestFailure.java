@@ -1,14 +1,21 @@
 package io.refloat.client.routing;
 
-/** A request has been given up. */
-public final class RequestFailure extends RuntimeException {
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request has been given up. Under overload most are, so this is cheap: it has no stack trace,
+ * and futures pass it on without wrapping it in an exception that has one.
+ */
+public final class RequestFailure extends CompletionException {
   /** Why. */
   public enum Reason {
     INVALID,
     NO_SUCH_TABLE,
     TIMED_OUT,
-    TOO_MUCH_OUTSTANDING,
     STORAGE_FULL,
+    OVERLOADED,
     FORGOTTEN,
     DENIED,
     CLOSED
@@ -16,15 +23,27 @@ public final class RequestFailure extends RuntimeException {
 
   private final Reason reason;
   private final boolean mayHaveApplied;
+  private final @Nullable Duration retryAfter;
 
-  RequestFailure(Reason reason, String message, boolean mayHaveApplied) {
-    super(message, null, false, false);
+  RequestFailure(
+      Reason reason, String message, boolean mayHaveApplied, @Nullable Duration retryAfter) {
+    super(message);
+    this.retryAfter = retryAfter;
     this.reason = reason;
     this.mayHaveApplied = mayHaveApplied;
   }
 
   public Reason reason() {
     return reason;
+  }
+
+  public @Nullable Duration retryAfter() {
+    return retryAfter;
+  }
+
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
   }
 
   /** False only if every attempt is known to have changed nothing. */

@@ -2,7 +2,6 @@ package io.refloat.client.routing;
 
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ShardLocation;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -10,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard as the map last showed it, with the requests that rely on that. */
 final class Route {
-  /** For about this long after a shard has opened, most of its reads wait for storage. */
-  static final Duration COLD_FOR = Duration.ofSeconds(2);
-
   final long tableId;
   final long shardId;
   final long epoch;
@@ -25,12 +21,11 @@ final class Route {
   final @Nullable Address server;
 
   private final RequestList requests = new RequestList();
-  private final long coldUntilNanos;
   private boolean replaced;
   private boolean onlyScout;
   private @Nullable Request scout;
 
-  Route(long tableId, ShardLocation location, @Nullable Address server, long coldUntilNanos) {
+  Route(long tableId, ShardLocation location, @Nullable Address server) {
     this.tableId = tableId;
     this.shardId = location.getShardId();
     this.epoch = location.getEpoch();
@@ -38,7 +33,6 @@ final class Route {
     this.end = location.getRange().getEnd().toByteArray();
     this.state = location.getState();
     this.server = server;
-    this.coldUntilNanos = coldUntilNanos;
     this.onlyScout = state == ShardLocation.State.OPENING;
   }
 
@@ -70,10 +64,6 @@ final class Route {
       request.route = this;
       request.placeInRoute = requests.add(request);
     }
-  }
-
-  boolean isCold(long nowNanos) {
-    return nowNanos - coldUntilNanos < 0;
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -133,13 +134,31 @@ public final class Router implements AutoCloseable {
     if (closed) {
       giveUp(request, Reason.CLOSED, "the client was closed");
     } else if (outstanding.bytes() > maxOutstandingBytes) {
-      giveUp(request, Reason.TOO_MUCH_OUTSTANDING, "too many requests are waiting for an answer");
+      Request oldest = Objects.requireNonNull(outstanding.oldest());
+      Duration hint = Duration.ofNanos(now - oldest.admittedNanos);
+      shed(request, "too many requests are waiting for an answer", hint);
     } else if (request.foreseen != null && !request.foreseen.isReplaced()) {
       request.foreseen.add(request);
-      attempt(request, request.foreseen, now);
+      attemptUnlessHopeless(request, request.foreseen, now);
     } else {
       route(request);
     }
+  }
+
+  /**
+   * A request that would spend most of its time behind a backlog is refused at once. Were it
+   * queued, the backlog would grow until every request ran out of time just as its turn came.
+   */
+  private void attemptUnlessHopeless(Request request, Route route, long now) {
+    if (route.server != null) {
+      Lane lane = links.laneFor(route.server, request, now);
+      Duration wait = lane.estimate.offer(lane.backlog(), now, timeout.toNanos() / 4);
+      if (wait.toNanos() > timeout.toNanos() / 2) {
+        shed(request, "its server is offered more than it can do, and has a backlog", wait);
+        return;
+      }
+    }
+    attempt(request, route, now);
   }
 
   /** Lists a request with its shard and, unless it is already on its way there, sends it. */
@@ -171,24 +190,23 @@ public final class Router implements AutoCloseable {
       return;
     }
     request.attempt = new Attempt(request, route.shardId);
-    links.add(route.server, request.attempt, route.isCold(now), now);
+    links.laneFor(route.server, request, now).add(request.attempt);
   }
 
   private void depart(Link.Call call) {
     List<Attempt> taken = call.attempts();
     taken.forEach(attempt -> attempt.request.inDoubt++);
-    Kind.Batch batch = outstanding.batchFor(call.link().server, taken);
-    turns.afterwards(() -> send(call, batch));
+    Kind.Batch batch = outstanding.batchFor(call.link().server, taken, timeout);
+    turns.afterwards(() -> listen(new SentCall(call), call.kind().send(network, batch)));
   }
 
   /**
    * A call to a server that is down fails before it returns. Hearing of that here would send the
    * lane's next batch from deeper in the same stack, and so on through the whole backlog.
    */
-  private void send(Link.Call call, Kind.Batch batch) {
-    CompletableFuture<Kind.Reply> sent = call.lane().kind.send(network, batch);
-    Runnable listen = () -> sent.whenComplete((reply, failure) -> heardFrom(call, reply, failure));
-    if (sent.isDone()) {
+  private void listen(SentCall sent, CompletableFuture<Kind.Reply> part) {
+    Runnable listen = () -> part.whenComplete((reply, failure) -> heardFrom(sent, reply, failure));
+    if (part.isDone()) {
       environment.after(Duration.ZERO, listen);
     } else {
       listen.run();
@@ -196,38 +214,35 @@ public final class Router implements AutoCloseable {
   }
 
   /** Going through the requests before the turn also brings them into this core's cache for it. */
-  private void heardFrom(Link.Call call, Kind.@Nullable Reply reply, @Nullable Throwable failure) {
+  private void heardFrom(SentCall sent, Kind.@Nullable Reply reply, @Nullable Throwable failure) {
     long heardNanos = environment.nanos();
-    long bytes = call.bytes();
-    boolean behind = reply != null && reply.serverIsBehind();
+    Link.Call call = sent.call;
     turns.takeTogether(
-        bytes,
+        call.bytes(),
         () -> {
-          links.callEnded(call, bytes, behind);
-          if (call.lane().kind == Kind.WRITE) {
+          links.heardOf(call);
+          if (call.kind() == Kind.WRITE) {
             call.link().nextAppendIn(reply == null ? 0 : reply.nextAppendNanos(), heardNanos);
           }
-          callEnded(call, reply == null ? List.of() : reply.answers(), failure);
+          if (reply == null || !sent.take(reply, this::answered)) {
+            lost(sent, failure);
+          } else if (reply.progress().getTicket() != 0 && !closed) {
+            long ticket = reply.progress().getTicket();
+            turns.afterwards(
+                () -> listen(sent, call.kind().redeem(network, call.link().server, ticket)));
+          }
         });
   }
 
-  private void callEnded(Link.Call call, List<Kind.Answer> answers, @Nullable Throwable failure) {
-    List<Attempt> attempts = call.attempts();
-    if (answers.size() == attempts.size()) {
-      for (int i = 0; i < attempts.size(); i++) {
-        answered(attempts.get(i), answers.get(i));
-      }
-      return;
-    }
-    boolean neverSent = failure != null && Network.neverSent(failure);
+  private void lost(SentCall sent, @Nullable Throwable failure) {
+    boolean neverSent = failure != null && !sent.isHeardOf() && Network.neverSent(failure);
     Status.Code code =
         failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
-    boolean denied = code == Status.Code.PERMISSION_DENIED;
-
+    boolean denied = code == Status.Code.PERMISSION_DENIED && !sent.isHeardOf();
     String trouble =
         WrongClusterException.messageIn(failure)
-            .orElse("the call to " + call.link().server + " ended with " + code);
-    for (Attempt attempt : attempts) {
+            .orElse("the call to " + sent.call.link().server + " ended with " + code);
+    for (Attempt attempt : sent.lose()) {
       attempt.request.inDoubt -= neverSent || denied ? 1 : 0;
       if (attempt.counts() && denied) {
         giveUp(attempt.request, Reason.DENIED, DENIED);
@@ -241,6 +256,7 @@ public final class Router implements AutoCloseable {
     Request request = attempt.request;
     Refusal refusal = answer.refusal();
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
+      attempt.lane().estimate.answered();
       if (end(request)) {
         turns.afterwards(() -> request.result.complete(answer.reply()));
       }
@@ -265,9 +281,13 @@ public final class Router implements AutoCloseable {
       giveUp(request, Reason.STORAGE_FULL, refusal.getMessage());
       return;
     }
-    // Were one that was not reached to back off, newer requests would pass it, the more the longer
-    // it had waited. And news that has overtaken a refusal cannot cut a wait short again.
-    if (refusal.getNotReached()
+    if (refusal.getHoldBack()) {
+      long hint = Duration.ofMillis(refusal.getRetryAfterMillis()).toNanos();
+      attempt.lane().holdBackUntil(environment.nanos() + hint);
+    }
+    // Were one that is held back to back off, newer requests would pass it, the more the longer it
+    // had waited. And news that has overtaken a refusal cannot cut a wait short again.
+    if (refusal.getHoldBack()
         || (refusal.getReason() == Refusal.Reason.NOT_SERVING && attempt.isOvertaken())) {
       request.attempt = null;
       request.lastTrouble = refusal.getMessage();
@@ -318,8 +338,17 @@ public final class Router implements AutoCloseable {
   }
 
   private void giveUp(Request request, Reason reason, String message) {
+    fail(request, new RequestFailure(reason, message, request.mayHaveApplied(), null));
+  }
+
+  /** Refuses a request that has not been sent, and says how long the backlog before it is. */
+  private void shed(Request request, String why, Duration backlog) {
+    Duration hint = backlog.compareTo(TICK) > 0 ? backlog : TICK;
+    fail(request, new RequestFailure(Reason.OVERLOADED, why, false, hint));
+  }
+
+  private void fail(Request request, RequestFailure failure) {
     if (end(request)) {
-      var failure = new RequestFailure(reason, message, request.mayHaveApplied());
       turns.afterwards(() -> request.result.completeExceptionally(failure));
     }
   }

@@ -68,15 +68,14 @@ final class ShardMap {
    * Takes in news. Called without the router's lock, it does all that it can so, and gives the rest
    * to {@code inTurn} in short steps.
    */
-  void update(MapUpdate news, long nowNanos, Consumer<Step> inTurn) {
-    long coldUntilNanos = nowNanos + (news.whole() ? 0 : Route.COLD_FOR.toNanos());
+  void update(MapUpdate news, Consumer<Step> inTurn) {
     if (news.whole() || byStart.isEmpty()) {
       tableId = news.schema().getId();
       NavigableMap<byte[], Route> whole = noRoutes();
-      news.pages().forEach(page -> put(routesIn(page, coldUntilNanos), whole));
+      news.pages().forEach(page -> put(routesIn(page), whole));
       inTurn.accept(() -> replaceAll(whole));
     } else {
-      updateInSlices(news.pages(), coldUntilNanos, inTurn);
+      updateInSlices(news.pages(), inTurn);
     }
     version = news.version();
   }
@@ -87,10 +86,10 @@ final class ShardMap {
   }
 
   /** Neighbours stay in one slice, since it may take both to cover a shard that they replace. */
-  private void updateInSlices(List<ByteString> pages, long coldUntilNanos, Consumer<Step> inTurn) {
+  private void updateInSlices(List<ByteString> pages, Consumer<Step> inTurn) {
     var slice = new ArrayList<Route>();
     for (ByteString page : pages) {
-      for (Route route : routesIn(page, coldUntilNanos)) {
+      for (Route route : routesIn(page)) {
         if (slice.size() >= ROUTES_PER_TURN && !route.follows(slice.get(slice.size() - 1))) {
           inTurn.accept(() -> put(slice, byStart));
           slice.clear();
@@ -101,7 +100,7 @@ final class ShardMap {
     inTurn.accept(() -> put(slice, byStart));
   }
 
-  private List<Route> routesIn(ByteString packed, long coldUntilNanos) {
+  private List<Route> routesIn(ByteString packed) {
     MapPage page = MapPages.unpack(packed);
     var servers = new HashMap<Long, Address>();
     for (ServerLocation server : page.getServersList()) {
@@ -109,7 +108,7 @@ final class ShardMap {
     }
     var routes = new ArrayList<Route>(page.getShardsCount());
     for (ShardLocation shard : page.getShardsList()) {
-      routes.add(new Route(tableId, shard, servers.get(shard.getIncarnation()), coldUntilNanos));
+      routes.add(new Route(tableId, shard, servers.get(shard.getIncarnation())));
     }
     return routes;
   }

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Pace;
 import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.Refusal;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,14 +30,33 @@ class LinkTest {
   }
 
   @Test
-  void fewerCallsGoToAServerThatIsBehind() {
-    LongStream.range(0, 1_000).forEach(number -> add(Kind.SCAN, number, 0));
+  void noMoreIsSentThanTheServersCreditAllows() {
+    int each = add(Kind.GET, 0, 0).bytes;
+    Link.Call first = link.takeCalls(0, UNHURRIED).get(0);
+    var answer = new Kind.Answer(Refusal.getDefaultInstance(), Get.getDefaultInstance());
+    Progress credit = Progress.newBuilder().setCreditBytes(300 * each).build();
+    new SentCall(first).take(new Kind.Reply(List.of(answer), credit, 0), (_, _) -> {});
+    LongStream.range(1, 1_000).forEach(number -> add(Kind.GET, number, 0));
 
-    List<Link.Call> first = link.takeCalls(0, UNHURRIED);
-    first.forEach(call -> call.lane().callEnded(call.bytes(), true));
+    List<Link.Call> calls = link.takeCalls(0, UNHURRIED);
 
-    assertThat(first).hasSize(64);
-    assertThat(link.takeCalls(0, UNHURRIED)).hasSize(2);
+    assertThat(calls).extracting(call -> call.attempts().size()).containsExactly(256, 44);
+    assertThat(link.takeCalls(1_000 * MILLISECOND, UNHURRIED)).isEmpty();
+    end(calls.get(1));
+    assertThat(link.takeCalls(1_000 * MILLISECOND, UNHURRIED).get(0).attempts()).hasSize(44);
+  }
+
+  @Test
+  void oneTablesBacklogHoldsUpNoOtherTable() {
+    LongStream.range(0, 10_000).forEach(number -> add(Kind.GET, number, 0));
+    link.takeCalls(0, UNHURRIED);
+    var quiet = new Request(Kind.GET, "quiet", ByteString.EMPTY, Get.getDefaultInstance());
+    quiet.attempt = new Attempt(quiet, 2);
+    link.laneFor(quiet).add(quiet.attempt);
+
+    assertThat(link.takeCalls(0, UNHURRIED))
+        .flatExtracting(Link.Call::attempts)
+        .containsExactly(quiet.attempt);
   }
 
   @Test
@@ -101,10 +122,10 @@ class LinkTest {
     add(Kind.GET, 3, 5 * MILLISECOND);
 
     assertThat(link.takeCalls(20 * MILLISECOND, UNHURRIED))
-        .extracting(call -> call.lane().kind)
+        .extracting(call -> call.kind())
         .containsExactly(Kind.GET);
     assertThat(link.takeCalls(25 * MILLISECOND, CROWDED))
-        .extracting(call -> call.lane().kind)
+        .extracting(call -> call.kind())
         .containsExactly(Kind.WRITE);
   }
 
@@ -128,7 +149,7 @@ class LinkTest {
   }
 
   private static void end(Link.Call call) {
-    call.lane().callEnded(call.bytes(), false);
+    new SentCall(call).lose();
   }
 
   private Request add(Kind kind, long number, long admittedNanos) {
@@ -136,7 +157,7 @@ class LinkTest {
     request.number = number;
     request.admittedNanos = admittedNanos;
     request.attempt = new Attempt(request, 1);
-    link.add(request.attempt, false);
+    link.laneFor(request).add(request.attempt);
     return request;
   }
 }

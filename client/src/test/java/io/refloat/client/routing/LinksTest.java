@@ -55,7 +55,8 @@ class LinksTest {
   }
 
   private void end(Link.Call call) {
-    links.callEnded(call, call.bytes(), false);
+    new SentCall(call).lose();
+    links.heardOf(call);
   }
 
   private void add(Address server, long millis) {
@@ -63,6 +64,6 @@ class LinksTest {
     request.number = ++number;
     request.admittedNanos = millis * MILLISECOND;
     request.attempt = new Attempt(request, 1);
-    links.add(server, request.attempt, false, request.admittedNanos);
+    links.laneFor(server, request, request.admittedNanos).add(request.attempt);
   }
 }

@@ -26,12 +26,11 @@ class ShardMapTest {
         add(splits, key + third, key + third + 1);
       }
     }
-    map.update(newsOf(whole, true), 0, ShardMap.Step::take);
+    map.update(newsOf(whole, true), ShardMap.Step::take);
     var steps = new AtomicInteger();
 
     map.update(
         newsOf(splits, false),
-        0,
         step -> {
           step.take();
           steps.incrementAndGet();

@@ -13,6 +13,7 @@ import java.util.List;
  */
 record Assignment(
     ShardId shard,
+    long table,
     Epoch epoch,
     KeyRange range,
     List<FileRef> files,

@@ -37,6 +37,7 @@ public final class ControlWire {
     Duration wait = Duration.ofMillis(Integer.toUnsignedLong(open.getServeAfterMillis()));
     return new Assignment(
         new ShardId(command.getShardId()),
+        open.getTableId(),
         new Epoch(command.getEpoch()),
         range,
         open.getFilesList().stream().map(ControlWire::decodeFile).toList(),

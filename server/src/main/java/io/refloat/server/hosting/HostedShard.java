@@ -57,6 +57,11 @@ public final class HostedShard {
     return assignment.shard();
   }
 
+  /** The id of its table. */
+  public long table() {
+    return assignment.table();
+  }
+
   public Epoch epoch() {
     return assignment.epoch();
   }

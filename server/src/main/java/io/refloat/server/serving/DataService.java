@@ -1,10 +1,14 @@
 package io.refloat.server.serving;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.Message;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
@@ -12,87 +16,113 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.ShardId;
 import io.refloat.server.life.Counters;
+import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.server.serving.PendingCall.Tickets;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The door for clients: gives each request that there is room for a thread, and refuses the rest.
- */
+/** The door for clients: admits each call that there is room for, and refuses the rest at once. */
 public final class DataService {
-  private static final int SMALL_READS_PER_TURN = 16;
+  /** A request is held as it was parsed, as a shard takes it, and as an edit. */
+  static final int HEAP_PER_WIRE_BYTE = 3;
+
+  /** The objects around a call or an item, with a parked thread's if it has one. */
+  private static final int HEAP_PER_ITEM = 1 << 10;
+
+  private static final int HEAP_PER_PART = 128;
+
+  /** For a shard that is not here, whose requests are about to be refused. */
+  private static final long NO_TABLE = 0;
 
   private final Supplier<@Nullable Desk> current;
+  private final RequestScheduler scheduler;
   private final Environment environment;
   private final Tally tally;
-  private final long arrivingBytes;
-
-  // Apart, so that writes waiting for a slow log cannot keep reads out, nor the reverse.
-  private final Admission writing;
-  private final Admission reading;
-
-  private final ReadScheduler readScheduler;
-  private final SideBySide writePrefetcher;
+  private final Tickets<WriteReply> writeTickets = new Tickets<>();
+  private final Tickets<ReadReply> readTickets = new Tickets<>();
+  private final Tickets<ScanReply> scanTickets = new Tickets<>();
 
   /** What one incarnation offers to clients. */
-  public record Desk(Writes writes, Reads reads) {}
+  public record Desk(HostedShards shards, Writes writes, Reads reads) {
+    private long tableOf(long shardId) {
+      HostedShard hosted = shards.find(new ShardId(shardId));
+      return hosted == null ? NO_TABLE : hosted.table();
+    }
+  }
 
   /**
    * @param current gives null between incarnations
-   * @param requestBytes how much of requests may be in flight
    */
   public DataService(
       Supplier<@Nullable Desk> current,
-      long requestBytes,
+      RequestScheduler scheduler,
       Environment environment,
       Counters counters) {
     this.current = current;
+    this.scheduler = scheduler;
     this.environment = environment;
     this.tally = new Tally(counters, environment);
-    arrivingBytes = 2 * requestBytes;
-    writing = new Admission(requestBytes);
-    reading = new Admission(requestBytes / 2);
-    int turns = Math.clamp(requestBytes / Reads.REPLY_BYTES, 4, 128);
-    int smallReads = SMALL_READS_PER_TURN * turns;
-    readScheduler = new ReadScheduler(environment, turns, new SideBySide(environment, smallReads));
-    writePrefetcher = new SideBySide(environment, smallReads);
   }
 
-  public void addTo(Routes routes) {
+  /** Of each method's large requests, {@code arrivingBytes} may be on their way in. */
+  public void addTo(Routes routes, long arrivingBytes) {
     routes
         .add(DataGrpc.getWriteMethod(), arrivingBytes, this::write)
-        .add(DataGrpc.getReadMethod(), this::read)
-        .add(DataGrpc.getScanMethod(), this::scan);
+        .add(DataGrpc.getReadMethod(), arrivingBytes, this::read)
+        .add(DataGrpc.getScanMethod(), arrivingBytes, this::scan);
   }
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
     checkBatch(request.getChangesCount());
-    var limit = TimeLimit.fromNow(environment);
-    return answer(
-            request,
-            writing,
-            desk -> desk.writes().write(request, limit, writePrefetcher),
-            refusal ->
-                WriteReply.newBuilder()
-                    .addAllOutcomes(
-                        Collections.nCopies(request.getChangesCount(), ReplyWire.refused(refusal)))
-                    .build())
-        .thenApply(tally::count);
+    Desk desk = current.get();
+    CompletableFuture<WriteReply> reply;
+    if (request.getTicket() != 0) {
+      reply = writeTickets.redeem(request.getTicket());
+    } else if (desk == null) {
+      reply = completedFuture(Writes.refuse(request, Refusals.NOT_HERE));
+    } else {
+      var tickets = request.getAcceptsParts() ? writeTickets : null;
+      reply = admit(request, desk, desk.writes().of(request), tickets);
+    }
+    reply.thenAccept(tally::count);
+    return reply;
   }
 
   private CompletableFuture<ReadReply> read(ReadRequest request) {
     checkBatch(request.getGetsCount());
-    Function<Refusal, ReadReply> refuse = refusal -> Reads.refuse(request, refusal);
-    Function<Desk, ReadReply> serve = desk -> readScheduler.read(desk.reads(), request);
-    return answer(request, reading, serve, refuse).thenApply(tally::count);
+    Desk desk = current.get();
+    CompletableFuture<ReadReply> reply;
+    if (request.getTicket() != 0) {
+      reply = readTickets.redeem(request.getTicket());
+    } else if (desk == null) {
+      reply = completedFuture(Reads.refuse(request, Refusals.NOT_HERE));
+    } else {
+      var tickets = request.getAcceptsParts() ? readTickets : null;
+      reply = admit(request, desk, desk.reads().of(request), tickets);
+    }
+    reply.thenAccept(tally::count);
+    return reply;
   }
 
   private CompletableFuture<ScanReply> scan(ScanRequest request) {
-    Function<Desk, ScanReply> serve = desk -> readScheduler.scan(desk.reads(), request);
-    return answer(request, reading, serve, Reads::refuse).thenApply(tally::count);
+    Desk desk = current.get();
+    CompletableFuture<ScanReply> reply;
+    if (request.getTicket() != 0) {
+      reply = scanTickets.redeem(request.getTicket());
+    } else if (desk == null) {
+      reply = completedFuture(Reads.refuse(Refusals.NOT_HERE));
+    } else {
+      var tickets = request.getAcceptsParts() ? scanTickets : null;
+      reply = admit(request, desk, desk.reads().of(request), tickets);
+    }
+    reply.thenAccept(tally::count);
+    return reply;
   }
 
   /** Even a refusal is many times the size of an empty item, so such a batch gets just one. */
@@ -103,22 +133,33 @@ public final class DataService {
     }
   }
 
-  private <R> CompletableFuture<R> answer(
-      Message request, Admission admission, Function<Desk, R> serve, Function<Refusal, R> refuse) {
-    Desk desk = current.get();
-    int bytes = request.getSerializedSize();
-    if (desk == null || !admission.tryEnter(bytes)) {
-      return CompletableFuture.completedFuture(
-          refuse.apply(desk == null ? Refusals.NOT_HERE : Refusals.BUSY));
+  /** A client mixes tables only in small calls, so the first item may speak for the rest. */
+  private <A, R> CompletableFuture<R> admit(
+      Message request, Desk desk, RowOperations<A, R> operations, @Nullable Tickets<R> tickets) {
+    long table = operations.count() == 0 ? NO_TABLE : desk.tableOf(operations.item(0).shardId());
+    Runnable release = scheduler.admit(table, heapBytes(request, operations));
+    if (release == null) {
+      return completedFuture(refuseAll(operations, Refusals.BUSY, table));
     }
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return serve.apply(desk);
-          } finally {
-            admission.leave(bytes);
-          }
-        },
-        work -> environment.start("request", work));
+    var reply = new TrackedReply<R>();
+    var terms = new PendingCall.Terms<>(tickets, () -> scheduler.credit(table), release);
+    var call = new PendingCall<>(operations, terms, environment, reply);
+    var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
+    scheduler.compute(table, runner::beginFromMemory);
+    return reply;
+  }
+
+  private static long heapBytes(Message request, RowOperations<?, ?> operations) {
+    long bytes = (long) HEAP_PER_WIRE_BYTE * request.getSerializedSize() + HEAP_PER_ITEM;
+    for (int index = 0; index < operations.count(); index++) {
+      bytes += HEAP_PER_ITEM + (long) HEAP_PER_PART * operations.item(index).parts();
+    }
+    return bytes;
+  }
+
+  private <A, R> R refuseAll(RowOperations<A, R> operations, Refusal refusal, long table) {
+    return operations.reply(
+        Collections.nCopies(operations.count(), operations.refused(refusal)),
+        Progress.newBuilder().setCreditBytes(scheduler.credit(table)).build());
   }
 }

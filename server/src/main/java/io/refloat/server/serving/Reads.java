@@ -1,40 +1,45 @@
 package io.refloat.server.serving;
 
-import com.google.protobuf.Message;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.data.SelectionOrBuilder;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.log.ReadLease;
-import io.refloat.shard.ReadSize;
-import io.refloat.shard.cells.SmallRead;
-import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
-import io.refloat.storage.StorageException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets and scans. The lease is confirmed after the data has been read, never before: the server may
  * be paused between any two steps.
  */
 public final class Reads {
+  private static final Logger log = LoggerFactory.getLogger(Reads.class);
+
   /** A reply takes no further row once it holds this much, and a larger row is cut. */
   static final int REPLY_BYTES = 1 << 20;
 
   /** A row is cut only between columns, so one column with many versions could outgrow a reply. */
   private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
+
+  /** A result that takes more memory than this has several large versions of one column. */
+  private static final int LARGEST_PLAIN_RESULT_BYTES = 3 * Limits.MAX_VALUE_BYTES;
 
   private final HostedShards shards;
   private final ReadLease lease;
@@ -44,61 +49,19 @@ public final class Reads {
     this.lease = lease;
   }
 
-  /** A reply that may go to the client only if the lease is confirmed from now on. */
-  final class Unconfirmed<R extends Message> {
-    private final R reply;
-    private final boolean needsLease;
-
-    private Unconfirmed(R reply, boolean needsLease) {
-      this.reply = reply;
-      this.needsLease = needsLease;
-    }
-
-    int bytes() {
-      return reply.getSerializedSize();
-    }
-
-    /** May wait for an append. */
-    R confirmOr(Function<Refusal, R> refuse) {
-      return !needsLease || lease.confirm() ? reply : refuse.apply(Refusals.NOT_HERE);
-    }
+  RowOperations<Got, ReadReply> of(ReadRequest request) {
+    return new Gets(request.getGetsList());
   }
 
-  Unconfirmed<ReadReply> replyOf(List<Got> answers) {
-    boolean needsLease = answers.stream().anyMatch(got -> isFinal(got.getRefusal()));
-    return new Unconfirmed<>(ReadReply.newBuilder().addAllResults(answers).build(), needsLease);
+  RowOperations<ScanReply, ScanReply> of(ScanRequest request) {
+    return new ScanPage(request);
   }
 
-  Unconfirmed<ScanReply> scan(ScanRequest request) {
-    return replyOf(page(request, ReadSize.ANY));
-  }
-
-  Optional<Unconfirmed<ScanReply>> scanIfSmall(ScanRequest request) {
-    return ifSmall(() -> replyOf(page(request, ReadSize.SMALL)));
-  }
-
-  Got get(Get get) {
-    return get(get, ReadSize.ANY);
-  }
-
-  Optional<Got> getIfSmall(Get get) {
-    return ifSmall(() -> get(get, ReadSize.SMALL));
-  }
-
-  boolean mayWaitForStorage(Get get) {
-    return Route.ifReadsStorage(shards, get.getShardId()).isPresent();
-  }
-
-  private static <T> Optional<T> ifSmall(Supplier<T> read) {
-    try {
-      return Optional.of(read.get());
-    } catch (SmallRead.TooLargeException _) {
-      return Optional.empty();
-    }
-  }
-
-  private Unconfirmed<ScanReply> replyOf(ScanReply page) {
-    return new Unconfirmed<>(page, isFinal(page.getRefusal()));
+  /** The answers, which have been read already, if the lease holds from now on. May wait. */
+  private <A> List<A> confirm(List<Supplier<A>> read, Function<A, Refusal> refusalOf, A notHere) {
+    List<A> answers = read.stream().map(Supplier::get).toList();
+    boolean needsLease = answers.stream().map(refusalOf).anyMatch(Reads::isFinal);
+    return !needsLease || lease.confirm() ? answers : Collections.nCopies(answers.size(), notHere);
   }
 
   /** Whether a client will believe it. Even "no such family" is stale from a replaced server. */
@@ -117,36 +80,36 @@ public final class Reads {
     return ScanReply.newBuilder().setRefusal(refusal).build();
   }
 
-  private Got get(Get get, ReadSize size) {
+  private Got get(Get get, ReadScope scope) {
     try {
       byte[] key = RequestWire.row(get.getRow());
       Selection selection = RequestWire.selection(get.getSelection());
       return switch (Route.find(shards, get.getShardId(), key)) {
         case Route.Elsewhere(Refusal refusal) -> refused(refusal);
         case Route.Here here -> {
-          var row = ReplyWire.row(here.shard().get(key, selection, REPLY_BYTES, size));
+          var row = ReplyWire.row(here.shard().get(key, selection, REPLY_BYTES, scope));
           checkFits(row.getSerializedSize());
           yield Got.newBuilder().setRow(row).build();
         }
       };
     } catch (RuntimeException e) {
-      return refused(refusalFor(e));
+      return refused(refusalFor(e, scope));
     }
   }
 
-  private ScanReply page(ScanRequest request, ReadSize size) {
+  private ScanReply page(ScanRequest request, ReadScope scope) {
     try {
       Scan scan = RequestWire.scan(request, REPLY_BYTES);
       return switch (Route.find(shards, request.getShardId(), scan.range().start())) {
         case Route.Elsewhere(Refusal refusal) -> refuse(refusal);
         case Route.Here here -> {
-          ScanReply page = ReplyWire.page(here.shard().scan(scan, size));
+          ScanReply page = ReplyWire.page(here.shard().scan(scan, scope));
           checkFits(page.getSerializedSize());
           yield page;
         }
       };
     } catch (RuntimeException e) {
-      return refuse(refusalFor(e));
+      return refuse(refusalFor(e, scope));
     }
   }
 
@@ -157,20 +120,119 @@ public final class Reads {
     }
   }
 
-  /**
-   * Anything else is a bug, which fails the call. A read changes nothing, so no more is at risk.
-   */
-  private static Refusal refusalFor(RuntimeException failure) {
-    String message = String.valueOf(failure.getMessage());
-    return switch (failure) {
-      case InvalidRequestException _ -> Refusals.invalid(message);
-      case StorageException _, CorruptDataException _ -> Refusals.failed(message);
-      case CancellationException _ -> Refusals.NOT_HERE;
-      default -> throw failure;
-    };
+  /** A read changes nothing, so even a bug puts no more than this one answer at risk. */
+  private static Refusal refusalFor(RuntimeException failure, ReadScope scope) {
+    if (failure instanceof ReadScope.WouldWaitException) {
+      throw failure;
+    }
+    boolean asksTooMuch = scope.resultBytes() > LARGEST_PLAIN_RESULT_BYTES;
+    scope.dropResult();
+    if (failure instanceof MemoryMeter.TooLargeException && asksTooMuch) {
+      return Refusals.invalid("ask for fewer versions: " + failure.getMessage());
+    }
+    Refusal refusal = Refusals.forFailure(failure);
+    if (refusal == null) {
+      log.error("A read failed", failure);
+    }
+    return refusal != null ? refusal : Refusals.failed("an internal error: " + failure);
   }
 
-  static Got refused(Refusal refusal) {
+  private static Got refused(Refusal refusal) {
     return Got.newBuilder().setRefusal(refusal).build();
+  }
+
+  private static int partsOf(SelectionOrBuilder selection) {
+    return selection.getFamiliesCount() + selection.getColumnsCount();
+  }
+
+  private final class Gets implements RowOperations<Got, ReadReply> {
+    private final List<Get> gets;
+
+    Gets(List<Get> gets) {
+      this.gets = gets;
+    }
+
+    @Override
+    public int count() {
+      return gets.size();
+    }
+
+    @Override
+    public Item item(int index) {
+      Get get = gets.get(index);
+      return new Item(get.getShardId(), get.getTimeoutMillis(), partsOf(get.getSelection()), null);
+    }
+
+    @Override
+    public Supplier<Got> begin(int index, ReadScope scope) {
+      Got got = get(gets.get(index), scope);
+      return () -> got;
+    }
+
+    @Override
+    public List<Got> finish(List<Supplier<Got>> begun) {
+      return confirm(begun, Got::getRefusal, refused(Refusals.NOT_HERE));
+    }
+
+    @Override
+    public Got refused(Refusal refusal) {
+      return Reads.refused(refusal);
+    }
+
+    @Override
+    public int replyBytes(Got answer) {
+      return answer.getRow().getSerializedSize();
+    }
+
+    @Override
+    public ReadReply reply(List<Got> answers, Progress progress) {
+      return ReadReply.newBuilder().addAllResults(answers).setProgress(progress).build();
+    }
+  }
+
+  private final class ScanPage implements RowOperations<ScanReply, ScanReply> {
+    private final ScanRequest request;
+
+    ScanPage(ScanRequest request) {
+      this.request = request;
+    }
+
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public Item item(int index) {
+      int parts = partsOf(request.getSelection());
+      return new Item(request.getShardId(), request.getTimeoutMillis(), parts, null);
+    }
+
+    @Override
+    public Supplier<ScanReply> begin(int index, ReadScope scope) {
+      ScanReply page = page(request, scope);
+      return () -> page;
+    }
+
+    @Override
+    public List<ScanReply> finish(List<Supplier<ScanReply>> begun) {
+      return confirm(begun, ScanReply::getRefusal, refuse(Refusals.NOT_HERE));
+    }
+
+    @Override
+    public ScanReply refused(Refusal refusal) {
+      return refuse(refusal);
+    }
+
+    @Override
+    public int replyBytes(ScanReply answer) {
+      return answer.getSerializedSize();
+    }
+
+    @Override
+    public ScanReply reply(List<ScanReply> answers, Progress progress) {
+      ScanReply page = answers.isEmpty() ? ScanReply.getDefaultInstance() : answers.getFirst();
+      return page.toBuilder().setProgress(progress).build();
+    }
   }
 }

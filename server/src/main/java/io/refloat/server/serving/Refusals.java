@@ -2,16 +2,21 @@ package io.refloat.server.serving;
 
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.Refusal.Reason;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.shard.model.InvalidRequestException;
+import io.refloat.storage.StorageException;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
 
 /** The ways in which a server says no. */
 final class Refusals {
   static final Refusal NOT_HERE = of(Reason.NOT_SERVING, "the shard is not served here", 50);
   static final Refusal OPENING = of(Reason.NOT_SERVING, "the shard is being opened", 10);
   static final Refusal OUTSIDE = of(Reason.NOT_SERVING, "the row is outside the shard", 50);
-  static final Refusal BUSY = of(Reason.OVERLOADED, "too many requests are in flight", 20);
-  static final Refusal OUT_OF_TIME = notReached("batches are taking too long", 20);
-  static final Refusal WAITED_TOO_LONG = notReached("reads are queueing up", 20);
-  static final Refusal REPLY_FULL = notReached("the reply is full", 0);
+  static final Refusal BUSY = holdBack("the server has no memory for more requests", 20);
+  static final Refusal TOO_LATE = of(Reason.OVERLOADED, "it could not be done by its deadline", 20);
+  static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);
 
@@ -19,6 +24,25 @@ final class Refusals {
 
   static Refusal overloaded(String why) {
     return of(Reason.OVERLOADED, why, 100);
+  }
+
+  /** For what ails the whole server, rather than one shard. */
+  static Refusal serverOverloaded(String why) {
+    return holdBack(why, 100);
+  }
+
+  /** For a failure that has changed nothing and is no bug. Null for any other. */
+  static @Nullable Refusal forFailure(RuntimeException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case InvalidRequestException _ -> invalid(message);
+      case StorageException _, CorruptDataException _ -> failed(message);
+      case MemoryMeter.LateException _ -> TOO_LATE;
+      // A block of every file is held at once, so a compaction may yet make it fit.
+      case MemoryMeter.TooLargeException _ -> overloaded("the row cannot be read: " + message);
+      case CancellationException _ -> NOT_HERE;
+      default -> null;
+    };
   }
 
   static Refusal invalid(String why) {
@@ -36,8 +60,8 @@ final class Refusals {
         .build();
   }
 
-  private static Refusal notReached(String why, int retryAfterMillis) {
-    return of(Reason.OVERLOADED, why, retryAfterMillis).toBuilder().setNotReached(true).build();
+  private static Refusal holdBack(String why, int retryAfterMillis) {
+    return of(Reason.OVERLOADED, why, retryAfterMillis).toBuilder().setHoldBack(true).build();
   }
 
   private static Refusal of(Reason reason, String message, int retryAfterMillis) {

@@ -5,7 +5,6 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.ShardId;
 import io.refloat.shard.Shard;
-import java.util.Optional;
 
 /** The check of ownership: whether this server answers for a key of a shard. */
 sealed interface Route {
@@ -27,12 +26,5 @@ sealed interface Route {
     }
     hosted.countRequest();
     return new Here(hosted, shard);
-  }
-
-  /** The shard, if it is served here and a read of it may have to wait for storage. */
-  static Optional<Shard> ifReadsStorage(HostedShards shards, long shardId) {
-    return Optional.ofNullable(shards.find(new ShardId(shardId)))
-        .map(HostedShard::serving)
-        .filter(Shard::readsStorage);
   }
 }

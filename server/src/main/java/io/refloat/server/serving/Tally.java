@@ -1,6 +1,9 @@
 package io.refloat.server.serving;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadReply;
@@ -9,6 +12,9 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.server.life.Counters;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,14 +28,27 @@ final class Tally {
   private final Counters counters;
   private final Environment environment;
   private final AtomicLong nextWarningNanos;
+  private final Map<Refusal.Reason, Metrics.Counter> byReason = new EnumMap<>(Refusal.Reason.class);
+  private final Metrics.Counter late;
 
   Tally(Counters counters, Environment environment) {
     this.counters = counters;
     this.environment = environment;
     this.nextWarningNanos = new AtomicLong(environment.nanos());
+    for (Refusal.Reason reason : Refusal.Reason.values()) {
+      if (reason != Refusal.Reason.REASON_UNSPECIFIED && reason != Refusal.Reason.UNRECOGNIZED) {
+        byReason.put(reason, refusals(reason.name().toLowerCase(Locale.ROOT)));
+      }
+    }
+    late = refusals("deadline");
   }
 
-  WriteReply count(WriteReply reply) {
+  private Metrics.Counter refusals(String reason) {
+    String help = "Changes, gets and pages of scans that a server refused.";
+    return environment.metrics().counter("refloat_requests_refused_total", help, "reason", reason);
+  }
+
+  void count(WriteReply reply) {
     int applied = 0;
     for (Outcome outcome : reply.getOutcomesList()) {
       if (outcome.hasRefusal()) {
@@ -39,27 +58,26 @@ final class Tally {
       }
     }
     counters.changesApplied().add(applied);
-    return reply;
   }
 
-  ReadReply count(ReadReply reply) {
+  void count(ReadReply reply) {
     for (Got got : reply.getResultsList()) {
       if (got.hasRefusal()) {
         refused(got.getRefusal());
       }
     }
-    return reply;
   }
 
-  ScanReply count(ScanReply reply) {
+  void count(ScanReply reply) {
     if (reply.hasRefusal()) {
       refused(reply.getRefusal());
     }
-    return reply;
   }
 
   private void refused(Refusal refusal) {
     counters.requestsRefused().increment();
+    boolean isLate = refusal.getMessage().equals(Refusals.TOO_LATE.getMessage());
+    (isLate ? late : requireNonNull(byReason.get(refusal.getReason()))).increment();
     boolean pushesBack =
         refusal.getReason() == Refusal.Reason.OVERLOADED && refusal.getRetryAfterMillis() > 0;
     if (pushesBack || refusal.getReason() == Refusal.Reason.FAILED) {

@@ -2,142 +2,58 @@ package io.refloat.server.serving;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import com.google.protobuf.ByteString;
 import io.refloat.protocol.Pace;
-import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.server.hosting.Host;
+import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.log.Beat;
 import io.refloat.server.log.ReadLease;
 import io.refloat.server.log.WriteAheadLog;
 import io.refloat.server.upkeep.Upkeep;
-import io.refloat.shard.Shard;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
-import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
-import io.refloat.shard.model.Outcome;
-import io.refloat.storage.StorageException;
+import io.refloat.shard.model.Outcome.Invalid;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write path. A request's thread gives each change to its shard, which queues an edit for the
  * log; commits them together; and waits until the log has made each durable and applied it.
  */
 public final class Writes {
-  /** So few rows are read one after another. */
-  private static final int FEW_ROWS = 4;
-
-  /** Few enough that the smallest cache still has a slice's rows when they are read. */
-  private static final int SLICE = 32;
-
-  private static final Attempt LATE = new Refused(Refusals.OUT_OF_TIME);
-
   private final HostedShards shards;
   private final Host host;
   private final Upkeep upkeep;
   private final ReadLease lease;
-  private final long largestValue;
+  private final long largestChange;
 
-  public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease, long largestValue) {
+  /** No one change may need more than {@code budgetBytes}, the memory for all work in progress. */
+  public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease, long budgetBytes) {
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
     this.lease = lease;
-    this.largestValue = largestValue;
+    this.largestChange = budgetBytes / DataService.HEAP_PER_WIRE_BYTE;
   }
 
-  WriteReply write(WriteRequest request, TimeLimit limit, SideBySide prefetcher) {
-    var attempts = new ArrayList<Attempt>(Collections.nCopies(request.getChangesCount(), LATE));
-    List<Integer> slow = beginThoseThatNeedNoStorage(request, limit, attempts);
-    if (!slow.isEmpty()) {
-      beginInSlices(request, slow, limit.renewed(), prefetcher, attempts);
-    }
-    commit(request);
-    // A replaced server may not have heard of a new family, so its verdict needs the lease.
-    boolean replaced = attempts.stream().anyMatch(Writes::isInvalid) && !lease.confirm();
-    var reply = WriteReply.newBuilder();
-    for (Attempt attempt : attempts) {
-      reply.addOutcomes(
-          switch (attempt) {
-            case Begun begun when replaced && isInvalid(begun) ->
-                ReplyWire.refused(Refusals.NOT_HERE);
-            case Begun(CompletableFuture<Outcome> outcome) -> ReplyWire.outcome(outcome.join());
-            case Refused(Refusal refusal) -> ReplyWire.refused(refusal);
-          });
-    }
-    return reply.setNextAppendMicros(nextAppendMicros()).build();
+  RowOperations<Outcome, WriteReply> of(WriteRequest request) {
+    return new ChangeBatch(request);
   }
 
-  /**
-   * Returns the indexes of the others: those that may wait for their row, and later changes to the
-   * same rows. Left in their places, a few of them could use up the time of the whole batch.
-   */
-  private List<Integer> beginThoseThatNeedNoStorage(
-      WriteRequest request, TimeLimit limit, List<Attempt> attempts) {
-    var slow = new ArrayList<Integer>();
-    var slowRows = new HashSet<ByteString>();
-    for (int i = 0; i < request.getChangesCount(); i++) {
-      ByteString row = request.getChanges(i).getRow();
-      if (!limit.allows(i)) {
-        break;
-      } else if (shardToRead(request, i).isPresent()
-          || (!slow.isEmpty() && slowRows.contains(row))) {
-        slow.add(i);
-        slowRows.add(row);
-      } else {
-        attempts.set(i, begin(request, i));
-      }
-    }
-    return slow;
-  }
-
-  /** However long a slice's rows took to come, it has time to use them. */
-  private void beginInSlices(
-      WriteRequest request,
-      List<Integer> indexes,
-      TimeLimit limit,
-      SideBySide prefetcher,
-      List<Attempt> attempts) {
-    for (int from = 0; from < indexes.size() && limit.allows(from); from += SLICE) {
-      List<Integer> slice = indexes.subList(from, Math.min(from + SLICE, indexes.size()));
-      List<Runnable> fetches = fetchesFor(request, slice);
-      if (fetches.size() > FEW_ROWS) {
-        prefetcher.run(fetches, limit);
-      }
-      TimeLimit ofSlice = limit.renewed();
-      for (int i = 0; i < slice.size() && ofSlice.allows(i); i++) {
-        attempts.set(slice.get(i), begin(request, slice.get(i)));
-      }
-    }
-  }
-
-  private List<Runnable> fetchesFor(WriteRequest request, List<Integer> indexes) {
-    var byRow = new LinkedHashMap<ByteString, Runnable>();
-    for (int index : indexes) {
-      ByteString row = request.getChanges(index).getRow();
-      shardToRead(request, index)
-          .ifPresent(shard -> byRow.put(row, () -> shard.prefetchRow(row.toByteArray())));
-    }
-    return List.copyOf(byRow.values());
-  }
-
-  /** Present if the change reads its row, for a condition or an increment, perhaps from storage. */
-  private Optional<Shard> shardToRead(WriteRequest request, int index) {
-    var change = request.getChanges(index);
-    boolean reads = change.hasCondition();
-    for (int i = 0; i < change.getMutationsCount(); i++) {
-      reads |= change.getMutations(i).hasIncrement();
-    }
-    return reads ? Route.ifReadsStorage(shards, change.getShardId()) : Optional.empty();
+  static WriteReply refuse(WriteRequest request, Refusal refusal) {
+    return WriteReply.newBuilder()
+        .addAllOutcomes(Collections.nCopies(request.getChangesCount(), ReplyWire.refused(refusal)))
+        .build();
   }
 
   private void commit(WriteRequest request) {
@@ -155,54 +71,127 @@ public final class Writes {
     return beat.isKept() ? (int) Math.max(MICROSECONDS.convert(beat.untilNext()), 1) : 0;
   }
 
-  private static boolean isInvalid(Attempt attempt) {
-    return attempt instanceof Begun begun
-        && begun.outcome().getNow(null) instanceof Outcome.Invalid;
-  }
-
-  private Attempt begin(WriteRequest request, int index) {
+  private Supplier<Outcome> begin(WriteRequest request, int index, ReadScope scope) {
     if (host.lifetime().isOver()) {
-      return new Refused(Refusals.NOT_HERE);
+      return refusing(Refusals.NOT_HERE);
     }
     try {
+      requireRoomFor(request.getChanges(index).getSerializedSize());
       Change change = RequestWire.change(request, index);
-      requireRoomForValues(request.getChanges(index).getMutationsList());
       return switch (Route.find(shards, request.getChanges(index).getShardId(), change.row())) {
-        case Route.Elsewhere(Refusal refusal) -> new Refused(refusal);
+        case Route.Elsewhere(Refusal refusal) -> refusing(refusal);
         case Route.Here here -> {
           Refusal noRoom = SpaceCheck.refusalOf(request.getChanges(index), upkeep.space());
-          if (noRoom != null) {
-            yield new Refused(noRoom);
-          }
-          String overload = upkeep.overload(here.hosted());
+          Refusal overload = noRoom != null ? noRoom : overloadOf(here.hosted());
           yield overload == null
-              ? new Begun(here.shard().write(change))
-              : new Refused(Refusals.overloaded(overload));
+              ? new Begun(here.shard().write(change, scope))
+              : refusing(overload);
         }
       };
-    } catch (InvalidRequestException e) {
-      return new Refused(Refusals.invalid(String.valueOf(e.getMessage())));
-    } catch (StorageException | CorruptDataException e) {
-      return new Refused(Refusals.failed(String.valueOf(e.getMessage())));
+    } catch (ReadScope.WouldWaitException e) {
+      throw e;
     } catch (RuntimeException | Error e) {
-      host.lifetime().endByBug(e); // the change may be half made
-      return new Refused(Refusals.UNCERTAIN);
-    }
-  }
-
-  private void requireRoomForValues(List<Mutation> mutations) {
-    for (Mutation mutation : mutations) {
-      if (mutation.getPut().getValue().size() > largestValue) {
-        throw new InvalidRequestException(
-            "this server's heap allows values of at most %d bytes; a heap of 1 GiB allows any"
-                .formatted(largestValue));
+      Refusal refusal = e instanceof RuntimeException failure ? Refusals.forFailure(failure) : null;
+      if (refusal == null) {
+        host.lifetime().endByBug(e); // the change may be half made
       }
+      return refusing(refusal != null ? refusal : Refusals.UNCERTAIN);
+    } finally {
+      scope.dropResult();
     }
   }
 
-  private sealed interface Attempt {}
+  private @Nullable Refusal overloadOf(HostedShard shard) {
+    String ofServer = upkeep.overload(shard);
+    if (ofServer != null) {
+      return Refusals.serverOverloaded(ofServer);
+    }
+    String ofShard = shard.overload();
+    return ofShard == null ? null : Refusals.overloaded(ofShard);
+  }
 
-  private record Begun(CompletableFuture<Outcome> outcome) implements Attempt {}
+  private void requireRoomFor(int changeBytes) {
+    if (changeBytes > largestChange) {
+      throw new InvalidRequestException(
+          "this server's heap allows changes of at most %d bytes; a heap of 256 MiB allows any"
+              .formatted(largestChange));
+    }
+  }
 
-  private record Refused(Refusal refusal) implements Attempt {}
+  private static Supplier<Outcome> refusing(Refusal refusal) {
+    return () -> ReplyWire.refused(refusal);
+  }
+
+  /** A change that its shard has judged, or has given to the log. */
+  private record Begun(CompletableFuture<io.refloat.shard.model.Outcome> outcome)
+      implements Supplier<Outcome> {
+    @Override
+    public Outcome get() {
+      return ReplyWire.outcome(outcome.join());
+    }
+
+    static boolean isInvalid(Supplier<Outcome> attempt) {
+      return attempt instanceof Begun begun && begun.outcome.getNow(null) instanceof Invalid;
+    }
+  }
+
+  private final class ChangeBatch implements RowOperations<Outcome, WriteReply> {
+    private final WriteRequest request;
+
+    ChangeBatch(WriteRequest request) {
+      this.request = request;
+    }
+
+    @Override
+    public int count() {
+      return request.getChangesCount();
+    }
+
+    @Override
+    public Item item(int index) {
+      var change = request.getChanges(index);
+      return new Item(
+          change.getShardId(),
+          change.getTimeoutMillis(),
+          change.getMutationsCount(),
+          change.getRow());
+    }
+
+    @Override
+    public Supplier<Outcome> begin(int index, ReadScope scope) {
+      return Writes.this.begin(request, index, scope);
+    }
+
+    @Override
+    public List<Outcome> finish(List<Supplier<Outcome>> begun) {
+      commit(request);
+      // A replaced server may not have heard of a new family, so its verdict needs the lease.
+      boolean replaced = begun.stream().anyMatch(Begun::isInvalid) && !lease.confirm();
+      var outcomes = new ArrayList<Outcome>(begun.size());
+      for (Supplier<Outcome> attempt : begun) {
+        outcomes.add(
+            replaced && Begun.isInvalid(attempt) ? refused(Refusals.NOT_HERE) : attempt.get());
+      }
+      return outcomes;
+    }
+
+    @Override
+    public Outcome refused(Refusal refusal) {
+      return ReplyWire.refused(refusal);
+    }
+
+    @Override
+    public int replyBytes(Outcome answer) {
+      return 0;
+    }
+
+    @Override
+    public WriteReply reply(List<Outcome> answers, Progress progress) {
+      return WriteReply.newBuilder()
+          .addAllOutcomes(answers)
+          .setNextAppendMicros(nextAppendMicros())
+          .setProgress(progress)
+          .build();
+    }
+  }
 }

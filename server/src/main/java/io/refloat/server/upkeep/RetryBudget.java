@@ -23,7 +23,7 @@ final class RetryBudget {
     this.lifetime = lifetime;
   }
 
-  /** Never blocks: a shard's lock may be held by a write that waits for storage. */
+  /** Never blocks: forgetting takes each shard's lock, and a while. */
   void enforce(List<Shard> shards) {
     List<Share> shares =
         shards.stream().map(shard -> new Share(shard, shard.usage().retryMemoryBytes())).toList();

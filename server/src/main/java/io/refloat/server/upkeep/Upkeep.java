@@ -11,6 +11,7 @@ import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.MemoryGauge;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
+import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardUsage;
 import io.refloat.storage.SharedStorage;
@@ -18,6 +19,10 @@ import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Looks over the shards several times a second, and starts the flushes and compactions due. */
@@ -30,6 +35,9 @@ public final class Upkeep {
 
   private static final int COMPACTIONS = 2;
   private static final int MAX_FILES_PER_SHARD = 64;
+
+  /** A shard with this many files, some of which should be merged, is behind with compaction. */
+  private static final int FILES_WHEN_BEHIND = 8;
 
   /** The clients' backlog comes first: a dead log is as durable as a file. */
   private static final Duration BEQUESTS_WAIT = Duration.ofSeconds(5);
@@ -52,10 +60,13 @@ public final class Upkeep {
   private final Host host;
   private final MemoryGauge memory;
   private final SharedStorage storage;
+  private final RequestScheduler scheduler;
   private final Chores flushes;
   private final Chores compactions;
   private final RetryBudget retryBudget;
   private volatile long neededLogOffset;
+  private volatile Set<Long> heavyInMemory = Set.of();
+  private volatile Set<Long> heavyInLog = Set.of();
   private long nextBequestNanos;
 
   public Upkeep(
@@ -65,8 +76,10 @@ public final class Upkeep {
       Host host,
       MemoryGauge memory,
       SharedStorage storage,
+      RequestScheduler scheduler,
       Counters counters) {
     this.storage = storage;
+    this.scheduler = scheduler;
     this.thresholds = thresholds;
     this.shards = shards;
     this.host = host;
@@ -90,15 +103,24 @@ public final class Upkeep {
         new RunKeeper(thresholds, shards, lifetime.environment())::keepUntilInterrupted);
   }
 
-  /** Why {@code shard} must take no writes for now, or null if it may. Takes no lock. */
+  /**
+   * Why this server must take no writes to the table of {@code shard} for now, or null if it may.
+   * The last eighth below each limit is kept for the tables that have not filled it. Takes no lock.
+   */
   public @Nullable String overload(HostedShard shard) {
-    if (memory.isFull()) {
+    long memoryLimit = thresholds.memoryLimit();
+    if (memory.isFull()
+        || (memory.tableBytes() >= memoryLimit - memoryLimit / 8
+            && heavyInMemory.contains(shard.table()))) {
       return "the server's memory is full until it has flushed";
     }
-    if (host.log().end().offset() - neededLogOffset >= thresholds.logLimit()) {
+    long logBytes = host.log().end().offset() - neededLogOffset;
+    long logLimit = thresholds.logLimit();
+    if (logBytes >= logLimit
+        || (logBytes >= logLimit - logLimit / 8 && heavyInLog.contains(shard.table()))) {
       return "the server's log is too long until its flushes are recorded";
     }
-    return shard.overload();
+    return null;
   }
 
   /** Takes no lock. */
@@ -115,6 +137,8 @@ public final class Upkeep {
       memory.measure();
       neededLogOffset = shards.oldestNeededIn(host.log()).offset();
       List<Sight> sights = look();
+      scheduler.yieldToRecovery(shards.all().stream().anyMatch(HostedShard::isInheriting));
+      findHeavyTables(sights);
       flushAwaited(sights);
       flushLargest(sights);
       flushOverdue(sights);
@@ -137,6 +161,25 @@ public final class Upkeep {
       }
     }
     return sights;
+  }
+
+  /** Only once a threshold has been passed, since an idle server looks just as often. */
+  private void findHeavyTables(List<Sight> sights) {
+    boolean memoryFills = memory.tableBytes() > thresholds.memoryBytes();
+    boolean logFills = host.log().end().offset() - neededLogOffset > thresholds.logBytes();
+    heavyInMemory = memoryFills ? aboveAverage(sights, Sight::memoryBytes) : Set.of();
+    heavyInLog =
+        logFills ? aboveAverage(sights, it -> it.hosted().ledger().unrecordedBytes()) : Set.of();
+  }
+
+  private static Set<Long> aboveAverage(List<Sight> sights, ToLongFunction<Sight> bytes) {
+    Map<Long, Long> byTable =
+        sights.stream()
+            .collect(
+                Collectors.groupingBy(it -> it.hosted().table(), Collectors.summingLong(bytes)));
+    double average = byTable.values().stream().mapToLong(Long::longValue).average().orElse(0);
+    byTable.values().removeIf(ofTable -> ofTable <= average);
+    return byTable.keySet();
   }
 
   private void flushAwaited(List<Sight> sights) {
@@ -164,7 +207,11 @@ public final class Upkeep {
     }
   }
 
-  /** Those with too much to replay, and those that hold on to old log, be it with one edit. */
+  /**
+   * Those with too much to replay, and those that hold on to old log, be it with one edit. Age
+   * alone adds no file to a shard that has too many: each would slow its reads, and so its
+   * compaction.
+   */
   private void flushOverdue(List<Sight> sights) {
     StorageSpace space = space();
     long oldOffset =
@@ -179,7 +226,8 @@ public final class Upkeep {
             sight ->
                 sight.pinsLogOffset() < oldOffset
                     || sight.hosted().ledger().unwrittenBytes() >= thresholds.shardBytes()
-                    || sight.hosted().ledger().hasUnwrittenFromBefore(oldNanos))
+                    || (sight.hosted().ledger().hasUnwrittenFromBefore(oldNanos)
+                        && (space.isFull() || !sight.isBehind())))
         .sorted(comparingLong(Sight::pinsLogOffset))
         .forEach(sight -> flush(sight, FLUSHES));
   }
@@ -212,11 +260,14 @@ public final class Upkeep {
     return space().level() == StorageSpace.Level.EXHAUSTED;
   }
 
+  /** One that is behind goes before requests, since it makes them cheaper. The others go after. */
   private void compact(List<Sight> sights) {
     if (isExhausted()) {
       return;
     }
+    boolean requestsWait = scheduler.isStorageBusy();
     sights.stream()
+        .filter(sight -> !requestsWait || sight.isBehind())
         .filter(sight -> !sight.hosted().isLeaving() && sight.shard().needsCompaction())
         .sorted(comparingInt(Sight::files).reversed())
         .forEach(
@@ -247,6 +298,10 @@ public final class Upkeep {
 
     int files() {
       return usage.files();
+    }
+
+    boolean isBehind() {
+      return files() >= FILES_WHEN_BEHIND && shard.needsCompaction();
     }
   }
 }

@@ -2,12 +2,13 @@ package io.refloat.shard.budget;
 
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Work may wait for more while it holds some. That cannot deadlock, because the oldest
  * reservation of each use never waits. It ends, and then another is the oldest. The price is that
- * each use may exceed the budget by one reservation, so work must keep its own below {@link
- * #capacity}, and must never wait for other work of the same use while it holds one.
+ * each use may exceed the budget by one reservation, so work must keep its own near {@link
+ * #capacity} at most, and must never wait for other work of the same use while it holds one.
  */
 public final class MemoryBudget {
   /** What memory is for, from the highest priority to the lowest. */
@@ -47,9 +48,15 @@ public final class MemoryBudget {
   // Guarded by this, as are the reservations.
   private final List<Account> accounts = Stream.of(Use.values()).map(_ -> new Account()).toList();
 
+  private long reservationsBegun;
+
   private static final class Account {
     final SequencedSet<Reservation> holders = new LinkedHashSet<>();
-    final Deque<Waiter> waiters = new ArrayDeque<>();
+
+    /** The oldest work first, so that new work does not begin while older work cannot end. */
+    final Queue<Waiter> waiters =
+        new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.reservation().number));
+
     long used;
   }
 
@@ -120,7 +127,10 @@ public final class MemoryBudget {
   }
 
   private long roomFor(Account account) {
-    long common = commonShare;
+    // A request cannot wait, so its priority would count for nothing if reads could take all.
+    boolean reads =
+        account.equals(accountOf(Use.READ)) || account.equals(accountOf(Use.LARGE_READ));
+    long common = reads ? commonShare - commonShare / 4 : commonShare;
     boolean higher = true;
     boolean promised = false;
     for (Account other : accounts) {
@@ -136,7 +146,7 @@ public final class MemoryBudget {
     List<Waiter> granted = List.of();
     for (Account account : accounts) {
       for (Waiter next = nextToGrant(account); next != null; next = nextToGrant(account)) {
-        account.waiters.remove(next);
+        account.waiters.remove();
         next.reservation().add(next.bytes());
         granted = granted.isEmpty() ? new ArrayList<>() : granted;
         granted.add(next);
@@ -146,14 +156,8 @@ public final class MemoryBudget {
   }
 
   private @Nullable Waiter nextToGrant(Account account) {
-    Waiter first = account.waiters.peekFirst();
-    if (first == null || first.bytes() <= roomFor(account)) {
-      return first;
-    }
-    return account.waiters.stream()
-        .filter(waiter -> waiter.reservation().isOldest())
-        .findFirst()
-        .orElse(null);
+    Waiter first = account.waiters.peek();
+    return first != null && first.reservation().mayTake(first.bytes()) ? first : null;
   }
 
   private void release(Runnable change) {
@@ -168,6 +172,7 @@ public final class MemoryBudget {
   /** Memory that one piece of work holds, until it is closed. */
   public final class Reservation implements AutoCloseable {
     private final Account account;
+    private long number;
     private long bytes;
 
     private Reservation(Account account) {
@@ -183,7 +188,9 @@ public final class MemoryBudget {
     /** Takes {@code more} if that needs no waiting. */
     public boolean tryGrow(long more) {
       synchronized (MemoryBudget.this) {
-        boolean fits = isOldest() || (account.waiters.isEmpty() && more <= roomFor(account));
+        number = bytes == 0 ? ++reservationsBegun : number;
+        Waiter first = account.waiters.peek();
+        boolean fits = (first == null || number < first.reservation().number) && mayTake(more);
         if (fits) {
           add(more);
         }
@@ -260,8 +267,10 @@ public final class MemoryBudget {
       }
     }
 
-    private boolean isOldest() {
-      return account.holders.isEmpty() || equals(account.holders.getFirst());
+    private boolean mayTake(long more) {
+      return account.holders.isEmpty()
+          || equals(account.holders.getFirst())
+          || more <= roomFor(account);
     }
 
     private void add(long more) {

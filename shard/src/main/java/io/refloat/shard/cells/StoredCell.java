@@ -181,7 +181,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   }
 
   /** Of its qualifier and its value. */
-  int columnBytes() {
+  public int columnBytes() {
     return qualifierTo - qualifierFrom + valueTo - valueFrom;
   }
 

@@ -42,6 +42,16 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
     return null;
   }
 
+  public boolean canBeHalved() {
+    return inputs.size() > 2;
+  }
+
+  /** The newer half, for when large values make a block of every input too much to hold. */
+  public CompactionPlan halved(List<SortedFile> files) {
+    List<SortedFile> fewer = inputs.subList(inputs.size() / 2, inputs.size());
+    return new CompactionPlan(fewer, Reach.of(fewer, files));
+  }
+
   /**
    * The neighbours whose merge removes the most files for its bytes. A shard that is behind may be
    * one that is moved, split or lost too often for a long compaction ever to end.

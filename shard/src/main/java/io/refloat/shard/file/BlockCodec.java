@@ -1,7 +1,6 @@
 package io.refloat.shard.file;
 
 import io.refloat.shard.cells.ByteReader;
-import io.refloat.shard.cells.SmallRead;
 import io.refloat.shard.model.CorruptDataException;
 import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Compressor;
@@ -26,23 +25,31 @@ final class BlockCodec {
     return buffer.putInt(0, ByteReader.checksum(stored, Integer.BYTES, end));
   }
 
-  /** A block of over {@code mostBytes} is a {@link SmallRead.TooLargeException}. */
-  static byte[] unpack(ByteReader stored, int mostBytes) {
+  /** A stored block whose checksum is right, and which takes {@code bytes} once it is unpacked. */
+  record Packed(ByteReader compressed, int bytes) {
+    byte[] unpack() {
+      var block = new byte[bytes];
+      int length =
+          DECOMPRESSOR.decompress(
+              compressed.array(), compressed.position(), compressed.remaining(), block, 0);
+      if (length != block.length) {
+        throw new CorruptDataException("a block is shorter than it says");
+      }
+      return block;
+    }
+  }
+
+  static Packed check(ByteReader stored) {
     int checksum = stored.readInt();
     int end = stored.position() + stored.remaining();
     if (ByteReader.checksum(stored.array(), stored.position(), end) != checksum) {
       throw new CorruptDataException("a block fails its checksum");
     }
     int bytes = stored.readInt();
-    if (bytes > mostBytes) {
-      throw new SmallRead.TooLargeException();
-    }
-    var block = new byte[bytes];
-    int length =
-        DECOMPRESSOR.decompress(stored.array(), stored.position(), stored.remaining(), block, 0);
-    if (length != block.length) {
-      throw new CorruptDataException("a block is shorter than it says");
-    }
-    return block;
+    return new Packed(stored, bytes);
+  }
+
+  static byte[] unpack(ByteReader stored) {
+    return check(stored).unpack();
   }
 }

@@ -1,5 +1,7 @@
 package io.refloat.shard.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.storage.FileReader;
 import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
@@ -25,7 +27,7 @@ record CachedEnd(FileReader file, StoragePath path, BlockCache cache) implements
     if (offset < start) {
       return file.read(offset, count);
     }
-    byte[] end = cache.get(path, CACHED_AS, () -> readFrom(start));
+    byte[] end = requireNonNull(cache.get(path, CACHED_AS, () -> readFrom(start)));
     return ByteBuffer.wrap(end, (int) (offset - start), count).slice();
   }
 

@@ -17,6 +17,11 @@ public interface FileBytes {
     return this;
   }
 
+  /** Whether a read never waits for storage. */
+  default boolean isInMemory() {
+    return false;
+  }
+
   /** Part of a stored file. */
   record Slice(FileReader file, long start, long length) implements FileBytes {
     public Slice {

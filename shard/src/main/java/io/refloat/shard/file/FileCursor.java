@@ -39,7 +39,7 @@ final class FileCursor implements CellCursor {
     if (first) {
       StoredCell start = StoredCell.beforeRow(range.start());
       key = wanted.compareTo(start) < 0 ? start : wanted;
-      top = file.topIndex();
+      top = new BlockCursor(indexes.apply(file.topIndex()));
       started = true;
     }
     if (first || top.current().compareTo(key) < 0) {

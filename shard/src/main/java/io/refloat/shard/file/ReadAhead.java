@@ -26,18 +26,31 @@ final class ReadAhead {
   }
 
   ByteReader read(Extent extent) {
-    if (extent.offset() < 0 || extent.length() < 0 || extent.end() > file.length()) {
-      throw new CorruptDataException("a block lies outside the file");
-    }
-    int held = buffer.remaining();
-    if (extent.offset() < start || extent.end() > start + held) {
-      // A gap is allowed for, since cached blocks, indexes and filters are passed over.
-      boolean onward = extent.offset() >= start && extent.offset() < start + 2L * held;
-      long wanted = Math.max(extent.length(), onward ? Math.min(2L * held, LARGEST_READ) : 0);
-      buffer = file.read(extent.offset(), (int) Math.min(wanted, file.length() - extent.offset()));
+    int bytes = bytesHeldAfter(extent);
+    if (!holds(extent)) {
+      buffer = file.read(extent.offset(), bytes);
       start = extent.offset();
     }
     int from = buffer.position() + (int) (extent.offset() - start);
     return ByteReader.of(buffer.slice(from, extent.length()));
+  }
+
+  /** The size of the buffer once {@code extent} has been read. */
+  int bytesHeldAfter(Extent extent) {
+    if (extent.offset() < 0 || extent.length() < 0 || extent.end() > file.length()) {
+      throw new CorruptDataException("a block lies outside the file");
+    }
+    int held = buffer.remaining();
+    if (holds(extent)) {
+      return held;
+    }
+    // A gap is allowed for, since cached blocks, indexes and filters are passed over.
+    boolean onward = extent.offset() >= start && extent.offset() < start + 2L * held;
+    long wanted = Math.max(extent.length(), onward ? Math.min(2L * held, LARGEST_READ) : 0);
+    return (int) Math.min(wanted, file.length() - extent.offset());
+  }
+
+  private boolean holds(Extent extent) {
+    return extent.offset() >= start && extent.end() <= start + buffer.remaining();
   }
 }

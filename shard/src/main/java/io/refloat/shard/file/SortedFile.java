@@ -3,7 +3,6 @@ package io.refloat.shard.file;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
-import io.refloat.shard.cells.SmallRead;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.FileRef;
@@ -13,8 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import net.jpountz.lz4.LZ4Exception;
 import org.jspecify.annotations.Nullable;
 
 /** A sorted file, as far as a shard refers to it. Any number of threads may read. */
@@ -80,7 +77,7 @@ public final class SortedFile {
     Footer footer = Footer.decode(tail.read(new Extent(ref.bytes() - Footer.BYTES, Footer.BYTES)));
     var file = new SortedFile(ref, reader, cache, footer);
     file.hold(footer.topIndex(), tail);
-    BlockCursor sections = file.topIndex();
+    var sections = new BlockCursor(file.held.getFirst().block);
     for (StoredCell section = sections.next(); section != null; section = sections.next()) {
       if (indexOf(section).offset() >= tailStart) {
         file.hold(indexOf(section), tail);
@@ -146,14 +143,14 @@ public final class SortedFile {
   }
 
   /** False if the file certainly has nothing for the row of {@code beforeRow}. */
-  public boolean mayHave(StoredCell beforeRow) {
+  public boolean mayHave(StoredCell beforeRow, ReadScope scope) {
     if (!covers(beforeRow)) {
       return false;
     }
-    StoredCell section = topIndex().seek(beforeRow);
+    StoredCell section = new BlockCursor(indexes(scope).apply(footer.topIndex())).seek(beforeRow);
     return section != null
         && BloomFilter.mayContain(
-            cached(filterOf(section), new ReadAhead(reader)), BloomFilter.hashOfRow(beforeRow));
+            indexes(scope).apply(filterOf(section)), BloomFilter.hashOfRow(beforeRow));
   }
 
   /** Whether {@link #mayHave}, or the seek that may follow it, would ask storage. */
@@ -199,60 +196,29 @@ public final class SortedFile {
   }
 
   /** A cursor for serving reads, which goes through the block cache. */
-  public CellCursor cursor() {
-    var cells = new ReadAhead(reader.uncached());
-    return new FileCursor(
-        this, index -> cached(index, new ReadAhead(reader)), block -> cached(block, cells));
-  }
-
-  /** The same for a {@link SmallRead}: it does not read ahead, and gives up after a few blocks. */
-  public CellCursor smallCursor() {
-    return new FileCursor(this, index -> cached(index, new ReadAhead(reader)), new FewBlocks());
-  }
-
-  private final class FewBlocks implements Function<Extent, byte[]> {
-    private int bytesLeft = SmallRead.MOST_BYTES;
-
-    @Override
-    public byte[] apply(Extent extent) {
-      if (extent.length() > bytesLeft) {
-        throw new SmallRead.TooLargeException();
-      }
-      byte[] block = ifHeld(extent);
-      if (block == null) {
-        Supplier<byte[]> alone = () -> load(extent, new ReadAhead(reader.uncached()), bytesLeft);
-        block = cache.get(ref.path(), extent.offset(), alone);
-      }
-      bytesLeft -= block.length;
-      return block;
-    }
-  }
-
-  /** Brings the block at {@code key} into the cache, unless a large value makes it too costly. */
-  public void prefetch(StoredCell key) {
-    try {
-      smallCursor().seek(key);
-    } catch (SmallRead.TooLargeException _) {
-      // It is left to the read itself.
-    }
+  public CellCursor cursor(ReadScope scope) {
+    var cells = new BlockReader(ref.path(), reader, cache, scope, true);
+    return new FileCursor(this, indexes(scope), cells);
   }
 
   /** A cursor for reading everything once, which leaves the cache to others. */
-  public CellCursor uncachedCursor() {
-    var cells = new ReadAhead(reader.uncached());
+  public CellCursor uncachedCursor(ReadScope scope) {
     return new FileCursor(
-        this, index -> load(index, new ReadAhead(reader)), block -> load(block, cells));
+        this,
+        new BlockReader(ref.path(), reader, null, scope, false),
+        new BlockReader(ref.path(), reader, null, scope, true));
   }
 
-  BlockCursor topIndex() {
-    return new BlockCursor(cached(footer.topIndex(), new ReadAhead(reader)));
+  Extent topIndex() {
+    return footer.topIndex();
   }
 
-  private byte[] cached(Extent extent, ReadAhead source) {
-    byte[] block = ifHeld(extent);
-    return block != null
-        ? block
-        : cache.get(ref.path(), extent.offset(), () -> load(extent, source));
+  private Function<Extent, byte[]> indexes(ReadScope scope) {
+    var stored = new BlockReader(ref.path(), reader, cache, scope, false);
+    return extent -> {
+      byte[] block = ifHeld(extent);
+      return block != null ? block : stored.apply(extent);
+    };
   }
 
   private byte @Nullable [] ifPresent(Extent extent) {
@@ -270,14 +236,6 @@ public final class SortedFile {
   }
 
   private byte[] load(Extent extent, ReadAhead source) {
-    return load(extent, source, Integer.MAX_VALUE);
-  }
-
-  private byte[] load(Extent extent, ReadAhead source, int mostBytes) {
-    try {
-      return BlockCodec.unpack(source.read(extent), mostBytes);
-    } catch (CorruptDataException | LZ4Exception e) {
-      throw new CorruptDataException("sorted file " + ref.path() + " at " + extent.offset(), e);
-    }
+    return BlockReader.load(ref.path(), extent, source);
   }
 }

@@ -4,6 +4,7 @@ import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.Row;
@@ -18,9 +19,13 @@ public final class Reads {
 
   /** The row of {@code beforeRow}, with no cells if there is none. */
   public static Row row(
-      List<CellCursor> sources, StoredCell beforeRow, ReadPlan plan, long maxBytes) {
+      List<CellCursor> sources,
+      StoredCell beforeRow,
+      ReadPlan plan,
+      long maxBytes,
+      ReadScope scope) {
     var cursor = new MergedCursor(sources, beforeRow);
-    return new RowReader(cursor, plan, beforeRow, maxBytes).read();
+    return new RowReader(cursor, plan, beforeRow, maxBytes, scope).read();
   }
 
   /**
@@ -31,7 +36,12 @@ public final class Reads {
    *     found nothing
    */
   public static Page page(
-      List<CellCursor> sources, KeyRange shard, Scan scan, ReadPlan plan, long maxMoves) {
+      List<CellCursor> sources,
+      KeyRange shard,
+      Scan scan,
+      ReadPlan plan,
+      long maxMoves,
+      ReadScope scope) {
     KeyRange range = scan.range().intersect(shard);
     StoredCell start = StoredCell.beforeRow(range.start());
     var cursor = new MergedCursor(sources, start);
@@ -43,7 +53,7 @@ public final class Reads {
         return new Page(rows, cell.copyRow());
       }
       StoredCell afterRow = cell.afterScopeOf(Kind.DELETE_ROW);
-      var reader = new RowReader(cursor, plan, cell, scan.maxBytes());
+      var reader = new RowReader(cursor, plan, cell, scan.maxBytes(), scope);
       if (scan.afterColumn() != null && cell.hasRowOf(start)) {
         reader.skipThrough(scan.afterColumn());
       }

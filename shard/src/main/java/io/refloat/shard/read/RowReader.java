@@ -4,6 +4,7 @@ import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Cell;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.InvalidRequestException;
@@ -25,10 +26,14 @@ final class RowReader {
   /** A column cannot be cut, so this is what bounds the memory of a read of many versions. */
   private static final int MAX_EXCESS_BYTES = 64 << 20;
 
+  /** The objects that carry a cell from here to the wire. */
+  private static final int HEAP_PER_CELL = 256;
+
   private final MergedCursor cursor;
   private final ReadPlan plan;
   private final StoredCell row;
   private final long maxBytes;
+  private final ReadScope scope;
 
   private final List<Cell> cells = new ArrayList<>();
 
@@ -40,7 +45,8 @@ final class RowReader {
   private boolean cut;
 
   /** The row is cut, between two columns, once it holds {@code maxBytes}. */
-  RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes) {
+  RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes, ReadScope scope) {
+    this.scope = scope;
     this.cursor = cursor;
     this.plan = plan;
     this.row = row.beforeFamily(StoredCell.NO_FAMILY);
@@ -120,6 +126,7 @@ final class RowReader {
       if (cell.timestamp() != previous) {
         previous = cell.timestamp();
         if (!plan.isTooNew(cell.timestamp())) {
+          charge(cell);
           add(new Cell(column, cell.timestamp(), cell.copyValue()));
         }
         if (--allowed == 0 || cells.size() - first == plan.maxVersions()) {
@@ -144,6 +151,12 @@ final class RowReader {
     cursor.seek(cell.afterAllOf(kind));
     cursor.skipHiddenBy(latest, endOfScope);
     return latest;
+  }
+
+  /** Twice its bytes: once as it is copied here, and once more in the encoded reply. */
+  private void charge(StoredCell cell) {
+    int key = cells.isEmpty() ? row.rowTo() - row.rowFrom() : 0;
+    scope.chargeResult(HEAP_PER_CELL + 2L * (key + cell.columnBytes()));
   }
 
   private void add(Cell cell) {

@@ -48,6 +48,11 @@ final class MemoryFile implements FileBytes {
     return out.flip();
   }
 
+  @Override
+  public boolean isInMemory() {
+    return true;
+  }
+
   void copyTo(FileWriter out) {
     parts.forEach(part -> out.write(ByteBuffer.wrap(part)));
   }

@@ -19,35 +19,35 @@ class MemoryBudgetTest {
 
   @Test
   void aUseGetsItsOwnShareAndTheCommonOneButNobodyElses() throws Exception {
-    budget.reserve(Use.READ, 1);
-    assertThat(budget.tryReserve(Use.READ, OWN + COMMON - 1)).isNotNull();
-    assertThat(budget.tryReserve(Use.READ, 1)).isNull();
+    budget.reserve(Use.REQUEST, 1);
+    assertThat(budget.tryReserve(Use.REQUEST, OWN + COMMON - 1)).isNotNull();
+    assertThat(budget.tryReserve(Use.REQUEST, 1)).isNull();
     assertThat(budget.available(Use.FLUSH)).isEqualTo(OWN);
   }
 
   @Test
   void theCommonShareGoesToTheHighestPriorityThatWaits() throws Exception {
     budget.reserve(Use.RECOVERY, OWN);
-    budget.reserve(Use.READ, OWN);
-    Reservation hog = budget.reserve(Use.REQUEST, OWN + COMMON);
-    Thread read = waitingFor(Use.READ, COMMON);
+    budget.reserve(Use.REQUEST, OWN);
+    Reservation hog = budget.reserve(Use.FLUSH, OWN + COMMON);
+    Thread request = waitingFor(Use.REQUEST, COMMON);
     Thread recovery = waitingFor(Use.RECOVERY, COMMON);
 
     hog.close();
     recovery.join();
 
-    assertThat(budget.used(Use.READ)).isEqualTo(OWN);
-    read.interrupt();
-    read.join();
-    assertThat(budget.used(Use.READ)).isEqualTo(OWN);
+    assertThat(budget.used(Use.REQUEST)).isEqualTo(OWN);
+    request.interrupt();
+    request.join();
+    assertThat(budget.used(Use.REQUEST)).isEqualTo(OWN);
   }
 
   @Test
   void aWaitEndsAtItsDeadlineAndTakesNothing() throws Exception {
-    budget.reserve(Use.READ, OWN + COMMON);
+    budget.reserve(Use.REQUEST, OWN + COMMON);
     var deadline = Deadline.after(environment, Duration.ofMillis(1));
-    assertThat(budget.open(Use.READ).grow(1, deadline)).isFalse();
-    assertThat(budget.used(Use.READ)).isEqualTo(OWN + COMMON);
+    assertThat(budget.open(Use.REQUEST).grow(1, deadline)).isFalse();
+    assertThat(budget.used(Use.REQUEST)).isEqualTo(OWN + COMMON);
   }
 
   @Test

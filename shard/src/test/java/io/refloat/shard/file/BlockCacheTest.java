@@ -9,21 +9,9 @@ import org.junit.jupiter.api.Test;
 class BlockCacheTest {
   private static final int BLOCK_BYTES = 8 << 10;
   private static final int CAPACITY_BLOCKS = 2_000;
-  private static final StoragePath POPULAR = new StoragePath("popular");
   private static final StoragePath COLD = new StoragePath("cold");
 
   private final BlockCache cache = new BlockCache((long) CAPACITY_BLOCKS * BLOCK_BYTES);
-
-  @Test
-  void blocksThatWereJustFetchedWaitForTheirReadsEvenInAFullCache() {
-    for (int round = 0; round < 3; round++) {
-      fetch(POPULAR, CAPACITY_BLOCKS);
-    }
-
-    fetch(COLD, 256);
-
-    assertThat(present(COLD, 256)).isEqualTo(256);
-  }
 
   @Test
   void itHoldsNoMoreThanItsCapacity() {

@@ -1,0 +1,112 @@
+package io.refloat.protocol;
+
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resets a stream whose caller makes this process hold too much: replies that it does not read, or
+ * large requests that it did not announce to the {@link Intake}. Closing the call would only queue
+ * a status behind what is unsent, so the guard has the call's deadline pass, which gRPC resets it
+ * for.
+ */
+final class StreamGuard extends ServerStreamTracer {
+  private static final Context.Key<StreamGuard> CURRENT = Context.key("refloat-stream-guard");
+
+  /** What one method's streams have received of messages that are not yet whole. */
+  private record Arriving(AtomicLong bytes, long limit) {}
+
+  private final Arriving arriving;
+  private final AtomicLong ownBytes = new AtomicLong();
+  private volatile Context.@Nullable CancellableContext call;
+  private volatile boolean closed;
+
+  private StreamGuard(Arriving arriving) {
+    this.arriving = arriving;
+  }
+
+  /** Guards the methods that bound their arriving requests, and leaves the others alone. */
+  static ServerStreamTracer.Factory factoryFor(Routes routes) {
+    Map<String, Arriving> byMethod = new HashMap<>();
+    for (Routes.Route<?, ?> route : routes.all()) {
+      if (route.arrivingBytes() < Long.MAX_VALUE) {
+        // Twice what the intake lets in, so that callers who announce their requests never meet it.
+        long limit = 2 * (route.arrivingBytes() + Limits.MAX_REQUEST_BYTES);
+        var arriving = new Arriving(new AtomicLong(), limit);
+        byMethod.put(route.method().getFullMethodName(), arriving);
+        byMethod.put(CallStreams.twinOf(route.method()).getFullMethodName(), arriving);
+      }
+    }
+    var unguarded = new ServerStreamTracer() {};
+    return new ServerStreamTracer.Factory() {
+      @Override
+      public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+        Arriving arriving = byMethod.get(method);
+        return arriving == null ? unguarded : new StreamGuard(arriving);
+      }
+    };
+  }
+
+  /**
+   * Called in one of a call's callbacks. The result is for the network to complete once {@code
+   * reply} has been sent, and the call is reset if the handler abandons it first.
+   */
+  static CompletableFuture<Boolean> track(CompletableFuture<?> reply) {
+    var sent = TrackedReply.sentOf(reply);
+    StreamGuard guard = CURRENT.get();
+    sent.thenAccept(
+        gone -> {
+          if (!gone && guard != null) {
+            guard.reset("the caller did not take its reply");
+          }
+        });
+    return sent;
+  }
+
+  @Override
+  public Context filterContext(Context context) {
+    Context.CancellableContext cancellable = context.withCancellation();
+    call = cancellable;
+    return cancellable.withValue(CURRENT, this);
+  }
+
+  @Override
+  public void inboundWireSize(long bytes) {
+    long own = ownBytes.addAndGet(bytes);
+    if (arriving.bytes().addAndGet(bytes) > arriving.limit() && own >= Intake.LARGE_BYTES) {
+      reset("too many large requests are arriving");
+    }
+    if (closed) {
+      release();
+    }
+  }
+
+  @Override
+  public void inboundMessageRead(int number, long wireBytes, long bytes) {
+    release();
+  }
+
+  @Override
+  public void streamClosed(Status status) {
+    closed = true;
+    release();
+  }
+
+  private void release() {
+    arriving.bytes().addAndGet(-ownBytes.getAndSet(0));
+  }
+
+  private void reset(String why) {
+    Context.CancellableContext cancellable = call;
+    if (cancellable != null) {
+      cancellable.cancel(new TimeoutException(why));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.refloat.protocol;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A reply whose handler wants to know when it has left this process. Until then it takes memory,
+ * and a caller that does not read can keep it here for ever.
+ */
+public final class TrackedReply<R> extends CompletableFuture<R> {
+  private final CompletableFuture<Boolean> sent = new CompletableFuture<>();
+
+  /** For a {@link Network}: what to complete once {@code reply} has gone, or cannot. */
+  public static CompletableFuture<Boolean> sentOf(CompletableFuture<?> reply) {
+    return reply instanceof TrackedReply<?> tracked ? tracked.sent : new CompletableFuture<>();
+  }
+
+  /** True once the network holds it no longer, or false if it was abandoned first. */
+  public CompletableFuture<Boolean> sent() {
+    return sent;
+  }
+
+  /** Has the network drop it, if it has not gone, and with it whatever shares its stream. */
+  public void abandon() {
+    sent.complete(false);
+  }
+}

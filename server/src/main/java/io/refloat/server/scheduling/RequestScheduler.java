@@ -1,0 +1,135 @@
+package io.refloat.server.scheduling;
+
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Environment;
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.budget.MemoryBudget.Reservation;
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares out one server's memory, processors and storage among its clients' requests. No method
+ * blocks.
+ *
+ * <p>Recovery, flushes and compactions never queue here. They come first for storage because the
+ * requests that wait for it are limited in number, and further limited during a recovery.
+ */
+public final class RequestScheduler {
+  /** Enough that slow storage still answers hundreds of requests a second. */
+  private static final int STORAGE_SLOTS = 512;
+
+  private static final int STORAGE_SLOTS_IN_RECOVERY = STORAGE_SLOTS / 4;
+
+  /** Several full batches, so that a client's calls overlap. More would only queue here. */
+  private static final int MOST_CREDIT_BYTES = 4 << 20;
+
+  private static final int LEAST_CREDIT_BYTES = 32 << 10;
+
+  /** A byte of credit takes about three of memory, and one client must leave room for others. */
+  private static final int ROOM_PER_CREDIT = 8;
+
+  /** The weight of the past in {@link #usualWaitNanos}. */
+  private static final int SMOOTHING = 16;
+
+  private final Environment environment;
+  private final MemoryBudget budget;
+  private final FairQueue processors;
+  private final FairQueue storage;
+
+  /** How long a slot for storage has been held of late. */
+  private final AtomicLong usualWaitNanos = new AtomicLong();
+
+  private final Map<Long, Long> admittedByTable = new HashMap<>(); // guarded by this
+
+  public RequestScheduler(Environment environment, MemoryBudget budget) {
+    this.environment = environment;
+    this.budget = budget;
+    processors = new FairQueue("processor", environment, environment.processors(), false);
+    storage = new FairQueue("storage", environment, STORAGE_SLOTS, true);
+  }
+
+  /**
+   * Reserves the memory of a call, and returns what gives it back; or null if there is no room. A
+   * table may hold as much as is left free, so the busiest is refused first, and a quiet one last.
+   */
+  public @Nullable Runnable admit(long table, long bytes) {
+    // A call of the largest size must get in without waiting for the server to be idle.
+    long counted = Math.min(bytes, budget.capacity() / 4);
+    Reservation reservation;
+    synchronized (this) {
+      boolean fair = !admittedByTable.containsKey(table) || roomFor(table) > 0;
+      reservation = fair ? budget.tryReserve(Use.REQUEST, counted) : null;
+      if (reservation == null) {
+        return null;
+      }
+      admittedByTable.merge(table, counted, Long::sum);
+    }
+    return () -> release(table, counted, reservation);
+  }
+
+  /**
+   * How much one client may have unanswered for a table. It shrinks as the table's room does, so
+   * that clients keep their backlogs to themselves before any of them has to be refused.
+   */
+  public synchronized int credit(long table) {
+    return Math.clamp(roomFor(table) / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, MOST_CREDIT_BYTES);
+  }
+
+  /** The memory of a read, which waits for its share no longer than {@code deadline}. */
+  public MemoryMeter meter(Deadline deadline) {
+    return MemoryMeter.forRead(budget, deadline);
+  }
+
+  /** Runs work that never waits, in its table's turn, and then the rest that it returns. */
+  public void compute(long table, Supplier<Runnable> work) {
+    processors.submit(table, _ -> work.get());
+  }
+
+  /**
+   * Runs work that may wait for storage or memory, and then the rest that it returns. If its turn
+   * comes too late for it to end by {@code deadline}, runs {@code tooLate} instead: a queue that
+   * served whatever had a moment left would work flat out, and answer nobody in time.
+   */
+  public void await(long table, Deadline deadline, Supplier<Runnable> work, Runnable tooLate) {
+    storage.submit(
+        table,
+        queued -> {
+          // One that did not queue always runs, so that the estimate cannot get stuck.
+          long needed = queued ? 2 * usualWaitNanos.get() : 0;
+          if (deadline.remaining().toNanos() <= needed) {
+            return tooLate;
+          }
+          long start = environment.nanos();
+          Runnable rest = work.get();
+          long took = environment.nanos() - start;
+          usualWaitNanos.updateAndGet(usual -> usual + (took - usual) / SMOOTHING);
+          return rest;
+        });
+  }
+
+  /** While shards are being recovered, fewer requests may wait for storage at once. */
+  public void yieldToRecovery(boolean recovering) {
+    storage.resize(recovering ? STORAGE_SLOTS_IN_RECOVERY : STORAGE_SLOTS);
+  }
+
+  /** Whether requests are queueing for storage, so that work which can wait should. */
+  public boolean isStorageBusy() {
+    return storage.depth() > 0;
+  }
+
+  private long roomFor(long table) {
+    return budget.available(Use.REQUEST) - admittedByTable.getOrDefault(table, 0L);
+  }
+
+  private void release(long table, long bytes, Reservation reservation) {
+    synchronized (this) {
+      admittedByTable.computeIfPresent(table, (_, held) -> held == bytes ? null : held - bytes);
+    }
+    reservation.close();
+  }
+}

@@ -1,0 +1,141 @@
+package io.refloat.server.serving;
+
+import com.google.protobuf.ByteString;
+import io.refloat.environment.Deadline;
+import io.refloat.environment.Environment;
+import io.refloat.server.scheduling.RequestScheduler;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+
+/**
+ * Runs the items of one admitted call. Each is first tried from memory, in one turn at a processor.
+ * One that would have to wait is left to a thread of its own, with any later changes to its row, so
+ * that it holds up nothing else.
+ */
+final class CallRunner<A, R> {
+  private static final Duration WHEN_NONE_IS_GIVEN = Duration.ofMinutes(1);
+
+  private final RowOperations<A, R> operations;
+  private final PendingCall<A, R> call;
+  private final RequestScheduler scheduler;
+  private final LongUnaryOperator tableOfShard;
+  private final Environment environment;
+  private final long arrivedNanos;
+
+  CallRunner(
+      RowOperations<A, R> operations,
+      PendingCall<A, R> call,
+      RequestScheduler scheduler,
+      LongUnaryOperator tableOfShard,
+      Environment environment) {
+    this.operations = operations;
+    this.call = call;
+    this.scheduler = scheduler;
+    this.tableOfShard = tableOfShard;
+    this.environment = environment;
+    this.arrivedNanos = environment.nanos();
+  }
+
+  /** Never waits. Returns the rest of the work, which waits for the log or the lease. */
+  Runnable beginFromMemory() {
+    var immediate = new Group(scheduler.meter(new Deadline(environment, arrivedNanos)));
+    var waiting = new ArrayList<List<Integer>>();
+    Map<ByteString, List<Integer>> waitingByRow = new HashMap<>();
+    long now = environment.nanos();
+    for (int index = 0; index < operations.count(); index++) {
+      ByteString key = operations.item(index).orderKey();
+      List<Integer> earlier = waitingByRow.isEmpty() ? null : waitingByRow.get(key);
+      if (earlier != null) {
+        earlier.add(index);
+      } else if (now - deadlineNanos(index) >= 0) {
+        immediate.refuseAsLate(index);
+      } else if (!immediate.tryFromMemory(index)) {
+        waiting.add(new ArrayList<>(List.of(index)));
+        if (key != null) {
+          waitingByRow.put(key, waiting.getLast());
+        }
+      }
+    }
+    call.expect(waiting.size());
+    waiting.forEach(this::leaveToWait);
+    return immediate::finish;
+  }
+
+  private void leaveToWait(List<Integer> indexes) {
+    long latest = indexes.stream().mapToLong(i -> deadlineNanos(i) - arrivedNanos).max().orElse(0);
+    var deadline = new Deadline(environment, arrivedNanos + latest);
+    long table = tableOfShard.applyAsLong(operations.item(indexes.getFirst()).shardId());
+    Runnable drop =
+        () -> {
+          var group = new Group(scheduler.meter(deadline));
+          indexes.forEach(group::refuseAsLate);
+          group.finish();
+        };
+    scheduler.await(
+        table, deadline, () -> call.isOver() ? drop : beginWaiting(indexes, deadline), drop);
+  }
+
+  /** They are all of one row, so they share the blocks that the first of them has fetched. */
+  private Runnable beginWaiting(List<Integer> indexes, Deadline deadline) {
+    var group = new Group(scheduler.meter(deadline));
+    ReadScope scope = ReadScope.waiting(group.meter);
+    indexes.forEach(index -> group.add(index, operations.begin(index, scope)));
+    scope.dropBlocks();
+    return group::finish;
+  }
+
+  private long deadlineNanos(int index) {
+    long millis = Integer.toUnsignedLong(operations.item(index).timeoutMillis());
+    return arrivedNanos + (millis == 0 ? WHEN_NONE_IS_GIVEN.toNanos() : millis * 1_000_000);
+  }
+
+  /** Items that are answered together, and the memory of their answers. */
+  private final class Group {
+    final MemoryMeter meter;
+    private final List<Integer> indexes = new ArrayList<>();
+    private final List<Supplier<A>> begun = new ArrayList<>();
+    private long replyBytes;
+
+    Group(MemoryMeter meter) {
+      this.meter = meter;
+    }
+
+    boolean tryFromMemory(int index) {
+      if (replyBytes >= Reads.REPLY_BYTES) {
+        return false;
+      }
+      ReadScope scope = ReadScope.immediate(meter);
+      try {
+        add(index, operations.begin(index, scope));
+        replyBytes += scope.resultBytes() / 2;
+        return true;
+      } catch (ReadScope.WouldWaitException _) {
+        scope.dropResult();
+        return false;
+      } finally {
+        scope.dropBlocks();
+      }
+    }
+
+    void refuseAsLate(int index) {
+      add(index, () -> operations.refused(Refusals.TOO_LATE));
+    }
+
+    void add(int index, Supplier<A> answer) {
+      indexes.add(index);
+      begun.add(answer);
+    }
+
+    void finish() {
+      meter.trim();
+      call.answer(indexes, begun.isEmpty() ? List.of() : operations.finish(begun), meter);
+    }
+  }
+}

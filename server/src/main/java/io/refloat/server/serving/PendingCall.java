@@ -1,0 +1,256 @@
+package io.refloat.server.serving;
+
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Limits;
+import io.refloat.protocol.TrackedReply;
+import io.refloat.protocol.data.Progress;
+import io.refloat.shard.budget.MemoryMeter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers of one admitted call, on their way to its caller: whole, or in parts as they become
+ * ready (see {@code Progress} in data.proto). Each keeps its memory until the network has sent it.
+ */
+final class PendingCall<A, R> {
+  /** So long a part is held for something to say: well within the caller's timeout. */
+  private static final Duration HOLD = Limits.CALL_TIMEOUT.multipliedBy(2).dividedBy(5);
+
+  /** A client limits the calls that it has heard nothing of, so the first part comes sooner. */
+  private static final Duration FIRST_HOLD = HOLD.dividedBy(100);
+
+  /** A caller that has not taken a reply, or asked for the next part, by now never will. */
+  private static final Duration ABANDONED_AFTER = Limits.CALL_TIMEOUT.multipliedBy(2);
+
+  /** The calls of one method whose callers hold a ticket for the next part. */
+  static final class Tickets<R> {
+    private final Map<Long, PendingCall<?, R>> calls = new ConcurrentHashMap<>();
+
+    CompletableFuture<R> redeem(long ticket) {
+      PendingCall<?, R> call = calls.remove(ticket);
+      if (call == null) {
+        throw Status.NOT_FOUND.withDescription("no such ticket").asRuntimeException();
+      }
+      return call.nextPart();
+    }
+  }
+
+  /**
+   * What the call was admitted with.
+   *
+   * @param tickets null if the caller wants one whole reply
+   * @param release gives back the memory of the request
+   */
+  record Terms<R>(@Nullable Tickets<R> tickets, IntSupplier credit, Runnable release) {}
+
+  private record Answers<A>(List<Integer> indexes, List<A> values, long bytes, MemoryMeter meter) {}
+
+  private record Part<A, R>(TrackedReply<R> reply, List<Answers<A>> answers, boolean last) {}
+
+  private final RowOperations<A, R> operations;
+  private final Terms<R> terms;
+  private final Environment environment;
+
+  /** The groups of items that are being worked on, and one more until the last part has gone. */
+  private final AtomicInteger holds = new AtomicInteger(2);
+
+  // Guarded by this.
+  private final Queue<Answers<A>> ready = new ArrayDeque<>();
+  private long readyBytes;
+  private int itemsLeft;
+  private @Nullable TrackedReply<R> asked;
+  private Environment.@Nullable Alarm alarm;
+  private boolean hasReplied;
+  private boolean over;
+
+  PendingCall(
+      RowOperations<A, R> operations,
+      Terms<R> terms,
+      Environment environment,
+      TrackedReply<R> first) {
+    this.operations = operations;
+    this.terms = terms;
+    this.environment = environment;
+    this.asked = first;
+    this.itemsLeft = operations.count();
+  }
+
+  /** So many more groups will be answered, besides the first. */
+  void expect(int groups) {
+    holds.addAndGet(groups);
+  }
+
+  /** Whether nobody will hear any further answer. */
+  synchronized boolean isOver() {
+    return over;
+  }
+
+  /** Takes one group's answers, and closes {@code meter} once they have been sent. */
+  void answer(List<Integer> indexes, List<A> values, MemoryMeter meter) {
+    long bytes = values.stream().mapToLong(operations::replyBytes).sum();
+    boolean kept;
+    synchronized (this) {
+      itemsLeft -= indexes.size();
+      kept = !over && !indexes.isEmpty();
+      if (kept) {
+        ready.add(new Answers<>(indexes, values, bytes, meter));
+        readyBytes += bytes;
+      }
+    }
+    if (!kept) {
+      meter.close();
+    }
+    sendIfDue(false);
+    letGo();
+  }
+
+  private CompletableFuture<R> nextPart() {
+    var reply = new TrackedReply<R>();
+    synchronized (this) {
+      asked = reply;
+      cancelAlarm();
+    }
+    environment.start("next part", () -> sendIfDue(false));
+    return reply;
+  }
+
+  private void sendIfDue(boolean evenIfEmpty) {
+    Part<A, R> part = terms.tickets() == null ? takeWhole() : takePart(evenIfEmpty);
+    if (part == null) {
+      return;
+    }
+    part.reply()
+        .sent()
+        .whenComplete(
+            (_, _) -> {
+              part.answers().forEach(answers -> answers.meter().close());
+              if (part.last()) {
+                letGo();
+              }
+            });
+    part.reply().complete(terms.tickets() == null ? whole(part) : inPart(part, terms.tickets()));
+    if (!part.reply().sent().isDone()) {
+      Environment.Alarm unread = environment.after(ABANDONED_AFTER, part.reply()::abandon);
+      part.reply().sent().whenComplete((_, _) -> unread.cancel());
+    }
+  }
+
+  private synchronized @Nullable Part<A, R> takeWhole() {
+    TrackedReply<R> reply = asked;
+    if (reply == null || (itemsLeft > 0 && readyBytes < Reads.REPLY_BYTES)) {
+      return null;
+    }
+    asked = null;
+    over = true;
+    var part = new Part<>(reply, List.copyOf(ready), true);
+    ready.clear();
+    return part;
+  }
+
+  private synchronized @Nullable Part<A, R> takePart(boolean evenIfEmpty) {
+    TrackedReply<R> reply = asked;
+    if (reply == null) {
+      return null;
+    }
+    if (ready.isEmpty() && itemsLeft > 0 && !evenIfEmpty) {
+      Duration hold = hasReplied ? HOLD : FIRST_HOLD;
+      alarm = alarm != null ? alarm : environment.after(hold, this::sayStillAtWork);
+      return null;
+    }
+    asked = null;
+    hasReplied = true;
+    cancelAlarm();
+    var taken = new ArrayList<Answers<A>>();
+    for (long before = readyBytes; !ready.isEmpty() && before - readyBytes < Reads.REPLY_BYTES; ) {
+      taken.add(ready.remove());
+      readyBytes -= taken.getLast().bytes();
+    }
+    over = ready.isEmpty() && itemsLeft == 0;
+    return new Part<>(reply, taken, over);
+  }
+
+  private void sayStillAtWork() {
+    environment.start("next part", () -> sendIfDue(true));
+  }
+
+  private R whole(Part<A, R> part) {
+    var all =
+        new ArrayList<>(
+            Collections.nCopies(operations.count(), operations.refused(Refusals.REPLY_FULL)));
+    long bytes = 0;
+    for (Answers<A> answers : part.answers()) {
+      for (int i = 0; i < answers.indexes().size() && bytes < Reads.REPLY_BYTES; i++) {
+        all.set(answers.indexes().get(i), answers.values().get(i));
+      }
+      bytes += answers.bytes();
+    }
+    return operations.reply(all, Progress.getDefaultInstance());
+  }
+
+  private R inPart(Part<A, R> part, Tickets<R> tickets) {
+    var progress = Progress.newBuilder().setCreditBytes(terms.credit().getAsInt());
+    if (!part.last()) {
+      progress.setTicket(issue(tickets));
+    }
+    if (part.answers().size() == 1
+        && part.answers().getFirst().values().size() == operations.count()) {
+      return operations.reply(part.answers().getFirst().values(), progress.build());
+    }
+    var values = new ArrayList<A>();
+    for (Answers<A> answers : part.answers()) {
+      progress.addAllIndexes(answers.indexes());
+      values.addAll(answers.values());
+    }
+    return operations.reply(values, progress.build());
+  }
+
+  private synchronized long issue(Tickets<R> tickets) {
+    long ticket = environment.random().nextLong() | 1;
+    tickets.calls.put(ticket, this);
+    alarm =
+        environment.after(
+            ABANDONED_AFTER,
+            () -> {
+              if (tickets.calls.remove(ticket) != null) {
+                environment.start("abandon", this::abandon);
+              }
+            });
+    return ticket;
+  }
+
+  /** Its items that have not begun never will. */
+  private void abandon() {
+    List<Answers<A>> unsent;
+    synchronized (this) {
+      over = true;
+      unsent = List.copyOf(ready);
+      ready.clear();
+    }
+    unsent.forEach(answers -> answers.meter().close());
+    letGo();
+  }
+
+  private void cancelAlarm() {
+    if (alarm != null) {
+      alarm.cancel();
+      alarm = null;
+    }
+  }
+
+  private void letGo() {
+    if (holds.decrementAndGet() == 0) {
+      terms.release().run();
+    }
+  }
+}

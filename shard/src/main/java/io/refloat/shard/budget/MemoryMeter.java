@@ -1,0 +1,174 @@
+package io.refloat.shard.budget;
+
+import io.refloat.environment.Deadline;
+import io.refloat.shard.budget.MemoryBudget.Reservation;
+import io.refloat.shard.budget.MemoryBudget.Use;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the memory of work whose size is not known beforehand, and keeps a reservation that covers
+ * it. The work charges for each block or cell just before it holds it. Several threads may work for
+ * one meter.
+ */
+public final class MemoryMeter implements AutoCloseable {
+  /** Reserved ahead, so that few charges take the budget's lock. */
+  private static final long STEP_BYTES = 32 << 10;
+
+  /** A read that holds more than this is a {@link Use#LARGE_READ}. */
+  private static final long SMALL_READ_BYTES = 512 << 10;
+
+  private final MemoryBudget budget;
+  private final @Nullable Deadline deadline;
+  private final long limit;
+
+  // The lock guards the rest. It is held while waiting for the budget.
+  private final Lock lock = new ReentrantLock();
+  private Use use;
+  private Reservation reservation;
+  private long reserved;
+  private long used;
+  private boolean closed;
+
+  /** The work needs more memory than any one piece may have, however long it were to wait. */
+  public static final class TooLargeException extends RuntimeException {
+    private TooLargeException(long limit) {
+      super("it needs over " + (limit >> 20) + " MiB, which is all that this server's heap allows");
+    }
+  }
+
+  /** The work's deadline passed while it waited for memory. */
+  public static final class LateException extends RuntimeException {
+    private LateException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private MemoryMeter(MemoryBudget budget, Use use, @Nullable Deadline deadline, long limit) {
+    this.budget = budget;
+    this.use = use;
+    this.deadline = deadline;
+    this.limit = limit;
+    this.reservation = budget.open(use);
+  }
+
+  /** For reading on behalf of a client. */
+  public static MemoryMeter forRead(MemoryBudget budget, Deadline deadline) {
+    return new MemoryMeter(budget, Use.READ, deadline, mostForOne(budget));
+  }
+
+  /** For work that can be done in smaller pieces if it proves too large. */
+  public static MemoryMeter limited(MemoryBudget budget, Use use) {
+    return new MemoryMeter(budget, use, null, mostForOne(budget));
+  }
+
+  /** For work that has to be done whatever it takes, and whose input is bounded elsewhere. */
+  public static MemoryMeter unlimited(MemoryBudget budget, Use use) {
+    return new MemoryMeter(budget, use, null, Long.MAX_VALUE);
+  }
+
+  /** Only the oldest reservation of a use can get this much, which the heap has slack for. */
+  private static long mostForOne(MemoryBudget budget) {
+    return budget.capacity() + budget.capacity() / 2;
+  }
+
+  /**
+   * Counts {@code bytes} more, and waits for the budget if it must.
+   *
+   * @throws CancellationException if the thread is interrupted, or the meter has been closed
+   */
+  public void charge(long bytes) {
+    if (!charge(bytes, true)) {
+      throw new LateException();
+    }
+  }
+
+  /** Never waits for the budget. Counts nothing if it returns false. */
+  public boolean tryCharge(long bytes) {
+    return charge(bytes, false);
+  }
+
+  /** The work no longer holds {@code bytes}. They stay reserved for what it does next. */
+  public void refund(long bytes) {
+    lock.lock();
+    try {
+      used -= bytes;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Gives the budget back all that the work no longer holds. */
+  public void trim() {
+    lock.lock();
+    try {
+      if (reserved > used) {
+        reserved = Math.max(used, 0);
+        reservation.shrinkTo(reserved);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      used = 0;
+      trim();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean charge(long bytes, boolean mayWait) {
+    lock.lock();
+    try {
+      if (closed) {
+        throw new CancellationException("the work is over");
+      }
+      if (bytes > limit - used) {
+        throw new TooLargeException(limit);
+      }
+      boolean covered = used + bytes <= reserved || reserve(used + bytes + STEP_BYTES, mayWait);
+      used += covered ? bytes : 0;
+      return covered;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting for memory");
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean reserve(long total, boolean mayWait) throws InterruptedException {
+    if (use == Use.READ && total > SMALL_READ_BYTES) {
+      Reservation large = budget.open(Use.LARGE_READ);
+      if (!grow(large, total, mayWait)) {
+        return false;
+      }
+      reservation.close();
+      reservation = large;
+      use = Use.LARGE_READ;
+    } else if (!grow(reservation, total - reserved, mayWait)) {
+      return false;
+    }
+    reserved = total;
+    return true;
+  }
+
+  private boolean grow(Reservation which, long more, boolean mayWait) throws InterruptedException {
+    if (!mayWait) {
+      return which.tryGrow(more);
+    }
+    if (deadline != null) {
+      return which.grow(more, deadline);
+    }
+    which.grow(more);
+    return true;
+  }
+}

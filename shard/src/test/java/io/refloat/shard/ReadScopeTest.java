@@ -1,0 +1,106 @@
+package io.refloat.shard;
+
+import static io.refloat.shard.fixture.Words.bytes;
+import static io.refloat.shard.fixture.Words.increment;
+import static io.refloat.shard.fixture.Words.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.environment.Deadline;
+import io.refloat.shard.budget.MemoryBudget;
+import io.refloat.shard.budget.MemoryBudget.Use;
+import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.fixture.HostedShard;
+import io.refloat.shard.fixture.ShardRecord;
+import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Row;
+import io.refloat.shard.model.Selection;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A read is charged for all that it holds, and waits only where it is allowed to. */
+class ReadScopeTest {
+  private static final int SMALL_BUDGET = 96 << 10;
+
+  private final TestCluster cluster = new TestCluster(ShardSettings.DEFAULT);
+  private final HostedShard shard = cluster.openEmpty();
+
+  @Test
+  void aReadThatMayNotWaitIsAnsweredOnlyOnceItsBlocksAreCached() throws InterruptedException {
+    shard.write("r", put("f:a", "stored"), put("f:b", "old"));
+    HostedShard cold = reopenCold(1 << 20);
+    cold.write("r", put("f:b", "new"));
+    MemoryMeter meter = meter(budget(1 << 20));
+
+    assertThatThrownBy(() -> get(cold, ReadScope.immediate(meter)))
+        .isInstanceOf(ReadScope.WouldWaitException.class);
+    Row fetched = get(cold, ReadScope.waiting(meter));
+    assertThat(get(cold, ReadScope.immediate(meter))).usingRecursiveComparison().isEqualTo(fetched);
+  }
+
+  @Test
+  void anIncrementNeedsNoCacheToKeepItsRowUntilItHasTheLock() throws InterruptedException {
+    shard.write("r", increment("g:n", 1));
+
+    assertThat(reopenCold(0).write("r", increment("g:n", 1)))
+        .isEqualTo(new Outcome.Applied(List.of(2L)));
+  }
+
+  @Test
+  void aLargeValueInMemoryIsCharged() {
+    shard.write("r", put("f:a", "v".repeat(128 << 10)));
+
+    assertItNeedsALargeBudget(shard, 1);
+  }
+
+  @Test
+  void aLargeNeighbourIsChargedHoweverSmallItIsOnDisk() throws InterruptedException {
+    shard.write("r", put("f:a", "v"));
+    shard.write("s", put("f:a", "v"), put("f:b", "v".repeat(512 << 10)));
+
+    assertItNeedsALargeBudget(reopenCold(1 << 20), 1);
+  }
+
+  @Test
+  void manySmallColumnsAreCharged() throws InterruptedException {
+    for (int i = 0; i < 200; i++) {
+      shard.write("r", put("f:" + i, "v".repeat(1_000)));
+    }
+
+    assertItNeedsALargeBudget(shard, 200);
+    assertItNeedsALargeBudget(reopenCold(1 << 20), 200);
+  }
+
+  private void assertItNeedsALargeBudget(HostedShard shard, int cells) {
+    assertThatThrownBy(() -> get(shard, ReadScope.waiting(meter(budget(SMALL_BUDGET)))))
+        .isInstanceOf(MemoryMeter.TooLargeException.class);
+
+    MemoryBudget large = budget(16 << 20);
+    try (MemoryMeter meter = meter(large)) {
+      assertThat(get(shard, ReadScope.waiting(meter)).cells()).hasSize(cells);
+      assertThat(large.used(Use.READ) + large.used(Use.LARGE_READ)).isGreaterThan(SMALL_BUDGET);
+    }
+    assertThat(large.used(Use.READ) + large.used(Use.LARGE_READ)).isZero();
+  }
+
+  private MemoryBudget budget(long bytes) {
+    return new MemoryBudget(cluster, bytes);
+  }
+
+  private MemoryMeter meter(MemoryBudget budget) {
+    return MemoryMeter.forRead(budget, Deadline.after(cluster, Duration.ofMinutes(1)));
+  }
+
+  private static Row get(HostedShard shard, ReadScope scope) {
+    return shard.shard().get(bytes("r"), Selection.NEWEST, 1 << 20, scope);
+  }
+
+  private HostedShard reopenCold(long cacheBytes) throws InterruptedException {
+    ShardRecord record = shard.close();
+    cluster.replaceCache(cacheBytes);
+    return cluster.open(record);
+  }
+}
