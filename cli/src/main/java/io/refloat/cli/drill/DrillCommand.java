@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
       FleetCommand.class,
       SteadyCommand.class,
       CapacityCommand.class,
+      OverloadCommand.class,
       PausesCommand.class,
       StorageDrillCommand.class
     })

@@ -10,8 +10,16 @@ import picocli.CommandLine.Mixin;
 
 /** A drill by which designs and settings are compared, and which therefore passes options on. */
 abstract class MeasuringSubcommand extends DrillSubcommand {
-  @Mixin private final ShapeOption shape = new ShapeOption(Shape.SMALL);
+  @Mixin private final ShapeOption shape;
   @Mixin private final PassedOptions passed = new PassedOptions();
+
+  MeasuringSubcommand() {
+    this(Shape.SMALL);
+  }
+
+  MeasuringSubcommand(Shape usual) {
+    shape = new ShapeOption(usual);
+  }
 
   final Shape shape() {
     return shape.get();

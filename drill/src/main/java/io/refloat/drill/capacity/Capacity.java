@@ -16,7 +16,7 @@ public final class Capacity {
   private Capacity() {}
 
   /** Tries one rate of writes a second. */
-  interface Trial {
+  public interface Trial {
     boolean holds(int rate) throws InterruptedException;
   }
 
@@ -29,7 +29,7 @@ public final class Capacity {
   }
 
   /** Climbs until a rate is not held, and then closes in. Gives a rate that was held. */
-  static int search(int first, Trial trial) throws InterruptedException {
+  public static int search(int first, Trial trial) throws InterruptedException {
     int held = 0;
     int tooHigh = Integer.MAX_VALUE;
     int rate = first;

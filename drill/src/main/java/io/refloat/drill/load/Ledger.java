@@ -25,6 +25,7 @@ final class Ledger {
   final ViolationLog violations = new ViolationLog();
   final LongAdder acknowledgedWrites = new LongAdder();
   final LongAdder acknowledgedBytes = new LongAdder();
+  final LongAdder refusedWithHint = new LongAdder();
   final LongAdder scannedRows = new LongAdder();
 
   /** Is shown each call as it is recorded, for figures that cannot wait for the history. */
@@ -93,6 +94,7 @@ final class Ledger {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof RefloatException told) {
         reportIfInexcusable(told);
+        refusedWithHint.add(told.retryAfter().isPresent() ? 1 : 0);
         return told.effect() == RefloatException.Effect.NONE
             ? Call.Outcome.REFUSED
             : Call.Outcome.UNKNOWN;

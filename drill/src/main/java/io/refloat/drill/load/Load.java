@@ -203,13 +203,23 @@ public final class Load implements AutoCloseable {
     var latencies = new Latencies();
     ledger.onlooker = latencies::add;
     team.meet("the start of an offer");
-    traffic.start(crew, ownPartOf(writesPerSecond), now() + length.toNanos(), random);
+    startOffer(writesPerSecond, length);
     environment.sleep(length);
     if (!crew.awaitEnd(environment.nanos())) {
       throw new IllegalStateException(ledger.unanswered() + " requests were never answered");
     }
     ledger.onlooker = _ -> {};
     return team.sum("the end of an offer", List.of(latencies)).getFirst();
+  }
+
+  /** Starts to send the same traffic at any rate for a while, and waits for nothing. */
+  public void startOffer(int writesPerSecond, Duration length) {
+    traffic.start(crew, ownPartOf(writesPerSecond), now() + length.toNanos(), random);
+  }
+
+  /** The requests that were refused at once for overload, with a hint of when to come again. */
+  public long refusedWithHint() {
+    return ledger.refusedWithHint.sum();
   }
 
   /** Runs {@code action}, and gives the longest that a row of any range was kept waiting by it. */
