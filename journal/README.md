@@ -40,6 +40,9 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 
 ## Servers, shards and the client
 
+- [A time that no single machine decides](cluster-time.md)
+- [Raising a family's limits brings nothing back](raising-limits.md)
+- [Rows that do not fit in one reply](wide-rows.md)
 - [A backlog that never drained](server-backlog-collapse.md)
 - [Reads that wait for storage without holding memory](server-small-reads.md)
 - [A server gives up rather than repairs](server-incarnations.md)

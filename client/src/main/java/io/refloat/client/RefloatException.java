@@ -27,7 +27,9 @@ public class RefloatException extends RuntimeException {
     STORAGE_FULL,
     /** A retry came too late for the shard to remember the first try. */
     FORGOTTEN,
-    /** The row does not fit in one reply. Select less, or scan with {@link Scan#inPieces}. */
+    /**
+     * The row is too large to read at one instant. Select less, or scan with {@link Scan#inPieces}.
+     */
     ROW_TOO_LARGE,
     /** An operation was undone, and the message says why. */
     ROLLED_BACK,

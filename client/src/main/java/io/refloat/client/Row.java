@@ -31,15 +31,4 @@ public record Row(ByteString key, List<Cell> cells) {
                     new Cell(c.getFamily(), c.getQualifier(), c.getTimestampMicros(), c.getValue()))
             .toList());
   }
-
-  static Row ofWhole(io.refloat.protocol.data.Row message) {
-    if (message.getMore()) {
-      throw new RefloatException(
-          RefloatException.Code.ROW_TOO_LARGE,
-          RefloatException.Effect.NONE,
-          "row '%s' is too large to read at once: select fewer columns, or scan it in pieces"
-              .formatted(message.getKey().toStringUtf8()));
-    }
-    return of(message);
-  }
 }

@@ -2,6 +2,7 @@ package io.refloat.client;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.routing.Router;
+import io.refloat.protocol.data.RowPosition;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.table.KeyRange;
@@ -20,9 +21,18 @@ import org.jspecify.annotations.Nullable;
  * The rows of a scan, in order, for one reader. Each row is read at one instant, but the scan is no
  * snapshot. Its position is a key that only the client keeps, so it goes on across moves, splits
  * and failures with no gap or repeat, may be continued after a timeout, and needs no closing.
+ *
+ * <p>A row that is too large for one reply is fetched in pieces, all as of the first. If the server
+ * can no longer do that, because the row has changed meanwhile, the row is begun again.
  */
 public final class Scanner implements Iterable<Row> {
   private static final int MAX_PAGE_ROWS = 10_000;
+
+  /** Of a row that is returned whole, which it must be held in memory to be. */
+  private static final long MAX_ROW_BYTES = 256 << 20;
+
+  /** A try fails only if the row's server seals or moves the row's shard in the middle of it. */
+  private static final int MAX_TRIES_AT_A_ROW = 10;
 
   private final Router router;
   private final String table;
@@ -34,9 +44,17 @@ public final class Scanner implements Iterable<Row> {
 
   private @Nullable CutRow cut;
   private long rowsLeft;
+  private int failedTries;
 
-  /** The row at the position has been returned up to and including the column of {@code last}. */
-  private record CutRow(Cell last, int columns) {}
+  /** The row at the position has been fetched in part. */
+  private static final class CutRow {
+    RowPosition after = RowPosition.getDefaultInstance();
+    int columns;
+
+    // Unless the pieces are returned as they come.
+    final List<Cell> cells = new ArrayList<>();
+    long bytes;
+  }
 
   Scanner(Router router, String table, Scan scan) {
     this.router = router;
@@ -108,47 +126,80 @@ public final class Scanner implements Iterable<Row> {
             .setMaxRows((int) Math.min(rowsLeft, MAX_PAGE_ROWS));
     if (cut != null) {
       request.getRangeBuilder().setEnd(Scan.keyAfter(from));
-      request.setAfterColumn(RowChange.column(cut.last().family(), cut.last().qualifier()));
+      request.setAfter(
+          scan.pieces() ? cut.after.toBuilder().clearEpoch().clearCounter().build() : cut.after);
       if (maxColumns() > 0) {
-        request.getSelectionBuilder().setMaxColumns(maxColumns() - cut.columns());
+        request.getSelectionBuilder().setMaxColumns(maxColumns() - cut.columns);
       }
     }
     return request.build();
   }
 
   private List<Row> advance(ByteString from, ScanReply reply) {
+    if (reply.getRowChanged()) {
+      beginRowAgain(from);
+      return List.of();
+    }
     var rows = new ArrayList<Row>();
-    reply.getRowsList().forEach(row -> rows.add(scan.pieces() ? Row.of(row) : Row.ofWhole(row)));
-    if (!rows.isEmpty() && reply.getRows(rows.size() - 1).getMore()) {
-      rowsLeft -= rows.size() - 1;
-      stayIn(rows.get(rows.size() - 1));
-    } else if (cut != null) {
-      finishCutRow(from);
-    } else {
+    reply.getRowsList().forEach(row -> rows.add(Row.of(row)));
+    if (!reply.hasCut() && cut == null) {
       rowsLeft -= rows.size();
+      failedTries = 0;
       moveTo(reply.hasResumeAt() ? reply.getResumeAt() : null);
+      return rows;
     }
-    return rows;
-  }
-
-  private void stayIn(Row piece) {
-    long columns =
-        piece.cells().stream()
-            .map(cell -> List.of(cell.family(), cell.qualifier()))
-            .distinct()
-            .count();
-    int soFar = (int) columns + (cut == null ? 0 : cut.columns());
-    cut = new CutRow(piece.cells().get(piece.cells().size() - 1), soFar);
+    // A row that is cut has its replies to itself.
+    Row piece = rows.isEmpty() ? new Row(from, List.of()) : rows.get(0);
+    CutRow row = take(piece, reply);
     position = piece.key();
-    if (maxColumns() > 0 && soFar >= maxColumns()) {
-      finishCutRow(piece.key());
+    boolean last = !reply.hasCut() || (maxColumns() > 0 && row.columns >= maxColumns());
+    if (last) {
+      cut = null;
+      failedTries = 0;
+      rowsLeft--;
+      moveTo(Scan.keyAfter(piece.key()));
+    }
+    if (scan.pieces()) {
+      return rows;
+    }
+    return last ? List.of(new Row(piece.key(), List.copyOf(row.cells))) : List.of();
+  }
+
+  private CutRow take(Row piece, ScanReply reply) {
+    CutRow row = cut == null ? new CutRow() : cut;
+    cut = row;
+    row.after = reply.getCut();
+    row.columns +=
+        (int)
+            piece.cells().stream()
+                .map(it -> List.of(it.family(), it.qualifier()))
+                .distinct()
+                .count();
+    if (!scan.pieces()) {
+      row.cells.addAll(piece.cells());
+      row.bytes += reply.getSerializedSize();
+      if (row.bytes > MAX_ROW_BYTES) {
+        cut = null;
+        throw tooLarge(piece.key(), "has over " + (MAX_ROW_BYTES >> 20) + " MB");
+      }
+    }
+    return row;
+  }
+
+  private void beginRowAgain(ByteString key) {
+    cut = null;
+    if (++failedTries == MAX_TRIES_AT_A_ROW) {
+      failedTries = 0;
+      throw tooLarge(key, "is large, and kept changing while it was read");
     }
   }
 
-  private void finishCutRow(ByteString key) {
-    cut = null;
-    rowsLeft--;
-    moveTo(Scan.keyAfter(key));
+  private static RefloatException tooLarge(ByteString key, String why) {
+    return new RefloatException(
+        RefloatException.Code.ROW_TOO_LARGE,
+        RefloatException.Effect.NONE,
+        "row '%s' %s: select fewer columns, or scan it in pieces"
+            .formatted(key.toStringUtf8(), why));
   }
 
   private void moveTo(@Nullable ByteString key) {

@@ -115,11 +115,18 @@ public final class Table {
     Get get =
         Get.newBuilder().setRow(RowChange.checkedKey(row)).setSelection(cells.selection).build();
     return RefloatException.translating(
-        router
-            .get(name, get)
-            .thenApply(
-                got -> Optional.of(Row.ofWhole(got.getRow())).filter(it -> !it.cells().isEmpty())),
-        false);
+        router.get(name, get).thenCompose(got -> whole(got.getRow(), cells)), false);
+  }
+
+  /** A row that did not fit in one reply is read again by a scan, which can go on with it. */
+  private CompletableFuture<Optional<Row>> whole(io.refloat.protocol.data.Row row, Cells cells) {
+    if (!row.getMore()) {
+      return CompletableFuture.completedFuture(
+          Optional.of(Row.of(row)).filter(it -> !it.cells().isEmpty()));
+    }
+    return scan(Scan.row(row.getKey()).select(cells))
+        .nextPageAsync()
+        .thenApply(rows -> rows.stream().findFirst());
   }
 
   /** Nothing is sent until the first row is asked for. */

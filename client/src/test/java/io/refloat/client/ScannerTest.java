@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,11 +83,33 @@ class ScannerTest {
   }
 
   @Test
-  void aRowThatCannotBeReadAtOneInstantIsAnErrorUnlessPiecesWereAskedFor() {
+  void aRowThatIsCutComesWholeUnlessPiecesWereAskedFor() {
     withTable(
         table ->
-            assertThatThrownBy(() -> table.scan(Scan.all()).stream().toList())
-                .hasMessageContaining("row 'c' is too large"));
+            assertThat(table.scan(Scan.prefix("c")).stream().map(ScannerTest::namesOf))
+                .containsExactly(read(table, Scan.prefix("c"))));
+  }
+
+  @Test
+  void aCutRowThatChangesIsBegunAgainButNotForEver() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var changes = new AtomicInteger(3);
+          serverOfCells(cluster).onScan =
+              request ->
+                  request.hasAfter() && changes.getAndDecrement() > 0
+                      ? ScanReply.newBuilder().setRowChanged(true).build()
+                      : page(request);
+          Table table = cluster.table();
+          assertThat(table.scan(Scan.prefix("c")).stream().map(ScannerTest::namesOf))
+              .containsExactly(CELLS.stream().filter(cell -> cell.startsWith("c")).toList());
+
+          changes.set(Integer.MAX_VALUE);
+          assertThatThrownBy(() -> table.scan(Scan.all()).stream().toList())
+              .hasMessageContaining("row 'c' is large, and kept changing");
+        });
   }
 
   @Test
@@ -124,7 +147,7 @@ class ScannerTest {
   private static ScanReply page(ScanRequest request) {
     String start = request.getRange().getStart().toStringUtf8();
     String end = request.getRange().getEnd().toStringUtf8();
-    String after = start + request.getAfterColumn().getQualifier().toStringUtf8();
+    String after = start + request.getAfter().getQualifier().toStringUtf8();
     List<String> left =
         CELLS.stream()
             .filter(cell -> cell.substring(0, 1).compareTo(start) >= 0 && cell.compareTo(after) > 0)
@@ -144,6 +167,9 @@ class ScannerTest {
     var row = reply.addRowsBuilder().setKey(copyFromUtf8(key)).setMore(wanted.size() > 2);
     for (String cell : wanted.subList(0, Math.min(2, wanted.size()))) {
       row.addCellsBuilder().setFamily("f").setQualifier(copyFromUtf8(cell.substring(1)));
+    }
+    if (row.getMore()) {
+      reply.getCutBuilder().setQualifier(row.getCells(1).getQualifier());
     }
     return reply.setResumeAt(copyFromUtf8(row.getMore() ? key : key + "\0")).build();
   }

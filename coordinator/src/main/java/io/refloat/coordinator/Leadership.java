@@ -21,6 +21,7 @@ import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.time.ClusterClock;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.Transaction;
 import java.util.LinkedHashSet;
@@ -55,7 +56,8 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     var tails = new TailPlans(detector, settings.shortTailBytes());
     assignments = new Assignments(term, detector, muster, loads, leases, tails);
     deadLogs = new DeadLogs(term, leases, loads);
-    membership = new MembershipService(term.engine(), detector, evictions, loads);
+    var clock = new ClusterClock(term.environment(), term.timeouts(), settings.advertised().host());
+    membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
     admin = new AdminService(term.engine(), term.storage());
     maps = new MapService(term.engine(), term.environment());
   }
@@ -92,7 +94,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     for (Effect effect : effects) {
       switch (effect) {
         case Effect.FenceLog(var server) -> deadLogs.fence(server);
-        case Effect.SpreadSchema(var table) ->
+        case Effect.SpreadSchema(var table, _) ->
             term.engine().post(new SchemaSpreader(term, table)::spread);
         case Effect.Start(var call) -> call.run();
       }

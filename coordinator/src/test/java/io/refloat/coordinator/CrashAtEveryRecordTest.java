@@ -54,7 +54,8 @@ class CrashAtEveryRecordTest {
         trouble,
         (scenario, state) -> {
           Table table = state.tableNamed("t").orElseThrow();
-          assertThat(table.schema().families()).containsExactly(new Family(2, "g", 2, 0));
+          assertThat(table.schema().families())
+              .containsExactly(new Family(2, "g", 2, 0, List.of()));
           assertThat(scenario.servers)
               .filteredOn(StandIn::canLog)
               .allMatch(server -> server.schemaVersion(table.id()) == 2);

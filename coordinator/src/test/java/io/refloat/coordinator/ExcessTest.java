@@ -10,6 +10,8 @@ import io.refloat.coordinator.api.MembershipService;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.Loads;
+import io.refloat.coordinator.time.ClusterClock;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.Inbox;
@@ -96,7 +98,11 @@ class ExcessTest {
     var detector = new FailureDetector(Timeouts.DEFAULT, 0);
     var membership =
         new MembershipService(
-            new Inbox<>(1, () -> {}), detector, new Evictions(Metrics.NONE), new Loads());
+            new Inbox<>(1, () -> {}),
+            detector,
+            new Evictions(Metrics.NONE),
+            new Loads(),
+            new ClusterClock(Environment.system(), Timeouts.DEFAULT, "host"));
 
     assertThat(
             IntStream.range(0, 100_000)

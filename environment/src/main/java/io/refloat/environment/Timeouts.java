@@ -64,6 +64,16 @@ public record Timeouts(
     return giveUp().multipliedBy(3);
   }
 
+  /** Wall clocks agree if they are this close. A heartbeat may take as long to arrive. */
+  public Duration clockSkew() {
+    return silence;
+  }
+
+  /** For how long most clocks must keep to a time before it is believed. */
+  public Duration clockSettling() {
+    return silence.multipliedBy(30);
+  }
+
   private static void check(String name, Duration limit, long leastMillis) {
     if (limit.compareTo(LONGEST) > 0 || limit.toMillis() < leastMillis) {
       throw new IllegalArgumentException(

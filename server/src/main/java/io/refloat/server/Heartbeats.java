@@ -60,15 +60,18 @@ final class Heartbeats {
           HeartbeatRequest.newBuilder()
               .setIncarnation(incarnation)
               .setLogEditsEnd(host.log().editsEnd())
+              .setClock(host.clock().report())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
       if (beat % BEATS_PER_LOAD_REPORT == 0) {
         addLoads(request);
       }
+      long sentNanos = environment.nanos();
       coordinator
           .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
           .thenAccept(
               reply -> {
+                host.clock().adjust(sentNanos, reply.getTime());
                 if (reply.getDismissed()) {
                   host.lifetime().end("the coordinator has declared it dead");
                 }

@@ -56,7 +56,12 @@ final class Incarnation {
         new Lifetime(
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
     log = new WriteAheadLog(writer, new Beat(settings.gather(), process.environment()), lifetime);
-    var host = new Host(lifetime, log, new FileReports(number, process.coordinator(), lifetime));
+    var host =
+        new Host(
+            lifetime,
+            process.clock(),
+            log,
+            new FileReports(number, process.coordinator(), lifetime));
     var context =
         new ShardContext(
             process.environment(),

@@ -5,6 +5,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.JoinReply;
 import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.storage.LogWriter;
@@ -108,11 +109,14 @@ final class Incarnations {
       try {
         // First, so that no coordinator of another cluster than its storage's can take it in.
         process.network().bindTo(process.storage().clusterId());
-        return process
-            .coordinator()
-            .call(MembershipGrpc.getJoinMethod(), request, timeouts.call())
-            .get()
-            .getIncarnation();
+        JoinRequest timed = request.toBuilder().setClock(process.clock().report()).build();
+        JoinReply reply =
+            process
+                .coordinator()
+                .call(MembershipGrpc.getJoinMethod(), timed, timeouts.call())
+                .get();
+        process.clock().adjust(sentNanos, reply.getTime());
+        return reply.getIncarnation();
       } catch (ExecutionException | StorageException e) {
         if (Integer.bitCount(failures) == 1) {
           log.warn("{} could not join, and will keep trying: {}", name, e.getMessage());

@@ -6,6 +6,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.server.life.Counters;
+import io.refloat.server.life.ServerClock;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.server.serving.DataService;
 import io.refloat.shard.budget.MemoryBudget;
@@ -44,6 +45,7 @@ public final class StorageServer implements AutoCloseable {
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
     var scheduler = new RequestScheduler(environment, budget);
+    var clock = new ServerClock(environment, settings.timeouts().clockSkew());
     return new StorageServer(
         new Surroundings(
             settings,
@@ -53,6 +55,7 @@ public final class StorageServer implements AutoCloseable {
             coordinator,
             budget,
             scheduler,
+            clock,
             new Counters()));
   }
 

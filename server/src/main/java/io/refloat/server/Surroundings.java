@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Network;
 import io.refloat.server.life.Counters;
+import io.refloat.server.life.ServerClock;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
@@ -17,4 +18,5 @@ record Surroundings(
     ActiveCoordinator coordinator,
     MemoryBudget budget,
     RequestScheduler scheduler,
+    ServerClock clock,
     Counters counters) {}

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A shard's current {@link Sources}, and reading them. Reads take no lock. */
@@ -71,9 +72,13 @@ final class Contents {
     return held;
   }
 
-  Row row(LongSupplier through, byte[] row, ReadPlan plan, long maxBytes, ReadScope scope) {
+  Row row(
+      LongSupplier through, byte[] row, Supplier<ReadPlan> plan, long maxBytes, ReadScope scope) {
     ReadStart start = ReadStart.ofRow(row);
     return read(
-        through, start, scope, cursors -> Reads.row(cursors, start.key(), plan, maxBytes, scope));
+        through,
+        start,
+        scope,
+        cursors -> Reads.row(cursors, start.key(), plan.get(), maxBytes, scope));
   }
 }

@@ -103,7 +103,7 @@ final class FileMaker {
       Reach reach,
       SortedFileWriter writer,
       BooleanSupplier cancelled) {
-    var sieve = new Sieve(host.schema(), context.environment().wallMicros(), reach);
+    var sieve = new Sieve(host.schema(), host.agreedMicros(), reach);
     long largestCell = 0;
     var cells =
         new MergedCursor(

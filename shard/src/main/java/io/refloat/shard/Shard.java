@@ -4,6 +4,7 @@ import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 public final class Shard {
   private final ShardContext context;
   private final ShardHost host;
+  private final Epoch epoch;
   private final KeyRange range;
   private final InFlight inFlight = new InFlight();
   private final Contents contents;
@@ -37,12 +39,13 @@ public final class Shard {
   private Shard(ShardContext context, Opening opening, ShardHost host, BooleanSupplier cancelled) {
     this.context = context;
     this.host = host;
+    this.epoch = opening.epoch();
     this.range = opening.range();
     History history = context.newHistory();
     var files = new FileMaker(context, host, range);
     Sources sources = new Loader(context, opening, history).load(files, cancelled);
     contents = new Contents(context.environment(), sources);
-    writes = new WritePath(context.environment(), host, opening, contents, inFlight, history);
+    writes = new WritePath(host, opening, contents, inFlight, history);
     runs = new RunMaker(context, opening, contents, files);
     upkeep = new Upkeep(host, contents, writes, files, !opening.inheritances().isEmpty());
   }
@@ -81,7 +84,7 @@ public final class Shard {
     if (!range.contains(row)) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
-    return contents.row(inFlight::durableThrough, row, plan(selection), maxBytes, scope);
+    return contents.row(inFlight::durableThrough, row, () -> plan(selection), maxBytes, scope);
   }
 
   /** The same for a caller that has no deadline. */
@@ -94,12 +97,17 @@ public final class Shard {
     if (!range.contains(scan.range().start())) {
       throw new InvalidRequestException("the scan starts outside the shard");
     }
-    ReadPlan plan = plan(scan.selection());
-    return contents.read(
-        inFlight::durableThrough,
-        ReadStart.ofScan(scan.range()),
-        scope,
-        cursors -> Reads.page(cursors, range, scan, plan, context.settings().pageWork(), scope));
+    var instant = new ScanInstant(epoch, inFlight::durableThrough, scan);
+    long work = context.settings().pageWork();
+    Page page =
+        contents.read(
+            instant::choose,
+            ReadStart.ofScan(scan.range()),
+            scope,
+            cursors ->
+                Reads.page(
+                    cursors, instant.chosen(), range, scan, plan(scan.selection()), work, scope));
+    return instant.mayHaveMissedADelete(contents.current().files()) ? Page.ROW_CHANGED : page;
   }
 
   /** The same for a caller that has no deadline. */
@@ -113,8 +121,9 @@ public final class Shard {
     }
   }
 
+  /** Made once a read has chosen its edits, so that none was written under a later schema. */
   private ReadPlan plan(Selection selection) {
-    return new ReadPlan(selection, host.schema(), context.environment().wallMicros());
+    return new ReadPlan(selection, host.schema(), host.nowMicros());
   }
 
   /**

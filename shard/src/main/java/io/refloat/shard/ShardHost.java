@@ -8,6 +8,15 @@ public interface ShardHost {
   /** The table's newest schema. Called for every request, from any thread. */
   Schema schema();
 
+  /** The cluster's time, for new timestamps and for what reads leave out as expired. */
+  long nowMicros();
+
+  /**
+   * A time that has certainly passed, whatever any one machine's clock says. Only what had expired
+   * by then may be deleted.
+   */
+  long agreedMicros();
+
   /** A name that no file has ever had. Called from any thread. */
   StoragePath newFilePath();
 

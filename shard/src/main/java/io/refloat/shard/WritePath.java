@@ -2,7 +2,6 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.environment.Environment;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.edit.Draft;
 import io.refloat.shard.edit.Receipt;
@@ -47,7 +46,6 @@ final class WritePath {
   /** Some tens of microseconds. */
   private static final int SPINS = 2_000;
 
-  private final Environment environment;
   private final ShardHost host;
   private final Opening opening;
   private final Contents contents;
@@ -64,13 +62,7 @@ final class WritePath {
   private boolean stopped;
 
   WritePath(
-      Environment environment,
-      ShardHost host,
-      Opening opening,
-      Contents contents,
-      InFlight inFlight,
-      History history) {
-    this.environment = environment;
+      ShardHost host, Opening opening, Contents contents, InFlight inFlight, History history) {
     this.host = host;
     this.opening = opening;
     this.contents = contents;
@@ -145,7 +137,7 @@ final class WritePath {
     if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
       throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
     }
-    if (id.stamp() > MAX_STAMP_LEAD + environment.wallMicros() / 1000) {
+    if (id.stamp() > MAX_STAMP_LEAD + host.nowMicros() / 1000) {
       throw new InvalidRequestException("a change's stamp is impossibly far ahead");
     }
     if (!opening.range().contains(change.row())) {
@@ -155,7 +147,7 @@ final class WritePath {
 
   private CompletableFuture<Outcome> log(Change change, List<Column> columnsRead, ReadScope scope) {
     Schema schema = host.schema();
-    long now = environment.wallMicros();
+    long now = host.nowMicros();
     Row newest = newest(change.row(), columnsRead, schema, now, scope);
     if (newest.more()) {
       throw new InvalidRequestException("the cells to increment are too large to be counters");
@@ -179,7 +171,7 @@ final class WritePath {
   private void fetchRow(byte[] row, List<Column> columns, ReadScope scope) {
     Schema schema = host.schema();
     List<Column> known = columns.stream().filter(column -> schema.has(column.family())).toList();
-    scope.rehearse(() -> newest(row, known, schema, environment.wallMicros(), scope));
+    scope.rehearse(() -> newest(row, known, schema, host.nowMicros(), scope));
   }
 
   private Row newest(byte[] row, List<Column> columns, Schema schema, long now, ReadScope scope) {
@@ -187,7 +179,7 @@ final class WritePath {
       return new Row(row, List.of(), false);
     }
     var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
-    return contents.row(() -> lastCounter, row, plan, MAX_BYTES_READ, scope);
+    return contents.row(() -> lastCounter, row, () -> plan, MAX_BYTES_READ, scope);
   }
 
   /**
@@ -225,7 +217,7 @@ final class WritePath {
     lock.lock();
     try {
       var asOf = new Sequence(opening.epoch().value(), lastCounter);
-      history.forgetOld(environment.wallMicros());
+      history.forgetOld(host.nowMicros());
       Checkpoint checkpoint = history.checkpoint(asOf);
       retryMemoryBytes = history.heapBytes();
       return new PendingCheckpoint(checkpoint, lastEdit);

@@ -12,13 +12,14 @@ import io.refloat.shard.fixture.Words;
 import io.refloat.shard.model.Cell;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
-import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.Row;
+import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import io.refloat.storage.StorageException;
@@ -74,6 +75,8 @@ class ModelTest {
     /** An expired cell would come back if the clock did, so a run has one or the other. */
     private final boolean cellsExpire;
 
+    private Family first;
+
     Trial(RandomGenerator random, boolean withRuns) {
       this.withRuns = withRuns;
       this.random = random;
@@ -83,6 +86,7 @@ class ModelTest {
       requests = new RandomRequests(random, cluster);
       model = new NaiveTable(cluster);
       cellsExpire = random.nextBoolean();
+      first = new Family(0, "first", 2, cellsExpire ? 300 : 0);
       alter();
       shards.add(cluster.openEmpty());
     }
@@ -90,6 +94,9 @@ class ModelTest {
     void run() throws InterruptedException {
       for (int step = 0; step < STEPS; step++) {
         cluster.moveClock(random.nextInt(cellsExpire ? 0 : -3, 4));
+        if (random.nextInt(40) == 0) {
+          alterLimits();
+        }
         int dice = random.nextInt(100);
         if (dice < 50) {
           write();
@@ -149,8 +156,21 @@ class ModelTest {
     /** The third family is dropped, and another takes its place. */
     private void alter() {
       int id = 300 + (int) cluster.nextId();
-      var first = new Family(0, "first", 2, cellsExpire ? 300 : 0);
       cluster.alter(first, TestCluster.F, TestCluster.G, new Family(id, "f" + id, 2, 0));
+    }
+
+    /** The model deletes at once what the old limits hid. The shards do so only in rewrites. */
+    private void alterLimits() {
+      model.trim(first.name());
+      List<FormerLimits> former = new ArrayList<>(first.former());
+      former.add(
+          new FormerLimits(
+              first.limitsVersion(), first.maxVersions(), first.oldestKept(cluster.wallMicros())));
+      long maxAge = cellsExpire && random.nextBoolean() ? random.nextInt(1, 400) : 0;
+      first = new Family(0, "first", random.nextInt(1, 5), maxAge, former);
+      List<Family> families = new ArrayList<>(cluster.schema().families());
+      families.set(0, first);
+      cluster.alter(families.toArray(Family[]::new));
     }
 
     private void write() {
@@ -203,7 +223,7 @@ class ModelTest {
               wanted.untilMicros(),
               0);
       List<Row> rows = new ArrayList<>();
-      Column after = null;
+      RowPosition after = null;
       for (byte[] from = range.start(); from != null; ) {
         var scan =
             new Scan(
@@ -215,8 +235,7 @@ class ModelTest {
         Page page = shardOf(from).shard().scan(scan);
         assertThat(page.rows()).noneMatch(row -> row.cells().isEmpty());
         rows.addAll(page.rows());
-        boolean cut = !page.rows().isEmpty() && rows.getLast().more();
-        after = cut ? rows.getLast().cells().getLast().column() : null;
+        after = page.cut();
         from = page.resumeAt();
       }
       assertThat(show(rows)).isEqualTo(show(model.scan(range, selection)));

@@ -13,12 +13,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
-import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.Row;
+import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import java.util.ArrayList;
@@ -58,18 +58,14 @@ class ReadCostTest {
 
   private static List<Page> pages(HostedShard shard, int maxBytes) {
     List<Page> pages = new ArrayList<>();
-    Column after = null;
+    RowPosition after = null;
     for (byte[] from = {}; from != null; from = pages.getLast().resumeAt()) {
       var range = new KeyRange(from, new byte[0]);
       pages.add(
           shard
               .shard()
               .scan(new Scan(range, Selection.NEWEST, after, Integer.MAX_VALUE, maxBytes)));
-      List<Row> rows = pages.getLast().rows();
-      after =
-          !rows.isEmpty() && rows.getLast().more()
-              ? rows.getLast().cells().getLast().column()
-              : null;
+      after = pages.getLast().cut();
     }
     return pages;
   }

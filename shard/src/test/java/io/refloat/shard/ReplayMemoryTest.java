@@ -148,6 +148,16 @@ class ReplayMemoryTest {
     }
 
     @Override
+    public long nowMicros() {
+      return 0;
+    }
+
+    @Override
+    public long agreedMicros() {
+      return 0;
+    }
+
+    @Override
     public StoragePath newFilePath() {
       return new StoragePath("spilled/" + cluster.nextId());
     }

@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.put;
 
+import io.refloat.environment.Environment;
 import io.refloat.shard.fixture.DeadEpoch;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
@@ -132,6 +133,16 @@ class ShardBenchmark {
           @Override
           public Schema schema() {
             return cluster.schema();
+          }
+
+          @Override
+          public long nowMicros() {
+            return Environment.system().wallMicros();
+          }
+
+          @Override
+          public long agreedMicros() {
+            return nowMicros();
           }
 
           @Override

@@ -30,6 +30,11 @@ final class Reading {
   @Option(names = "--tsv", description = "Row, F:Q and value, as 'refloat import' reads them.")
   private boolean tsv;
 
+  @Option(
+      names = "--in-pieces",
+      description = "Read rows of any size. One over 1 MB may then show only part of a change.")
+  private boolean inPieces;
+
   private record PrintedCell(String row, String column, String value, long timestampMicros) {}
 
   /** Prints cells as they come, and returns how many there were. */
@@ -40,7 +45,7 @@ final class Reading {
     }
     long count = 0;
     try {
-      for (Row row : table.scan(scan.select(cells).inPieces())) {
+      for (Row row : table.scan((inPieces ? scan.inPieces() : scan).select(cells))) {
         for (Cell cell : row.cells()) {
           print(row.key(), cell, count++, output);
         }

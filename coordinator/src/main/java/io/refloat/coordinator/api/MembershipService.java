@@ -12,10 +12,13 @@ import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Servers;
 import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.time.ClusterClock;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.control.ClockReport;
+import io.refloat.protocol.control.ClusterTime;
 import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.JoinReply;
@@ -29,6 +32,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -53,16 +57,19 @@ public final class MembershipService {
   private final FailureDetector detector;
   private final Evictions evictions;
   private final Loads loads;
+  private final ClusterClock clock;
 
   public MembershipService(
       Engine<ClusterState, Change, Effect> engine,
       FailureDetector detector,
       Evictions evictions,
-      Loads loads) {
+      Loads loads,
+      ClusterClock clock) {
     this.engine = engine;
     this.detector = detector;
     this.evictions = evictions;
     this.loads = loads;
+    this.clock = clock;
   }
 
   public CompletableFuture<JoinReply> join(JoinRequest request) {
@@ -86,6 +93,7 @@ public final class MembershipService {
         transaction ->
             JoinReply.newBuilder()
                 .setIncarnation(join(transaction, joined, former).value())
+                .setTime(time(transaction.state(), joined.address(), request.getClock()))
                 .build());
   }
 
@@ -127,7 +135,7 @@ public final class MembershipService {
     var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
     var unanswered =
         Duration.ofMillis(Integer.toUnsignedLong(request.getCatalogUnansweredMillis()));
-    var living = new CompletableFuture<Boolean>();
+    var usual = new CompletableFuture<Optional<HeartbeatReply>>();
     engine.post(
         transaction -> {
           roomForHeartbeats.release();
@@ -135,17 +143,32 @@ public final class MembershipService {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
           detector.heartbeat(server, stalled, unanswered);
-          living.complete(heard(transaction, server, shards));
+          usual.complete(
+              heard(transaction, server, shards)
+                  ? Optional.of(replyWithTime(transaction.state(), server, request.getClock()))
+                  : Optional.empty());
         });
-    return living.thenCompose(
-        known ->
-            known
-                ? CompletableFuture.completedFuture(HeartbeatReply.getDefaultInstance())
-                : engine.transact(
-                    transaction ->
-                        HeartbeatReply.newBuilder()
-                            .setDismissed(!transaction.state().servers().isLiving(server))
-                            .build()));
+    return usual.thenCompose(
+        reply ->
+            reply.map(CompletableFuture::completedFuture).orElseGet(() -> dismissIfDead(server)));
+  }
+
+  private CompletableFuture<HeartbeatReply> dismissIfDead(Incarnation server) {
+    return engine.transact(
+        transaction ->
+            HeartbeatReply.newBuilder()
+                .setDismissed(!transaction.state().servers().isLiving(server))
+                .build());
+  }
+
+  private HeartbeatReply replyWithTime(ClusterState state, Incarnation server, ClockReport report) {
+    Address address = state.servers().get(server).address();
+    return HeartbeatReply.newBuilder().setTime(time(state, address, report)).build();
+  }
+
+  private ClusterTime time(ClusterState state, Address server, ClockReport report) {
+    return clock.heard(
+        server, report, () -> state.servers().latest().stream().map(Server::address));
   }
 
   private static Loads.Load loadOf(ShardLoad load) {

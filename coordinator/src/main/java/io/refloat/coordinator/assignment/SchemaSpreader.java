@@ -32,6 +32,9 @@ public final class SchemaSpreader {
   private long mapVersion;
   private boolean counts;
 
+  /** The latest time that any server has given, on or after taking the schema. */
+  private long latestMicros;
+
   public SchemaSpreader(Term term, TableId table) {
     this.term = term;
     this.table = table;
@@ -65,12 +68,16 @@ public final class SchemaSpreader {
 
   private void answered(
       Transaction<ClusterState, Change, Effect> transaction, Answer<CommandReply> answer) {
-    counts &= answer instanceof Answer.Replied;
+    if (answer instanceof Answer.Replied(CommandReply reply)) {
+      latestMicros = Math.max(latestMicros, reply.getNowMicros());
+    } else {
+      counts = false;
+    }
     if (--unanswered > 0) {
       return;
     }
     if (counts && transaction.state().table(table).mapVersion() == mapVersion) {
-      transaction.change(new Change.SchemaSpread(table));
+      transaction.change(new Change.SchemaSpread(table, Math.max(latestMicros, 1)));
     } else {
       transaction.after(RETRY.after(rounds), this::spread);
     }

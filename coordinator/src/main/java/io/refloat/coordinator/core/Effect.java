@@ -9,7 +9,7 @@ public sealed interface Effect {
   record FenceLog(Incarnation server) implements Effect {}
 
   /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
-  record SpreadSchema(TableId table) implements Effect {}
+  record SpreadSchema(TableId table, long version) implements Effect {}
 
   /** Starts a call that has been prepared. It must not block. */
   record Start(Runnable call) implements Effect {}

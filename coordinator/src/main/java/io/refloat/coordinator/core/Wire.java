@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.FormerLimits;
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
@@ -48,12 +49,21 @@ public final class Wire {
             .setName(schema.name())
             .setVersion(schema.version());
     for (Family family : schema.families()) {
-      message
-          .addFamiliesBuilder()
-          .setId(family.id())
-          .setName(family.name())
-          .setMaxVersions(family.maxVersions())
-          .setMaxAgeMicros(family.maxAgeMicros());
+      var added =
+          message
+              .addFamiliesBuilder()
+              .setId(family.id())
+              .setName(family.name())
+              .setMaxVersions(family.maxVersions())
+              .setMaxAgeMicros(family.maxAgeMicros());
+      for (FormerLimits limits : family.former()) {
+        added
+            .addFormerBuilder()
+            .setVersion(limits.version())
+            .setMaxVersions(limits.maxVersions())
+            .setMaxAgeMicros(limits.maxAgeMicros())
+            .setEndedMicros(limits.endedMicros());
+      }
     }
     return message.build();
   }

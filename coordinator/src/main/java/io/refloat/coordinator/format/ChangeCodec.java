@@ -50,7 +50,7 @@ final class ChangeCodec implements Codec<Change> {
       case 41 -> new Change.TablePublished(in.table());
       case 42 ->
           new Change.TableAltered(in.table(), in.list(Decoder::family), in.list(Decoder::text));
-      case 43 -> new Change.SchemaSpread(in.table());
+      case 43 -> new Change.SchemaSpread(in.table(), in.number());
       case 44 -> new Change.TableRetired(in.table());
       case 45 -> new Change.TableRemoved(in.table());
       case 60 -> new Change.ShardWanted(in.shardId(), in.goal());
@@ -91,7 +91,7 @@ final class ChangeCodec implements Codec<Change> {
       case Change.TablePublished(var table) -> out.number(41).table(table);
       case Change.TableAltered(var table, var set, var dropped) ->
           out.number(42).table(table).list(set, Encoder::family).list(dropped, Encoder::text);
-      case Change.SchemaSpread(var table) -> out.number(43).table(table);
+      case Change.SchemaSpread(var table, var micros) -> out.number(43).table(table).number(micros);
       case Change.TableRetired(var table) -> out.number(44).table(table);
       case Change.TableRemoved(var table) -> out.number(45).table(table);
     }

@@ -3,6 +3,7 @@ package io.refloat.coordinator.format;
 import com.google.protobuf.CodedInputStream;
 import io.refloat.coordinator.state.Epoch;
 import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.FormerLimits;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.KeyRange;
@@ -120,7 +121,11 @@ final class Decoder {
   }
 
   Family family() {
-    return new Family(integer(), text(), integer(), number());
+    return new Family(integer(), text(), integer(), number(), list(Decoder::formerLimits));
+  }
+
+  private FormerLimits formerLimits() {
+    return new FormerLimits(integer(), integer(), number(), number());
   }
 
   Goal goal() {

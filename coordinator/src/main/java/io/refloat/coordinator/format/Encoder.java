@@ -2,6 +2,7 @@ package io.refloat.coordinator.format;
 
 import com.google.protobuf.CodedOutputStream;
 import io.refloat.coordinator.state.Family;
+import io.refloat.coordinator.state.FormerLimits;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.KeyRange;
@@ -96,7 +97,15 @@ final class Encoder {
     return number(family.id())
         .text(family.name())
         .number(family.maxVersions())
-        .number(family.maxAgeMicros());
+        .number(family.maxAgeMicros())
+        .list(family.former(), Encoder::formerLimits);
+  }
+
+  private Encoder formerLimits(FormerLimits limits) {
+    return number(limits.version())
+        .number(limits.maxVersions())
+        .number(limits.maxAgeMicros())
+        .number(limits.endedMicros());
   }
 
   Encoder goal(Goal goal) {

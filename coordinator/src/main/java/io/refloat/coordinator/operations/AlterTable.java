@@ -33,7 +33,8 @@ public record AlterTable(String table, List<Family> set, List<String> dropped)
     Table altered = tableIn(step.state());
     return altered.isSchemaSpread()
         ? step.done()
-        : step.send(new Effect.SpreadSchema(altered.id())).waitFor(table);
+        : step.send(new Effect.SpreadSchema(altered.id(), altered.schema().version()))
+            .waitFor(table);
   }
 
   @Override

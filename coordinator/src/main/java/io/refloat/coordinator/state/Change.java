@@ -50,8 +50,8 @@ public sealed interface Change {
 
   record TableAltered(TableId table, List<Family> set, List<String> dropped) implements OfTable {}
 
-  /** Every server that answers for the table has its latest schema. */
-  record SchemaSpread(TableId table) implements OfTable {}
+  /** Every server that answers for the table had its latest schema by this time. */
+  record SchemaSpread(TableId table, long micros) implements OfTable {}
 
   /** Hides a table from clients, and wants all of its shards discarded. */
   record TableRetired(TableId table) implements OfTable {}

@@ -31,8 +31,20 @@ public record Schema(
     int lastId = lastFamilyId;
     for (Family family : set) {
       Family old = byName.get(family.name());
-      byName.put(family.name(), family.withId(old == null ? ++lastId : old.id()));
+      byName.put(family.name(), old == null ? family.withId(++lastId) : old.withLimitsOf(family));
     }
     return new Schema(table, name, version + 1, List.copyOf(byName.values()), lastId);
+  }
+
+  /**
+   * The schema once every server had this version by {@code micros}. If it raised a limit on age,
+   * nothing has expired by the old one since then, and a further version says so.
+   */
+  Schema spreadBy(long micros) {
+    if (families.stream().noneMatch(Family::hasEndingLimits)) {
+      return this;
+    }
+    List<Family> ended = families.stream().map(it -> it.withLimitsEndedAt(micros)).toList();
+    return new Schema(table, name, version + 1, ended, lastFamilyId);
   }
 }

@@ -16,7 +16,7 @@ record TableChanges(ClusterState state) {
           case TableAdded added -> add(added);
           case TablePublished(var id) -> publish(state.table(id));
           case TableAltered altered -> alter(state.table(altered.table()), altered);
-          case SchemaSpread(var id) -> spread(state.table(id));
+          case SchemaSpread(var id, var micros) -> spread(state.table(id), micros);
           case TableRetired(var id) -> retire(state.table(id));
           case TableRemoved(var id) -> remove(state.table(id));
         };
@@ -51,8 +51,12 @@ record TableChanges(ClusterState state) {
     return table;
   }
 
-  private static Table spread(Table table) {
+  private static Table spread(Table table, long micros) {
     table.spread();
+    Schema next = table.schema().spreadBy(micros);
+    if (next.version() != table.schema().version()) {
+      table.alter(next);
+    }
     return table;
   }
 

@@ -56,6 +56,43 @@ class VersionsTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void raisingALimitBringsNothingBackAndAppliesFromThenOn(long seed) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          Knobs knobs = Knobs.draw(simulation.random());
+          var store = new SimulatedStore(simulation, knobs);
+          RefloatClient client = store.connect(knobs.clientTimeout());
+          Family family = Family.named("f");
+          client.admin().run(OperationRequest.createTable("t", List.of(family), List.of()));
+          Table table = client.table("t");
+          long now = simulation.driver().wallMicros();
+
+          put(table, 5, "mistake");
+          client.admin().run(OperationRequest.splitShard("t", copyFromUtf8("a")));
+          put(table, 5, "corrected");
+          put(table, 6, "next");
+          client.admin().run(OperationRequest.splitShard("t", copyFromUtf8("b")));
+          alter(client, family.withMaxVersions(3));
+          put(table, 4, "backdated");
+          assertThat(versions(table)).containsExactly("next", "backdated");
+
+          put(table, now, "fresh");
+          alter(client, family.withMaxVersions(3).withMaxAge(MAX_AGE));
+          alter(client, family.withMaxVersions(3));
+          put(table, 3, "backfilled");
+          assertThat(versions(table)).containsExactly("fresh", "backfilled");
+          restartServers(store);
+          assertThat(versions(table)).containsExactly("fresh", "backfilled");
+        });
+  }
+
+  private static void alter(RefloatClient client, Family family) {
+    client.admin().run(OperationRequest.alterTable("t", List.of(family), List.of()));
+  }
+
   private static void restartServers(SimulatedStore store) throws InterruptedException {
     store.servers.forEach(Member::kill);
     store.servers.forEach(Member::revive);

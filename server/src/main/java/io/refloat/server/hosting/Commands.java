@@ -32,7 +32,7 @@ public final class Commands {
   private final Host host;
   private final Opener opener;
   private final Environment environment;
-  private final Schemas schemas = new Schemas();
+  private final Schemas schemas;
 
   // Guarded by this.
   private final NavigableSet<Long> closedEpochs = new TreeSet<>();
@@ -43,6 +43,7 @@ public final class Commands {
     this.shards = shards;
     this.host = host;
     this.opener = opener;
+    this.schemas = new Schemas(host.clock());
     this.environment = host.lifetime().environment();
   }
 
@@ -57,7 +58,10 @@ public final class Commands {
     if (!endsWithin(CompletableFuture.allOf(ends), wait) && idleWait.isPositive()) {
       endsWithin(CompletableFuture.anyOf(ends), idleWait);
     }
-    var reply = CommandReply.newBuilder().setProgress(opener.progress());
+    var reply =
+        CommandReply.newBuilder()
+            .setNowMicros(host.clock().nowMicros())
+            .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
       CommandResult result = ControlWire.encode(results.get(i));
       if (result.getState() == CommandResult.State.FAILED) {

@@ -7,6 +7,7 @@ import io.refloat.protocol.control.Open;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.control.SortedFile;
 import io.refloat.protocol.table.FamilySchema;
+import io.refloat.protocol.table.FormerLimitsOrBuilder;
 import io.refloat.protocol.table.KeyRangeOrBuilder;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.inheritance.Bequest;
@@ -15,10 +16,13 @@ import io.refloat.shard.FileChange;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.FileRef;
+import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
@@ -45,8 +49,10 @@ public final class ControlWire {
         arrivedNanos + wait.toNanos());
   }
 
-  static Schema decodeSchema(TableSchema table) {
-    return new Schema(table.getFamiliesList().stream().map(ControlWire::decodeFamily).toList());
+  /** A limit on age that is still being raised is taken to have ended at {@code nowMicros}. */
+  static Schema decodeSchema(TableSchema table, long nowMicros) {
+    return new Schema(
+        table.getFamiliesList().stream().map(family -> decodeFamily(family, nowMicros)).toList());
   }
 
   static CommandResult encode(CompletableFuture<Result> result) {
@@ -96,8 +102,18 @@ public final class ControlWire {
         bequest.getFlushedThrough());
   }
 
-  private static Family decodeFamily(FamilySchema family) {
+  private static Family decodeFamily(FamilySchema family, long nowMicros) {
+    var former = new ArrayList<FormerLimits>();
+    for (FormerLimitsOrBuilder limits : family.getFormerList()) {
+      long ended = limits.getEndedMicros() == 0 ? nowMicros : limits.getEndedMicros();
+      long oldestKept = limits.getMaxAgeMicros() == 0 ? 0 : ended - limits.getMaxAgeMicros();
+      former.add(new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept));
+    }
     return new Family(
-        family.getId(), family.getName(), family.getMaxVersions(), family.getMaxAgeMicros());
+        family.getId(),
+        family.getName(),
+        family.getMaxVersions(),
+        family.getMaxAgeMicros(),
+        List.copyOf(former));
   }
 }

@@ -2,6 +2,7 @@ package io.refloat.server.hosting;
 
 import io.refloat.environment.Signal;
 import io.refloat.server.life.Lifetime;
+import io.refloat.server.life.ServerClock;
 import io.refloat.server.log.WriteAheadLog;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -13,11 +14,12 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public record Host(
     Lifetime lifetime,
+    ServerClock clock,
     WriteAheadLog log,
     FileReports reports,
     Signal flushWanted,
     AtomicLong filesBegun) {
-  public Host(Lifetime lifetime, WriteAheadLog log, FileReports reports) {
-    this(lifetime, log, reports, new Signal(lifetime.environment()), new AtomicLong());
+  public Host(Lifetime lifetime, ServerClock clock, WriteAheadLog log, FileReports reports) {
+    this(lifetime, clock, log, reports, new Signal(lifetime.environment()), new AtomicLong());
   }
 }

@@ -244,6 +244,16 @@ public final class HostedShard {
     }
 
     @Override
+    public long nowMicros() {
+      return host.clock().nowMicros();
+    }
+
+    @Override
+    public long agreedMicros() {
+      return host.clock().agreedMicros();
+    }
+
+    @Override
     public StoragePath newFilePath() {
       return new StoragePath(
           StorageLayout.sortedFile(epoch().value(), host.filesBegun().incrementAndGet()));

@@ -1,6 +1,7 @@
 package io.refloat.server.hosting;
 
 import io.refloat.protocol.table.TableSchema;
+import io.refloat.server.life.ServerClock;
 import io.refloat.shard.model.Schema;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,32 +10,48 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest schema that this incarnation has been told of, for each table. */
 final class Schemas {
+  private final ServerClock clock;
   private final Map<Long, Newest> tables = new HashMap<>();
+
+  Schemas(ServerClock clock) {
+    this.clock = clock;
+  }
 
   /** Takes effect at once for the table's open shards, unless a later version is known. */
   synchronized void adopt(TableSchema table) {
     Newest known = tables.get(table.getId());
     if (known == null) {
       tables.put(table.getId(), new Newest(table));
-    } else if (table.getVersion() > known.version) {
-      known.version = table.getVersion();
-      known.schema = ControlWire.decodeSchema(table);
+    } else if (table.getVersion() > known.message.getVersion()) {
+      known.take(table);
     }
   }
 
-  /** Gives the table's newest schema whenever it is asked; null for a table that is not known. */
+  /**
+   * Gives the table's newest schema whenever it is asked, to a shard that is being opened; null for
+   * a table that is not known.
+   */
   synchronized @Nullable Supplier<Schema> follow(long tableId) {
     Newest newest = tables.get(tableId);
-    return newest == null ? null : () -> newest.schema;
+    if (newest == null) {
+      return null;
+    }
+    // If a limit on age is being raised, the shard's last owner may have applied it until now.
+    newest.take(newest.message);
+    return () -> newest.schema;
   }
 
-  private static final class Newest {
-    long version;
+  private final class Newest {
+    TableSchema message;
     volatile Schema schema;
 
     Newest(TableSchema table) {
-      version = table.getVersion();
-      schema = ControlWire.decodeSchema(table);
+      take(table);
+    }
+
+    void take(TableSchema table) {
+      message = table;
+      schema = ControlWire.decodeSchema(table, clock.nowMicros());
     }
   }
 }

@@ -15,6 +15,7 @@ import io.refloat.shard.model.Outcome.NotACounter;
 import io.refloat.shard.model.Outcome.NotServing;
 import io.refloat.shard.model.Outcome.Uncertain;
 import io.refloat.shard.model.Page;
+import io.refloat.shard.model.RowPosition;
 import java.util.List;
 
 /** Turns a shard's answers into replies. Their arrays never change, so they are not copied. */
@@ -61,6 +62,15 @@ final class ReplyWire {
     if (resumeAt != null) {
       reply.setResumeAt(unsafeWrap(resumeAt));
     }
-    return reply.build();
+    RowPosition cut = page.cut();
+    if (cut != null) {
+      reply
+          .getCutBuilder()
+          .setFamilyId(cut.family())
+          .setQualifier(unsafeWrap(cut.qualifier()))
+          .setEpoch(cut.epoch())
+          .setCounter(cut.counter());
+    }
+    return reply.setRowChanged(page.rowChanged()).build();
   }
 }

@@ -8,6 +8,7 @@ import io.refloat.protocol.data.ConditionOrBuilder;
 import io.refloat.protocol.data.Increment;
 import io.refloat.protocol.data.MutationOrBuilder;
 import io.refloat.protocol.data.Put;
+import io.refloat.protocol.data.RowPositionOrBuilder;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.SelectionOrBuilder;
 import io.refloat.protocol.data.WriteRequest;
@@ -18,6 +19,7 @@ import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import java.util.ArrayList;
@@ -73,9 +75,23 @@ final class RequestWire {
     return new Scan(
         ControlWire.decode(request.getRange()),
         selection(request.getSelection()),
-        request.hasAfterColumn() ? column(request.getAfterColumn()) : null,
+        request.hasAfter() ? position(request.getAfter()) : null,
         maxRows == 0 ? ROWS_PER_PAGE : Math.min(maxRows, ROWS_PER_PAGE),
         maxBytes);
+  }
+
+  private static RowPosition position(RowPositionOrBuilder position) {
+    if (position.getFamilyId() < 0
+        || position.getFamilyId() == Integer.MAX_VALUE
+        || position.getEpoch() < 0
+        || position.getCounter() < 0) {
+      throw new InvalidRequestException("no scan was ever cut at that position");
+    }
+    return new RowPosition(
+        position.getFamilyId(),
+        position.getQualifier().toByteArray(),
+        position.getEpoch(),
+        position.getCounter());
   }
 
   private static List<Mutation> mutations(ChangeOrBuilder change) {

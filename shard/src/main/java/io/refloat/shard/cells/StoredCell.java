@@ -14,6 +14,9 @@ import java.util.Arrays;
 public final class StoredCell implements Comparable<StoredCell> {
   public static final int NO_FAMILY = -1;
 
+  /** In the tag of a stored cell whose limits version is not 0, in every format. */
+  public static final int HAS_LIMITS_VERSION = 8;
+
   private static final byte[] NOTHING = {};
 
   private byte[] bytes = NOTHING;
@@ -26,6 +29,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   private long timestamp = Long.MAX_VALUE;
   private long epoch = Long.MAX_VALUE;
   private long counter = Long.MAX_VALUE;
+  private int limitsVersion;
   private int valueFrom;
   private int valueTo;
 
@@ -91,6 +95,7 @@ public final class StoredCell implements Comparable<StoredCell> {
     qualifierFrom = other.qualifierFrom;
     qualifierTo = other.qualifierTo;
     setVersion(other.timestamp, other.epoch, other.counter);
+    limitsVersion = other.limitsVersion;
     valueFrom = other.valueFrom;
     valueTo = other.valueTo;
   }
@@ -113,6 +118,11 @@ public final class StoredCell implements Comparable<StoredCell> {
     this.timestamp = timestamp;
     this.epoch = epoch;
     this.counter = counter;
+  }
+
+  /** Reads the limits version if {@code tag} says that there is one. */
+  public void readLimitsVersion(int tag, ByteReader in) {
+    limitsVersion = (tag & HAS_LIMITS_VERSION) == 0 ? 0 : in.readVarInt();
   }
 
   public void readValue(ByteReader in, int length) {
@@ -138,6 +148,11 @@ public final class StoredCell implements Comparable<StoredCell> {
 
   public long counter() {
     return counter;
+  }
+
+  /** Of a put: how often its family's limits had been raised when it was written. */
+  public int limitsVersion() {
+    return limitsVersion;
   }
 
   public Sequence sequence() {

@@ -3,6 +3,7 @@ package io.refloat.shard.compaction;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.Schema;
 import org.jspecify.annotations.Nullable;
@@ -10,21 +11,27 @@ import org.jspecify.annotations.Nullable;
 /** Is shown sorted cells, one after another, and says which are worth keeping. */
 public final class Sieve {
   private final Schema schema;
-  private final long nowMicros;
+  private final long agreedMicros;
   private final Reach reach;
 
   private final StoredCell previous = new StoredCell();
-  private @Nullable Family family;
+
+  /** Null in a family that has been dropped. */
+  private @Nullable VersionFilter versions;
+
   private Sequence rowDeleted = Sequence.FIRST;
   private Sequence familyDeleted = Sequence.FIRST;
   private Sequence columnDeleted = Sequence.FIRST;
-  private long lastVersion = -1;
-  private long versions;
 
-  /** The schema must be at least as new as every cell, or a new family would pass for dropped. */
-  public Sieve(Schema schema, long nowMicros, Reach reach) {
+  /**
+   * Makes a sieve for one rewrite.
+   *
+   * @param schema at least as new as every cell, or a new family would pass for dropped
+   * @param agreedMicros a time that has certainly passed: what had expired by then is dropped
+   */
+  public Sieve(Schema schema, long agreedMicros, Reach reach) {
     this.schema = schema;
-    this.nowMicros = nowMicros;
+    this.agreedMicros = agreedMicros;
     this.reach = reach;
   }
 
@@ -40,28 +47,28 @@ public final class Sieve {
       rowDeleted = Sequence.FIRST;
     }
     if (otherFamily) {
-      family = schema.withId(cell.family());
+      Family family = schema.withId(cell.family());
+      versions = family == null ? null : new VersionFilter(family, agreedMicros);
     }
     if (newRow || otherFamily) {
       familyDeleted = rowDeleted;
     }
     if (newRow || otherFamily || !cell.hasQualifierOf(previous)) {
       columnDeleted = familyDeleted;
-      lastVersion = -1;
-      versions = 0;
+      if (versions != null) {
+        versions.beginColumn();
+      }
     }
     previous.moveTo(cell);
   }
 
   private boolean keepsVersion(StoredCell cell) {
-    if (family == null
-        || cell.timestamp() < family.oldestKept(nowMicros)
-        || cell.timestamp() == lastVersion
-        || cell.sequence().isBefore(columnDeleted)) {
+    if (versions == null || cell.sequence().isBefore(columnDeleted)) {
       return false;
     }
-    lastVersion = cell.timestamp();
-    return ++versions <= Integer.toUnsignedLong(family.maxVersions()) || reach == Reach.SCATTERED;
+    return reach == Reach.FROM_THE_START
+        ? versions.isVisible(cell)
+        : versions.mayMatter(cell, reach == Reach.UNBROKEN);
   }
 
   // Wider tombstones come first, so columnDeleted is the latest one that covers this one's scope.
@@ -76,6 +83,6 @@ public final class Sieve {
     if (cell.kind() == Kind.DELETE_ROW) {
       rowDeleted = columnDeleted;
     }
-    return reach != Reach.FROM_THE_START && (family != null || cell.kind() == Kind.DELETE_ROW);
+    return reach != Reach.FROM_THE_START && (versions != null || cell.kind() == Kind.DELETE_ROW);
   }
 }

@@ -6,6 +6,7 @@ import io.refloat.shard.model.Cell;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Condition;
+import io.refloat.shard.model.Family;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
@@ -168,8 +169,9 @@ public final class Draft {
   }
 
   private NewCell version(Column column, long timestamp, byte[] value) {
-    int family = schema.named(column.family()).id();
-    return new NewCell(Kind.PUT, family, column.qualifier(), timestamp, value);
+    Family family = schema.named(column.family());
+    return new NewCell(
+        Kind.PUT, family.id(), column.qualifier(), timestamp, family.limitsVersion(), value);
   }
 
   private NewCell tombstone(Column column) {

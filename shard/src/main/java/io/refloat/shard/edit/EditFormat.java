@@ -17,7 +17,8 @@ import java.util.Collection;
  * edit    = size of body, CRC32C of body, body
  * body    = format, row, epoch, counter, picked timestamp, receipt, cell...
  * receipt = client, number, number - finished below, stamp, outcome
- * cell    = distance from the body, tag, family + 1, qualifier, timestamp if not the picked, value
+ * cell    = distance from the body, tag, family + 1, qualifier, timestamp if not the picked,
+ *           limits version if not 0, value
  * </pre>
  */
 public final class EditFormat {
@@ -74,11 +75,15 @@ public final class EditFormat {
   private static void writeCell(ByteWriter out, NewCell cell, long pickedTimestamp) {
     boolean ownTimestamp = cell.timestamp() != pickedTimestamp;
     out.writeVarLong(out.size());
-    out.writeByte(cell.kind().code() | (ownTimestamp ? OWN_TIMESTAMP : 0));
+    int hasLimitsVersion = cell.limitsVersion() == 0 ? 0 : StoredCell.HAS_LIMITS_VERSION;
+    out.writeByte(cell.kind().code() | (ownTimestamp ? OWN_TIMESTAMP : 0) | hasLimitsVersion);
     out.writeVarLong(cell.family() + 1L);
     out.writeSized(cell.qualifier(), 0, cell.qualifier().length);
     if (ownTimestamp) {
       out.writeVarLong(cell.timestamp());
+    }
+    if (hasLimitsVersion != 0) {
+      out.writeVarLong(cell.limitsVersion());
     }
     out.writeSized(cell.value(), 0, cell.value().length);
   }
@@ -90,6 +95,9 @@ public final class EditFormat {
     in.skip(in.readVarInt());
     if ((tag & OWN_TIMESTAMP) != 0) {
       in.readVarLong();
+    }
+    if ((tag & StoredCell.HAS_LIMITS_VERSION) != 0) {
+      in.readVarInt();
     }
     in.skip(in.readVarInt());
   }
@@ -105,6 +113,7 @@ public final class EditFormat {
     view.readColumn(Kind.inTag(tag), in.readVarInt() - 1, in, in.readVarInt());
     view.setVersion(
         (tag & OWN_TIMESTAMP) != 0 ? in.readVarLong() : body.readLong(), epoch, counter);
+    view.readLimitsVersion(tag, in);
     view.readValue(in, in.readVarInt());
   }
 

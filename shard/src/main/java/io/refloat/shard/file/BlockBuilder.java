@@ -10,7 +10,8 @@ import io.refloat.shard.cells.StoredCell;
  *
  * <pre>
  * block = cell..., position of every 16th cell..., count of those
- * cell  = tag, row or its position, family + 1, qualifier, timestamp, epoch, counter, value
+ * cell  = tag, row or its position, family + 1, qualifier, timestamp, epoch, counter,
+ *         limits version if not 0, value
  * </pre>
  */
 final class BlockBuilder {
@@ -30,7 +31,8 @@ final class BlockBuilder {
       marks.writeInt(out.size());
     }
     boolean newRow = cells == 0 || !cell.hasRowOf(last);
-    out.writeByte(cell.kind().code() | (newRow ? NEW_ROW : 0));
+    int hasLimitsVersion = cell.limitsVersion() == 0 ? 0 : StoredCell.HAS_LIMITS_VERSION;
+    out.writeByte(cell.kind().code() | (newRow ? NEW_ROW : 0) | hasLimitsVersion);
     if (newRow) {
       rowPosition = out.size();
       out.writeSized(cell.array(), cell.rowFrom(), cell.rowTo());
@@ -42,6 +44,9 @@ final class BlockBuilder {
     out.writeLong(cell.timestamp());
     out.writeVarLong(cell.epoch());
     out.writeVarLong(cell.counter());
+    if (hasLimitsVersion != 0) {
+      out.writeVarLong(cell.limitsVersion());
+    }
     out.writeSized(value.array(), value.position(), value.position() + value.remaining());
     last.moveTo(cell);
     cells++;

@@ -62,6 +62,7 @@ final class BlockCursor {
     }
     cell.readColumn(Kind.inTag(tag), in.readVarInt() - 1, in, in.readVarInt());
     cell.setVersion(in.readLong(), in.readVarLong(), in.readVarLong());
+    cell.readLimitsVersion(tag, in);
     cell.readValue(in, in.readVarInt());
     nextPosition = in.position();
     return cell;

@@ -1,12 +1,26 @@
 package io.refloat.shard.model;
 
+import java.util.List;
+
 /**
  * A column family and its limits.
  *
  * @param id not negative, and never used again within its table
  * @param maxAgeMicros 0 keeps cells for ever
+ * @param former the limits that were raised, oldest first
  */
-public record Family(int id, String name, int maxVersions, long maxAgeMicros) {
+public record Family(
+    int id, String name, int maxVersions, long maxAgeMicros, List<FormerLimits> former) {
+  /** A family whose limits have never been raised. */
+  public Family(int id, String name, int maxVersions, long maxAgeMicros) {
+    this(id, name, maxVersions, maxAgeMicros, List.of());
+  }
+
+  /** How often the limits have been raised. Every put is stored with this number. */
+  public int limitsVersion() {
+    return former.isEmpty() ? 0 : former.getLast().version() + 1;
+  }
+
   /** The lowest timestamp that has not expired at {@code nowMicros}. */
   public long oldestKept(long nowMicros) {
     return maxAgeMicros <= 0 ? 0 : nowMicros - maxAgeMicros;

@@ -8,5 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows none is empty, and only the last may have more
  * @param resumeAt every row below this key has been looked at; null once the whole range has
+ * @param cut where the last row was cut, if it has more
+ * @param rowChanged the rest of a cut row cannot be read as of its first piece; there are no rows
  */
-public record Page(List<Row> rows, byte @Nullable [] resumeAt) {}
+public record Page(
+    List<Row> rows, byte @Nullable [] resumeAt, @Nullable RowPosition cut, boolean rowChanged) {
+  public static final Page ROW_CHANGED = new Page(List.of(), null, null, true);
+
+  public Page(List<Row> rows, byte @Nullable [] resumeAt) {
+    this(rows, resumeAt, null, false);
+  }
+}

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
  * Asks for one page of rows.
  *
  * @param range its start lies in the shard; its end may lie beyond
- * @param afterColumn for the row at the range's start only: skip up to and including this column
+ * @param after for the row at the range's start only: go on from where it was cut
  * @param maxRows at least 1
  * @param maxBytes the page ends once it holds this much; it may be passed by one column
  */
 public record Scan(
-    KeyRange range, Selection selection, @Nullable Column afterColumn, int maxRows, int maxBytes) {}
+    KeyRange range, Selection selection, @Nullable RowPosition after, int maxRows, int maxBytes) {}

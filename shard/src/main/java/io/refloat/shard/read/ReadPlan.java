@@ -24,13 +24,11 @@ public final class ReadPlan {
 
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
   private final Selection selection;
-  private final Schema schema;
   private final long nowMicros;
 
   /** An unknown family is an {@link InvalidRequestException}. */
   public ReadPlan(Selection selection, Schema schema, long nowMicros) {
     this.selection = selection;
-    this.schema = schema;
     this.nowMicros = nowMicros;
     if (selection.families().isEmpty() && selection.columns().isEmpty()) {
       schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
@@ -61,8 +59,8 @@ public final class ReadPlan {
     return entry == null ? null : entry.getValue();
   }
 
-  int idOf(String family) {
-    return schema.named(family).id();
+  long nowMicros() {
+    return nowMicros;
   }
 
   boolean isTooNew(long timestamp) {
@@ -78,7 +76,7 @@ public final class ReadPlan {
   }
 
   /** Limits are unsigned on the wire, so a negative one is merely very large. */
-  static int unsigned(int limit) {
+  private static int unsigned(int limit) {
     return limit < 0 ? Integer.MAX_VALUE : limit;
   }
 }

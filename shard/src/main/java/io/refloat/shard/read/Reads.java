@@ -3,6 +3,7 @@ package io.refloat.shard.read;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.KeyRange;
@@ -32,11 +33,13 @@ public final class Reads {
    * One page of a scan of a shard. Only a row that would fill a page alone is ever cut, so that
    * every other is seen at one instant.
    *
+   * @param visible the last edit that the sources show
    * @param maxMoves the page ends with the row in which it has done this much work, even if it has
    *     found nothing
    */
   public static Page page(
       List<CellCursor> sources,
+      Sequence visible,
       KeyRange shard,
       Scan scan,
       ReadPlan plan,
@@ -54,18 +57,22 @@ public final class Reads {
       }
       StoredCell afterRow = cell.afterScopeOf(Kind.DELETE_ROW);
       var reader = new RowReader(cursor, plan, cell, scan.maxBytes(), scope);
-      if (scan.afterColumn() != null && cell.hasRowOf(start)) {
-        reader.skipThrough(scan.afterColumn());
+      if (scan.after() != null && cell.hasRowOf(start)) {
+        reader.resume(scan.after());
       }
       Row row = reader.read();
+      if (reader.hasChanged()) {
+        return Page.ROW_CHANGED;
+      }
       if (!row.cells().isEmpty()) {
         bytes += reader.bytes();
         boolean fits = rows.isEmpty() || (bytes <= scan.maxBytes() && !row.more());
-        if (fits) {
-          rows.add(row);
-        }
-        if (!fits || row.more()) {
+        if (!fits) {
           return new Page(rows, row.key());
+        }
+        rows.add(row);
+        if (row.more()) {
+          return new Page(rows, row.key(), reader.cutAt(visible), false);
         }
       }
       cursor.seek(afterRow);

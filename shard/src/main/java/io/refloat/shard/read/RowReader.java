@@ -4,11 +4,13 @@ import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.MergedCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.cells.VersionFilter;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Cell;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Row;
+import io.refloat.shard.model.RowPosition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +42,11 @@ final class RowReader {
   /** Cells before this key were returned by an earlier page. */
   private StoredCell resumeAt;
 
+  /** No cell that the reader meets may be later than this. */
+  private Sequence asOf = Sequence.LAST;
+
+  private boolean changed;
+  private int lastFamily;
   private long bytes;
   private int columns;
   private boolean cut;
@@ -55,9 +62,23 @@ final class RowReader {
     this.resumeAt = this.row;
   }
 
-  void skipThrough(Column column) {
-    resumeAt =
-        row.beforeColumn(plan.idOf(column.family()), column.qualifier()).afterAllOf(Kind.PUT);
+  void resume(RowPosition position) {
+    resumeAt = row.beforeColumn(position.family(), position.qualifier()).afterAllOf(Kind.PUT);
+    if (position.epoch() != 0) {
+      asOf = new Sequence(position.epoch(), position.counter());
+    }
+  }
+
+  /** Whether the row has changed since its first piece, so that what was read must not be used. */
+  boolean hasChanged() {
+    return changed;
+  }
+
+  /** Where the row was cut, by a read that could see the edits up to {@code visible}. */
+  RowPosition cutAt(Sequence visible) {
+    Sequence first = asOf.min(visible);
+    byte[] qualifier = cells.getLast().column().qualifier();
+    return new RowPosition(lastFamily, qualifier, first.epoch(), first.counter());
   }
 
   Row read() {
@@ -90,6 +111,7 @@ final class RowReader {
     if (resumeAt.family() == family) {
       cursor.seek(resumeAt);
     }
+    var versions = new VersionFilter(part.family(), plan.nowMicros());
     StoredCell cell;
     while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
       byte[] qualifier = cell.copyQualifier();
@@ -99,44 +121,47 @@ final class RowReader {
       }
       if (!Arrays.equals(wanted, qualifier)) {
         cursor.seek(row.beforeColumn(family, wanted));
-      } else if (isFull()) {
-        cut = true;
       } else {
         StoredCell end = cell.afterScopeOf(Kind.DELETE_COLUMN);
         var column = new Column(part.family().name(), qualifier);
-        readVersions(part, column, end, passTombstones(Kind.DELETE_COLUMN, deleted));
+        versions.beginColumn();
+        readVersions(part, versions, column, end, passTombstones(Kind.DELETE_COLUMN, deleted));
         cursor.seek(end);
       }
     }
   }
 
-  private void readVersions(ReadPlan.Part part, Column column, StoredCell end, Sequence deleted) {
+  /** A full row is cut only once it is known to have a further cell to return. */
+  private void readVersions(
+      ReadPlan.Part part, VersionFilter versions, Column column, StoredCell end, Sequence deleted) {
     int first = cells.size();
-    int allowed = ReadPlan.unsigned(part.family().maxVersions());
-    long previous = -1;
+    boolean full = isFull();
     StoredCell cell;
     while ((cell = cursor.current()) != null
         && cell.compareTo(end) < 0
         && cell.timestamp() >= part.lowestTimestamp()) {
-      if (cell.sequence().isBefore(deleted)) {
+      Sequence sequence = cell.sequence();
+      changed |= asOf.isBefore(sequence);
+      if (sequence.isBefore(deleted)) {
         cursor.nextAfterHidden(deleted, end);
         continue;
       }
-      // Of the puts at one timestamp the latest comes first, and replaces the others.
-      if (cell.timestamp() != previous) {
-        previous = cell.timestamp();
-        if (!plan.isTooNew(cell.timestamp())) {
-          charge(cell);
-          add(new Cell(column, cell.timestamp(), cell.copyValue()));
+      if (versions.isVisible(cell) && !plan.isTooNew(cell.timestamp())) {
+        if (full) {
+          cut = true;
+          return;
         }
-        if (--allowed == 0 || cells.size() - first == plan.maxVersions()) {
-          break;
-        }
+        charge(cell);
+        add(new Cell(column, cell.timestamp(), cell.copyValue()));
+      }
+      if (versions.isExhausted() || cells.size() - first == plan.maxVersions()) {
+        break;
       }
       cursor.next();
     }
     if (cells.size() > first) {
       columns++;
+      lastFamily = part.family().id();
     }
   }
 
@@ -147,6 +172,7 @@ final class RowReader {
       return deleted;
     }
     Sequence latest = cell.sequence().max(deleted);
+    changed |= asOf.isBefore(latest);
     StoredCell endOfScope = cell.afterScopeOf(kind);
     cursor.seek(cell.afterAllOf(kind));
     cursor.skipHiddenBy(latest, endOfScope);
@@ -181,6 +207,6 @@ final class RowReader {
   }
 
   private boolean isDone() {
-    return cut || columns == plan.maxColumns();
+    return cut || changed || columns == plan.maxColumns();
   }
 }

@@ -1,0 +1,29 @@
+package io.refloat.coordinator.state;
+
+/**
+ * A family's limits as they stood when they were raised. Servers go on applying them to the puts
+ * that were made until then, so that raising a limit brings nothing back.
+ *
+ * @param version how often the family's limits had been raised before
+ * @param maxAgeMicros 0 if the limit on age was not raised
+ * @param endedMicros when cells stopped expiring by that age, or 0 until that is known
+ */
+public record FormerLimits(int version, int maxVersions, long maxAgeMicros, long endedMicros) {
+  /** Whether some server may still be applying the limit on age as a present one. */
+  boolean isEnding() {
+    return maxAgeMicros != 0 && endedMicros == 0;
+  }
+
+  FormerLimits endedAt(long micros) {
+    return isEnding() ? new FormerLimits(version, maxVersions, maxAgeMicros, micros) : this;
+  }
+
+  /** Whether these hide all that some {@code earlier} ones do, which can then be forgotten. */
+  boolean supersede(FormerLimits earlier) {
+    return maxVersions <= earlier.maxVersions && oldestKept() >= earlier.oldestKept();
+  }
+
+  private long oldestKept() {
+    return Math.max(maxAgeMicros == 0 ? 0 : endedMicros - maxAgeMicros, 0);
+  }
+}

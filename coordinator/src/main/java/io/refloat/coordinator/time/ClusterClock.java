@@ -1,0 +1,209 @@
+package io.refloat.coordinator.time;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.control.ClockReport;
+import io.refloat.protocol.control.ClusterTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster's time, as one active coordinator keeps it. Used on the core's thread only.
+ *
+ * <p>The time runs on the monotonic clock, and wall clocks only steer it. Each machine has one
+ * vote, however many nodes it runs. A new coordinator takes the time over from the servers, so
+ * nothing about it is durable. Deleting expired cells cannot be undone, and so goes by a second
+ * time, which lags: one that most machines agreed on, and still agreed on a while later.
+ */
+public final class ClusterClock {
+  private static final Logger log = LoggerFactory.getLogger(ClusterClock.class);
+
+  /** Follows clocks that drift by up to a millisecond a second, twice the most that NTP slews. */
+  private static final long SLEW_DIVISOR = 1_000;
+
+  /** Every offset is from this process's monotonic clock. */
+  private record Vote(long offsetMicros, long heardMicros) {}
+
+  private final Environment environment;
+  private final String ownHost;
+  private final long toleranceMicros;
+  private final long settlingMicros;
+  private final long recountMicros;
+  private final Map<Address, Vote> votes = new HashMap<>();
+
+  /** Servers whose copy of the time has been looked at. */
+  private final Set<Address> consulted = new HashSet<>();
+
+  private Source source = Source.GUESS;
+  private long offsetMicros;
+
+  /** The most machines that have agreed with the present time. */
+  private int backers;
+
+  private long countedMicros;
+
+  /** Since when most machines have agreed on another time, without a break. */
+  private long outvotedSinceMicros;
+
+  private boolean disputed;
+  private long candidateMicros;
+  private long agreedMicros;
+
+  /** Where the present time came from. */
+  private enum Source {
+    GUESS,
+    FIRST_VOTES,
+    EARLIER_COORDINATOR,
+    CORRECTION
+  }
+
+  public ClusterClock(Environment environment, Timeouts timeouts, String ownHost) {
+    this.environment = environment;
+    this.ownHost = ownHost;
+    toleranceMicros = micros(timeouts.clockSkew());
+    settlingMicros = micros(timeouts.clockSettling());
+    recountMicros = micros(timeouts.heartbeat());
+    countedMicros = monotonicMicros();
+    outvotedSinceMicros = countedMicros;
+    offsetMicros = environment.wallMicros() - countedMicros;
+  }
+
+  /**
+   * Takes in a server's clocks, and returns the time to answer it with.
+   *
+   * @param known the addresses of all of the cluster's servers, dead or alive
+   */
+  public ClusterTime heard(Address server, ClockReport report, Supplier<Stream<Address>> known) {
+    long now = monotonicMicros();
+    if (report.getWallMicros() != 0) {
+      if (consulted.add(server) && report.getClusterMicros() != 0) {
+        inherit(report.getClusterMicros() - now);
+      }
+      votes.put(server, new Vote(offsetOf(report, now), now));
+    }
+    if (!votes.isEmpty() && (source == Source.GUESS || now - countedMicros >= recountMicros)) {
+      count(now, known);
+    }
+    return ClusterTime.newBuilder()
+        .setNowMicros(source == Source.GUESS ? 0 : now + offsetMicros)
+        .setAgreedMicros(agreedMicros)
+        .build();
+  }
+
+  /** A report is old by the time that it arrives, so the latest of the servers' times is best. */
+  private void inherit(long offset) {
+    if (source != Source.CORRECTION) {
+      boolean first = source != Source.EARLIER_COORDINATOR;
+      if (first || offset > offsetMicros) {
+        offsetMicros = offset;
+        candidateMicros = 0;
+      }
+      source = Source.EARLIER_COORDINATOR;
+      backers = Integer.MAX_VALUE;
+    }
+  }
+
+  /** The difference between a server's two clocks does not depend on how long its report took. */
+  private long offsetOf(ClockReport report, long now) {
+    boolean inStep = Math.abs(now + offsetMicros - report.getClusterMicros()) <= toleranceMicros;
+    return report.getWallMicros() - (inStep ? report.getClusterMicros() - offsetMicros : now);
+  }
+
+  private void count(long now, Supplier<Stream<Address>> known) {
+    boolean afterAGap = now - countedMicros > toleranceMicros;
+    long elapsed = Math.min(now - countedMicros, toleranceMicros);
+    countedMicros = now;
+    Optional<Consensus> found = consensus(now);
+    if (found.isEmpty() || afterAGap) {
+      outvotedSinceMicros = now;
+    }
+    if (found.isEmpty()) {
+      dispute("The machines' wall clocks disagree, so expired cells are kept until most agree");
+      return;
+    }
+    Consensus most = found.get();
+    long ahead = most.offsetMicros() - offsetMicros;
+    if (source != Source.GUESS && Math.abs(ahead) <= toleranceMicros) {
+      offsetMicros += Math.clamp(ahead, -elapsed / SLEW_DIVISOR, elapsed / SLEW_DIVISOR);
+      backers = Math.max(backers, most.backers());
+      uphold(now, most, known);
+    } else if (most.backers() > backers
+        || (now - outvotedSinceMicros >= settlingMicros && isEnough(most, known))) {
+      correct(now, most);
+    } else {
+      dispute(
+          "Most wall clocks have jumped by %d s; the cluster's time follows only if they stay there"
+              .formatted(ahead / 1_000_000));
+    }
+  }
+
+  private Optional<Consensus> consensus(long now) {
+    votes.values().removeIf(vote -> now - vote.heardMicros() > toleranceMicros);
+    Map<String, List<Long>> byHost = new HashMap<>();
+    byHost.put(ownHost, new ArrayList<>(List.of(environment.wallMicros() - now)));
+    votes.forEach(
+        (server, vote) ->
+            byHost.computeIfAbsent(server.host(), _ -> new ArrayList<>()).add(vote.offsetMicros()));
+    List<Long> ofHosts =
+        byHost.values().stream()
+            .flatMap(nodes -> Consensus.among(nodes, offsetMicros, toleranceMicros).stream())
+            .map(Consensus::offsetMicros)
+            .toList();
+    return Consensus.among(ofHosts, offsetMicros, toleranceMicros);
+  }
+
+  private void uphold(long now, Consensus most, Supplier<Stream<Address>> known) {
+    outvotedSinceMicros = now;
+    disputed = false;
+    long time = now + offsetMicros;
+    if (time - candidateMicros >= settlingMicros && isEnough(most, known)) {
+      agreedMicros = Math.max(agreedMicros, candidateMicros);
+      candidateMicros = time;
+    }
+  }
+
+  /** One machine is believed only if the cluster has no other. */
+  private boolean isEnough(Consensus most, Supplier<Stream<Address>> known) {
+    return most.backers() > 1 || known.get().allMatch(server -> server.host().equals(ownHost));
+  }
+
+  private void correct(long now, Consensus most) {
+    if (source != Source.GUESS) {
+      long seconds = (most.offsetMicros() - offsetMicros) / 1_000_000;
+      log.warn("The cluster's time moves by {} s, to follow most of its wall clocks", seconds);
+    }
+    source = source == Source.GUESS ? Source.FIRST_VOTES : Source.CORRECTION;
+    offsetMicros = most.offsetMicros();
+    backers = most.backers();
+    outvotedSinceMicros = now;
+    disputed = false;
+    candidateMicros = 0;
+    agreedMicros = 0;
+  }
+
+  private void dispute(String why) {
+    if (!disputed) {
+      log.warn("{}", why);
+    }
+    disputed = true;
+  }
+
+  private long monotonicMicros() {
+    return Math.floorDiv(environment.nanos(), 1_000);
+  }
+
+  private static long micros(Duration duration) {
+    return duration.toNanos() / 1_000;
+  }
+}

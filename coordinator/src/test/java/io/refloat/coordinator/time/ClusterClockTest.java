@@ -1,0 +1,116 @@
+package io.refloat.coordinator.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.control.ClockReport;
+import io.refloat.protocol.control.ClusterTime;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The coordinator runs on the machine "a". Errors are in whole seconds. */
+class ClusterClockTest {
+  private static final long HOUR = 3_600;
+
+  @Test
+  void oneMachineIsOutvotedHoweverManyNodesItRuns() {
+    run(
+        cluster -> {
+          cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
+          cluster.set("a:1", HOUR).set("a:2", HOUR).set("a:3", HOUR).beat(1);
+          cluster.set("b:1", 0).set("c:1", 0).beat(1);
+          assertThat(cluster.error()).isZero();
+
+          cluster.beat(200);
+          assertThat(cluster.error()).isZero();
+          assertThat(cluster.agreedLag()).isBetween(60L, 121L);
+        });
+  }
+
+  @Test
+  void nothingIsDeletedWhileTwoMachinesDisagreeOrOneIsAlone() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).beat(1);
+          cluster.set("b:1", HOUR).beat(200);
+          cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
+          cluster.servers.remove(Address.parse("b:1"));
+          cluster.set("a:1", 2 * HOUR).beat(5);
+          cluster.set("a:1", HOUR).beat(200);
+
+          assertThat(cluster.error()).isZero();
+          assertThat(cluster.last.getAgreedMicros()).isZero();
+        });
+  }
+
+  @Test
+  void aTimeThatAllKeepToIsFollowedAndOnlyLaterDeletedBy() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).set("c:1", 0).beat(5);
+          cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
+          cluster.set("a:1", HOUR).set("b:1", HOUR).set("c:1", HOUR).beat(55);
+          assertThat(cluster.error()).isZero();
+
+          cluster.beat(55);
+          assertThat(cluster.error()).isEqualTo(HOUR);
+          assertThat(cluster.last.getAgreedMicros()).isZero();
+          cluster.beat(20);
+          assertThat(cluster.agreedLag()).isNegative();
+        });
+  }
+
+  private interface Script {
+    void run(Cluster cluster) throws InterruptedException;
+  }
+
+  private static void run(Script script) {
+    Simulation.run(1, simulation -> script.run(new Cluster(simulation)));
+  }
+
+  private static final class Cluster {
+    final SimulatedNode truth;
+    final SimulatedNode coordinator;
+    final ClusterClock clock;
+    final Map<Address, Long> servers = new LinkedHashMap<>();
+    final Map<Address, Long> everSeen = new LinkedHashMap<>();
+    ClusterTime last = ClusterTime.getDefaultInstance();
+
+    Cluster(Simulation simulation) {
+      truth = simulation.driver();
+      coordinator = simulation.node("a");
+      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, "a");
+    }
+
+    Cluster set(String server, long errorSeconds) {
+      servers.put(Address.parse(server), errorSeconds);
+      everSeen.putAll(servers);
+      return this;
+    }
+
+    void beat(int seconds) throws InterruptedException {
+      for (int i = 0; i < 4 * seconds; i++) {
+        truth.sleep(Duration.ofMillis(250));
+        servers.forEach(
+            (server, error) -> {
+              long wall = truth.wallMicros() + error * 1_000_000;
+              var report = ClockReport.newBuilder().setWallMicros(wall).build();
+              last = clock.heard(server, report, everSeen.keySet()::stream);
+            });
+      }
+    }
+
+    long error() {
+      return Math.round((last.getNowMicros() - truth.wallMicros()) / 1e6);
+    }
+
+    long agreedLag() {
+      return (truth.wallMicros() - last.getAgreedMicros()) / 1_000_000;
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.Cells;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Expiry and timestamps through the whole store, while wall clocks are wrong. */
+class WrongClockTest {
+  private static final Family FAMILY = Family.named("f").withMaxAge(Duration.ofHours(1));
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, -2})
+  void clocksThatAllJumpForAWhileEraseNothing(int hours) {
+    Simulation.run(
+        10 + hours,
+        simulation -> {
+          var cluster = new Cluster(simulation);
+          cluster.write("old");
+          cluster.flush();
+          cluster.write("new");
+
+          cluster.store.all().forEach(node -> node.process().jumpClock(Duration.ofHours(hours)));
+          cluster.sleep(10);
+          cluster.flush();
+          assertThat(cluster.read()).isEqualTo("new");
+          cluster.write("newer");
+          cluster.store.all().forEach(node -> node.process().jumpClock(Duration.ofHours(-hours)));
+          cluster.sleep(2);
+          assertThat(cluster.read()).isEqualTo("newer");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aCoordinatorThatTakesOverWithAWrongClockKeepsTheClustersTime(long seed) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          var cluster = new Cluster(simulation);
+          cluster.write("before");
+          cluster.store.coordinators.forEach(Member::kill);
+          Member<?> taker = cluster.store.coordinators.getFirst();
+          taker.revive();
+          taker.process().jumpClock(Duration.ofDays(seed == 1 ? 400 : -400));
+          cluster.sleep(150);
+          cluster.flush();
+
+          assertThat(cluster.read()).isEqualTo("before");
+          cluster.write("after");
+          assertThat(cluster.read()).isEqualTo("after");
+        });
+  }
+
+  private static final class Cluster {
+    final SimulatedStore store;
+    final RefloatClient client;
+    final Table table;
+    int splits;
+
+    Cluster(Simulation simulation) throws InterruptedException {
+      Knobs knobs = Knobs.draw(simulation.random());
+      store = new SimulatedStore(simulation, knobs);
+      client = store.connect(knobs.clientTimeout());
+      client.admin().run(OperationRequest.createTable("t", List.of(FAMILY), List.of()));
+      table = client.table("t");
+      sleep(2);
+    }
+
+    void sleep(int seconds) throws InterruptedException {
+      store.simulation.driver().sleep(Duration.ofSeconds(seconds));
+    }
+
+    /** Also checks the timestamp that the server picks. */
+    void write(String value) {
+      long before = store.simulation.driver().wallMicros();
+      table.write(RowChange.of("r").put("f", "q", value));
+      long picked =
+          table
+              .get(copyFromUtf8("r"), Cells.NEWEST)
+              .orElseThrow()
+              .cells()
+              .getFirst()
+              .timestampMicros();
+      assertThat(picked)
+          .isBetween(before - 100_000, store.simulation.driver().wallMicros() + 100_000);
+    }
+
+    String read() {
+      return table.get("r").flatMap(row -> row.text("f", "q")).orElse("nothing");
+    }
+
+    /** A split flushes the shard, and each of these keys is nearer to the row. */
+    void flush() {
+      client.admin().run(OperationRequest.splitShard("t", copyFromUtf8("a" + ++splits)));
+    }
+  }
+}

@@ -1,0 +1,50 @@
+# A time that no single machine decides
+
+## The problem
+
+A family of columns can have a maximum age. Until now each server judged age by its own wall clock, both when it read and
+when it rewrote files. An independent review set one server's clock two hours ahead for eight seconds, in a family with a
+maximum age of one hour. In that time the server sealed its memory table, found every cell in it "expired", and dropped them.
+A hundred acknowledged rows were gone for good, and a counter went from 20 back to 10.
+
+A clock that is *behind* destroys data too, which we had not thought of at first. The server stamps new cells two hours in the past,
+and they expire the moment that anybody with a right clock looks at them. So it is not enough to make deletion careful. Every use of
+the time needs a better source.
+
+## Options
+
+| option | why not |
+|---|---|
+| Use the coordinator's clock | It is a single machine too, and its mistake would reach every server. |
+| Stop a server whose clock differs from its peers', as CockroachDB does | It turns a wrong clock into a recovery, and a rack with a bad time server into a rack loss. There is also a gap before it is noticed. |
+| Delete only in full compactions, or long after expiry | A jump of 400 days beats any margin, and reads and timestamps are still wrong. |
+| Record the time in the procedure log | It works across a cold start, but says only that the time is *at least* something. It cannot tell a clock that is ahead from a cluster that was off for a week. |
+| **Run the time on monotonic clocks, and let wall clocks steer it by majority** | Chosen. |
+
+## How it works
+
+- Each heartbeat carries the server's wall clock. The active coordinator (`ClusterClock`) takes the median, with **one vote for each
+  machine**, so that a machine with ten nodes cannot outvote two with one.
+- The cluster's time itself is an offset from the monotonic clock. It follows small differences slowly, by a millisecond a second.
+  It follows a large one only after most machines have kept to it for a minute. So even a cluster on one machine, where all clocks jump together, rides out a short jump.
+- The answer to a heartbeat carries that time. The server (`ServerClock`) knows that it was read somewhere between sending and receiving, and moves its own
+  copy only as far as it must to fit that interval. A slow answer or a paused process therefore needs no special case. Without a coordinator, the copy just runs on.
+- A new coordinator takes the time over from the servers, and ignores its own wall clock. Nothing is stored.
+- Deleting cannot be undone, so it goes by a second time, which lags by one to two minutes. It is a time on which most machines (and at least two, if there are two) agreed,
+  and still agreed a minute later. Reads hide expired cells at once; only the bytes stay a little longer.
+- A server whose wall clock is over 2 s off says so in its log, and in `refloat_clock_skew_seconds`.
+
+## What it cannot do
+
+If every coordinator and every server starts afresh while most wall clocks are wrong, there is nothing left to say so. With two machines that disagree at such a start,
+each uses its own clock, the coordinator warns, and nothing is deleted.
+
+## Wrong guesses
+
+- The first design compared each server's wall clock with the coordinator's clock on arrival. Every report is late by its time in the network, so the median
+  would have pulled the whole cluster about a millisecond behind, and a client would have seen timestamps from before it sent its write. A server now
+  reports both of its clocks at one moment, and their difference does not depend on the delay.
+- The minute of patience was at first unconditional. At a cold start that would let the first machine to come up, with its coordinator and its server agreeing
+  on a dead battery's date, hold the whole cluster there for a minute. A time is now replaced at once by one that more machines back than ever backed it.
+
+`WrongClockTest` runs the whole store in virtual time with jumps in both directions, and `ClusterClockTest` checks the voting.

@@ -1,0 +1,109 @@
+package io.refloat.shard;
+
+import static io.refloat.shard.fixture.Words.EVERYTHING;
+import static io.refloat.shard.fixture.Words.bytes;
+import static io.refloat.shard.fixture.Words.delete;
+import static io.refloat.shard.fixture.Words.put;
+import static io.refloat.shard.fixture.Words.show;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.shard.fixture.HostedShard;
+import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.Family;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.Page;
+import io.refloat.shard.model.RowPosition;
+import io.refloat.shard.model.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Rows that do not fit in one reply, which here has room for one column. */
+class CutRowTest {
+  private final TestCluster cluster = new TestCluster();
+  private HostedShard shard = cluster.openEmpty();
+
+  @Test
+  void aRowIsNotCutForWhatNoReadReturns() {
+    shard.write("row", put("f:a", "kept"), put("g:gone", "x"));
+    shard.write("row", delete("f:never"), delete("g:gone"));
+
+    assertThat(shard.shard().get(bytes("row"), EVERYTHING, 1).more()).isFalse();
+    assertThat(piece(null).cut()).isNull();
+  }
+
+  @Test
+  void aFamilyThatIsDroppedAndAddedAgainMakesAScanSkipNoOther() {
+    shard.write("row", put("f:1", "x"), put("f:2", "x"), put("g:keep", "untouched"));
+    RowPosition after = piece(null).cut();
+    cluster.alter(TestCluster.G, new Family(300, "f", 1, 0));
+
+    assertThat(show(piece(after).rows().getFirst())).containsExactly("g:keep=untouched");
+  }
+
+  @Test
+  void laterPiecesLeaveOutWhatWasWrittenSinceTheFirst() {
+    shard.write("row", put("g:1", "old"), put("g:2", "old"));
+    RowPosition after = piece(null).cut();
+    shard.write("row", put("g:1", "new"), put("g:2", "new"));
+
+    assertThat(show(piece(after).rows().getFirst())).containsExactly("g:2=old");
+  }
+
+  @Test
+  void piecesAddUpToTheRowAtTheFirstUnlessTheReaderIsTold() throws InterruptedException {
+    RandomGenerator random = new SplittableRandom(1);
+    int whole = 0;
+    for (int read = 0; read < 1_500; read++) {
+      shard = read % 10 == 0 ? cluster.openEmpty() : shard;
+      for (int i = 0; i < 4; i++) {
+        shard.write("row", put("g:" + random.nextInt(6), "r" + read));
+      }
+      List<String> expected = shard.read("row");
+      List<String> found = new ArrayList<>();
+      Page page = piece(null);
+      page.rows().forEach(row -> found.addAll(show(row)));
+      while (page.cut() != null) {
+        disturb(random);
+        page = piece(page.cut());
+        page.rows().forEach(row -> found.addAll(show(row)));
+      }
+      if (!page.rowChanged()) {
+        assertThat(found).isEqualTo(expected);
+        whole++;
+      }
+    }
+    assertThat(whole).isBetween(300, 1_400);
+  }
+
+  private void disturb(RandomGenerator random) throws InterruptedException {
+    switch (random.nextInt(6)) {
+      case 0 -> shard.write("row", put("g:" + random.nextInt(6), "later"));
+      case 1 -> shard.write("row", delete("g:" + random.nextInt(6)));
+      case 2 -> shard.write("row", new Mutation.DeleteRow());
+      default -> {}
+    }
+    switch (random.nextInt(10)) {
+      case 0 -> shard.seal();
+      case 1 -> shard.flush();
+      case 2 -> shard = cluster.open(shard.crash());
+      case 3 -> {
+        for (int i = 0; i < 4; i++) {
+          shard.write("other", put("g:", ""));
+          shard.flush();
+        }
+        shard.compact();
+      }
+      default -> {}
+    }
+  }
+
+  private Page piece(@Nullable RowPosition after) {
+    var range = new KeyRange(bytes("row"), bytes("row\0"));
+    return shard.shard().scan(new Scan(range, EVERYTHING, after, 10, 1));
+  }
+}
