@@ -33,6 +33,9 @@ class ArchitectureTest {
               "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*",
               "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
               "java\\.lang\\.Thread\\.(<init>|sleep|of\\w+|startVirtualThread)\\(.*",
+              "java\\.lang\\.Thread\\.join\\(.+\\)",
+              "java\\.security\\.SecureRandom\\..*",
+              "com\\.google\\.common\\.util\\.concurrent\\.RateLimiter\\..*",
               "java\\.lang\\.Object\\.wait\\(.*",
               "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|ThreadLocalRandom)\\..*",
               "java\\.util\\.concurrent\\.(?!TimeUnit).*\\(.*TimeUnit\\)",
@@ -102,7 +105,13 @@ class ArchitectureTest {
             "io.refloat.shard..",
             "io.refloat.client..",
             "io.refloat.coordinator..",
-            "io.refloat.server..")
+            "io.refloat.server..",
+            "io.refloat.fileservice..")
+        // Ratis and its files are outside the simulation, and so is the loading of a snapshot.
+        .and()
+        .resideOutsideOfPackages("..catalog.group", "..catalog.disk")
+        .and()
+        .doNotHaveFullyQualifiedName("io.refloat.fileservice.catalog.state.Namespace")
         .should()
         .accessTargetWhere(
             DescribedPredicate.<JavaAccess<?>>describe(

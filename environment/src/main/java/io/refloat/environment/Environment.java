@@ -1,5 +1,6 @@
 package io.refloat.environment;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -49,6 +50,11 @@ public interface Environment {
 
   /** Randomness for the calling thread. Use it at once rather than keeping it. */
   RandomGenerator random();
+
+  /** Randomness for ids and tokens, which no other process may repeat or guess. Thread-safe. */
+  default RandomGenerator secureRandom() {
+    return new SecureRandom();
+  }
 
   /** Runs {@code action}, which must not block, once {@code delay} has passed. */
   Alarm after(Duration delay, Runnable action);

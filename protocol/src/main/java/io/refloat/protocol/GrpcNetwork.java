@@ -78,6 +78,11 @@ public final class GrpcNetwork implements Network {
     return peer(to).channel;
   }
 
+  @Override
+  public <Q, R> ClientCall<Q, R> stream(Address to, MethodDescriptor<Q, R> method) {
+    return peer(to).newCall(method, CallOptions.DEFAULT);
+  }
+
   private Peer peer(Address address) {
     Peer peer = peers.computeIfAbsent(address, it -> new Peer(it, tls, guard));
     if (closed) {
@@ -120,7 +125,7 @@ public final class GrpcNetwork implements Network {
     return listen(address, routes, List.of());
   }
 
-  /** Also serves whole gRPC services, for those that stream. Their handlers must not block. */
+  @Override
   public Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
     Server server =
         serverFor(new InetSocketAddress(address.host(), address.port()))

@@ -1,14 +1,17 @@
 package io.refloat.protocol;
 
+import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Carries requests and their replies. Any request may be lost, delayed past its timeout, delivered
- * twice or overtaken, so every handler is idempotent. Callers see no streams: following a change is
- * a call that the other side holds until it has news.
+ * twice or overtaken, so every handler is idempotent. Following a change is a call that the other
+ * side holds until it has news. Only the file service's appends use a {@link #stream}.
  */
 public interface Network extends AutoCloseable {
   /**
@@ -33,6 +36,19 @@ public interface Network extends AutoCloseable {
 
   /** Until {@link #bindTo}, refuses the calls of every process that is bound. */
   default void refuseUntilBound() {}
+
+  /** Also serves whole gRPC services, for calls that need flow control. They must not block. */
+  default Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
+    throw new UnsupportedOperationException("this network has no streams");
+  }
+
+  /**
+   * A stream that has yet to be started. Its messages arrive once and in order, until it breaks. It
+   * has no timeout, but breaks when its peer has been unreachable for some twenty seconds.
+   */
+  default <Q, R> ClientCall<Q, R> stream(Address to, MethodDescriptor<Q, R> method) {
+    throw new UnsupportedOperationException("this network has no streams");
+  }
 
   @Override
   void close();

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The network between simulated hosts. At first it only delays, and so reorders, by up to 1 ms. */
@@ -59,16 +60,23 @@ public final class Links {
     return happens(weather.duplicated());
   }
 
+  /** Whether what one host sends can arrive at the other, in good weather. */
+  public boolean carries(String from, String to) {
+    return !isolated.contains(from) && !isolated.contains(to) && !cut.contains(new Link(from, to));
+  }
+
   /** Runs {@code arrival} later, or never. */
   void send(String from, String to, Runnable arrival) {
-    if (isolated.contains(from)
-        || isolated.contains(to)
-        || cut.contains(new Link(from, to))
-        || happens(weather.lost())) {
-      return;
+    transit(from, to).ifPresent(delay -> scheduler.after(delay, arrival));
+  }
+
+  /** How long a message that is sent now takes; empty if it is lost. */
+  Optional<Duration> transit(String from, String to) {
+    if (!carries(from, to) || happens(weather.lost())) {
+      return Optional.empty();
     }
     Duration longest = happens(weather.delayed()) ? weather.longestDelay() : USUAL_DELAY;
-    scheduler.after(Duration.ofNanos(1 + scheduler.random().nextLong(longest.toNanos())), arrival);
+    return Optional.of(Duration.ofNanos(1 + scheduler.random().nextLong(longest.toNanos())));
   }
 
   private boolean happens(double share) {

@@ -1,6 +1,10 @@
 package io.refloat.simulation;
 
+import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
@@ -13,22 +17,26 @@ import io.refloat.protocol.data.DataGrpc;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One process's end of the {@link Links}. Messages are immutable, so they travel as they are. */
 final class SimulatedNetwork implements Network {
-  private static final Status REFUSED =
+  static final Status REFUSED =
       Status.UNAVAILABLE.withCause(new ConnectException("connection refused"));
-  private static final Status RESET = Status.UNAVAILABLE.withDescription("connection reset");
+  static final Status RESET = Status.UNAVAILABLE.withDescription("connection reset");
 
   private final SimulatedNode node;
   private final Scheduler scheduler;
   private final Links links;
   private final List<Port> ports = new ArrayList<>();
+  private final Map<Object, ClientCall<?, ?>> outgoing = new LinkedHashMap<>();
   private final ClusterBinding binding = new ClusterBinding();
 
   SimulatedNetwork(SimulatedNode node, Scheduler scheduler, Links links) {
@@ -46,6 +54,11 @@ final class SimulatedNetwork implements Network {
             timeout,
             () -> reply.completeExceptionally(Status.DEADLINE_EXCEEDED.asRuntimeException()));
     reply.whenComplete((_, _) -> deadline.cancel());
+    Port port = links.ports.get(to);
+    if (port != null && port.handlerOf(method) != null) {
+      UnaryOverStream.call(stream(to, method), request, reply);
+      return reply;
+    }
     boolean twice = links.duplicates();
     // The answer to a refused write, or to a refused connection, vouches that nothing happened.
     // Over TCP that is sound, since a request comes twice only after a connection has broken.
@@ -61,12 +74,26 @@ final class SimulatedNetwork implements Network {
   }
 
   @Override
+  public <Q, R> ClientCall<Q, R> stream(Address to, MethodDescriptor<Q, R> method) {
+    var key = new Object();
+    var stream =
+        new SimulatedStream<>(node, to, method, scheduler, links, () -> outgoing.remove(key));
+    outgoing.put(key, stream);
+    return stream;
+  }
+
+  @Override
   public Listener listen(Address address, Routes routes) {
+    return listen(address, routes, List.of());
+  }
+
+  @Override
+  public Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
     Address bound =
         address.port() != 0
             ? address
             : new Address(address.host(), scheduler.random().nextInt(1_024, 65_536));
-    var port = new Port(bound, routes);
+    var port = new Port(bound, routes, streaming);
     if (links.ports.putIfAbsent(bound, port) != null) {
       throw new IllegalStateException(bound + " is in use");
     }
@@ -82,6 +109,7 @@ final class SimulatedNetwork implements Network {
   @Override
   public void close() {
     ports.forEach(Port::close);
+    List.copyOf(outgoing.values()).forEach(stream -> stream.cancel("the network has closed", null));
   }
 
   /** One copy of a request, on its way to a handler and back. */
@@ -122,8 +150,13 @@ final class SimulatedNetwork implements Network {
     private final Address address;
     private final Routes routes;
     private final Set<Delivery<?, ?>> unanswered = new LinkedHashSet<>();
+    private final List<ServerServiceDefinition> streaming;
 
-    Port(Address address, Routes routes) {
+    /** For each stream that is being served, what resets it. */
+    final Set<Runnable> streams = new LinkedHashSet<>();
+
+    Port(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
+      this.streaming = streaming;
       this.address = address;
       this.routes = routes;
     }
@@ -138,6 +171,22 @@ final class SimulatedNetwork implements Network {
       links.ports.remove(address, this);
       unanswered.forEach(delivery -> delivery.fail(RESET));
       unanswered.clear();
+      List.copyOf(streams).forEach(Runnable::run);
+    }
+
+    SimulatedNode node() {
+      return node;
+    }
+
+    @SuppressWarnings("unchecked") // the same method has the same types
+    <Q, R> @Nullable ServerCallHandler<Q, R> handlerOf(MethodDescriptor<Q, R> method) {
+      for (ServerServiceDefinition service : streaming) {
+        ServerMethodDefinition<?, ?> found = service.getMethod(method.getFullMethodName());
+        if (found != null) {
+          return (ServerCallHandler<Q, R>) found.getServerCallHandler();
+        }
+      }
+      return null;
     }
 
     private <Q, R> void serve(Delivery<Q, R> delivery) {
@@ -147,7 +196,7 @@ final class SimulatedNetwork implements Network {
         return;
       }
       for (Routes.Route<?, ?> route : routes.all()) {
-        if (route.method().equals(delivery.method)) {
+        if (route.method().getFullMethodName().equals(delivery.method.getFullMethodName())) {
           @SuppressWarnings("unchecked") // the same method has the same types
           var typed = (Routes.Route<Q, R>) route;
           unanswered.add(delivery);
@@ -155,7 +204,8 @@ final class SimulatedNetwork implements Network {
           return;
         }
       }
-      delivery.fail(Status.UNIMPLEMENTED);
+      // A call that was meant for a stream, and set out before the port was open.
+      delivery.fail(handlerOf(delivery.method) == null ? Status.UNIMPLEMENTED : RESET);
     }
 
     private <Q, R> void answer(Routes.Route<Q, R> route, Delivery<Q, R> delivery) {

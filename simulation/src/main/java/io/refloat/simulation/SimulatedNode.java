@@ -79,6 +79,11 @@ public final class SimulatedNode implements Environment {
     heldByPause.clear();
   }
 
+  /** Whether it is neither killed nor paused. */
+  public boolean isRunning() {
+    return !killed && !paused;
+  }
+
   /** Moves the wall clock, either way. */
   public void jumpClock(Duration by) {
     wallOffsetMicros += TimeUnit.MICROSECONDS.convert(by);
@@ -107,6 +112,11 @@ public final class SimulatedNode implements Environment {
 
   @Override
   public RandomGenerator random() {
+    return scheduler.random();
+  }
+
+  @Override
+  public RandomGenerator secureRandom() {
     return scheduler.random();
   }
 

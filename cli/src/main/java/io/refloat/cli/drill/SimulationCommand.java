@@ -3,6 +3,7 @@ package io.refloat.cli.drill;
 import io.refloat.cli.frame.Logging;
 import io.refloat.drill.Drill;
 import io.refloat.drill.simulated.SimulationDrill;
+import io.refloat.drill.simulated.files.FileServiceSimulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class SimulationCommand extends DrillSubcommand {
       description = "Stop when this many seeds have failed. Default: 10.")
   private int failures = 10;
 
+  @Option(
+      names = "--file-service",
+      description = "Simulate the file service instead: its client, file nodes and catalog.")
+  private boolean fileService;
+
   @Option(names = "--log", paramLabel = "FILE", description = "Write what every node logs here.")
   private @Nullable Path log;
 
@@ -39,6 +45,8 @@ final class SimulationCommand extends DrillSubcommand {
     if (log != null) {
       Logging.toFile(log);
     }
-    return new SimulationDrill(seeds, failures);
+    return fileService
+        ? new FileServiceSimulation(seeds, failures)
+        : new SimulationDrill(seeds, failures);
   }
 }

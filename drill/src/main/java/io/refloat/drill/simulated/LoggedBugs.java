@@ -13,13 +13,14 @@ import org.slf4j.LoggerFactory;
  * Fails a run in which a node logs an error. Nodes outlive their own bugs, by resigning and reading
  * their state afresh, so clients may see nothing. No fault is a reason for more than a warning.
  */
-final class LoggedBugs extends UnsynchronizedAppenderBase<ILoggingEvent> implements AutoCloseable {
+public final class LoggedBugs extends UnsynchronizedAppenderBase<ILoggingEvent>
+    implements AutoCloseable {
   private final Logger logger = (Logger) LoggerFactory.getLogger("io.refloat");
   private final @Nullable Level levelBefore = logger.getLevel();
   private @Nullable SimulatedNode driver;
 
   /** Watches until it is closed. */
-  void watch(SimulatedNode driver) {
+  public void watch(SimulatedNode driver) {
     this.driver = driver;
     if (!logger.isErrorEnabled()) {
       logger.setLevel(Level.ERROR);

@@ -3,6 +3,7 @@ package io.refloat.drill.storage;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.storage.workload.Workload;
+import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.LocalCluster;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public record StorageDrill(StorageShape shape, int rounds) implements Drill {
     try (var catalog = new CatalogWatch(cluster.layout(), shape.load().patience());
         var workload =
             new Workload(
+                Environment.system(),
                 shape.load(),
                 () -> FileService.connect(cluster.layout().catalog()),
                 timings,

@@ -65,8 +65,7 @@ public final class CatalogNode implements AutoCloseable {
       member.addRoutesTo(routes);
       service.addTo(routes);
       closers.push(network.listen(settings.listen(), routes)::close);
-      member.start(
-          leadership -> service.serve(new Leader(leadership, settings, network, environment)));
+      member.start(leadership -> service.lead(leadership, settings));
       return this;
     } catch (RuntimeException e) {
       close();

@@ -4,7 +4,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.Contact;
-import io.refloat.fileservice.catalog.group.Member;
+import io.refloat.fileservice.catalog.group.GroupView;
+import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.group.Member.Duties;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.Wire;
@@ -38,26 +39,27 @@ import org.jspecify.annotations.Nullable;
  * Answers the catalog's clients while this member leads. Otherwise it turns them away, unless they
  * ask it to relay a call to the leader.
  */
-final class CatalogService {
+public final class CatalogService {
   private static final int MAX_LISTED = 10_000;
   private static final int MAX_WAIT_MILLIS = 2_000;
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(3);
 
-  private final Member member;
+  private final GroupView member;
   private final Network network;
   private final Environment environment;
   private final HeldCalls untilLeading;
   private volatile @Nullable Leader current;
 
-  CatalogService(Member member, Network network, Environment environment) {
+  public CatalogService(GroupView member, Network network, Environment environment) {
     this.member = member;
     this.network = network;
     this.environment = environment;
     this.untilLeading = new HeldCalls(environment);
   }
 
-  /** Serves through {@code leader} until the result is closed. */
-  Duties serve(Leader leader) {
+  /** Does a leader's work, and serves clients, until the result is closed. */
+  public Duties lead(Leadership leadership, CatalogSettings settings) {
+    var leader = new Leader(leadership, settings, network, environment);
     current = leader;
     untilLeading.release();
     return () -> {
@@ -66,7 +68,7 @@ final class CatalogService {
     };
   }
 
-  void addTo(Routes routes) {
+  public void addTo(Routes routes) {
     routes.add(CatalogAdminGrpc.getLocateMethod(), this::locateOnceLeading);
     addRelay(routes, CatalogAdminGrpc.getLocateMethod());
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());

@@ -2,10 +2,11 @@ package io.refloat.fileservice.catalog;
 
 import io.refloat.environment.Environment;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls that wait for one event, each for no longer than it has asked to. Thread-safe. */
 final class HeldCalls {
@@ -13,7 +14,7 @@ final class HeldCalls {
   private static final int MAX_HELD = 50_000;
 
   private final Environment environment;
-  private final Set<Runnable> held = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> held = Collections.synchronizedSet(new LinkedHashSet<>());
 
   HeldCalls(Environment environment) {
     this.environment = environment;

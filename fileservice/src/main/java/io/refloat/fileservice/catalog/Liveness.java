@@ -6,6 +6,7 @@ import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +66,7 @@ final class Liveness {
         }
       }
     }
-    overdue = Set.copyOf(late);
+    overdue = new LinkedHashSet<>(late);
   }
 
   private CompletableFuture<?> record(NodeRecord node) {

@@ -1,29 +1,41 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Calls that are under way at once, taken by one thread in the order in which they end. */
 final class Answers<K, R> {
-  private final BlockingQueue<Answer<K, R>> ended = new LinkedBlockingQueue<>();
+  private final Environment environment;
+  private final Signal news;
+  private final Queue<Answer<K, R>> ended = new ConcurrentLinkedQueue<>();
   private final Set<K> awaited = new LinkedHashSet<>();
 
   /** A reply, or else a failure. */
   record Answer<K, R>(K from, @Nullable R reply, @Nullable Throwable failure) {}
 
+  Answers(Environment environment) {
+    this.environment = environment;
+    this.news = new Signal(environment);
+  }
+
   void expect(K from, CompletableFuture<R> call) {
     awaited.add(from);
-    call.whenComplete((reply, failure) -> ended.add(new Answer<>(from, reply, failure)));
+    call.whenComplete(
+        (reply, failure) -> {
+          ended.add(new Answer<>(from, reply, failure));
+          news.raise();
+        });
   }
 
   /** Those whose answer has not been taken. */
@@ -38,7 +50,7 @@ final class Answers<K, R> {
   /** The next answer; empty if none comes within {@code wait}, or none is awaited. */
   Optional<Answer<K, R>> next(Duration wait) {
     try {
-      Answer<K, R> answer = isExhausted() ? null : ended.poll(wait.toNanos(), TimeUnit.NANOSECONDS);
+      Answer<K, R> answer = isExhausted() ? null : poll(wait);
       if (answer != null) {
         awaited.remove(answer.from);
       }
@@ -47,5 +59,15 @@ final class Answers<K, R> {
       Thread.currentThread().interrupt();
       throw new StorageException(Reason.UNAVAILABLE, "interrupted while waiting for file nodes", e);
     }
+  }
+
+  private @Nullable Answer<K, R> poll(Duration wait) throws InterruptedException {
+    long start = environment.nanos();
+    for (Duration left = wait;
+        ended.isEmpty() && left.isPositive();
+        left = wait.minus(environment.since(start))) {
+      news.await(left);
+    }
+    return ended.poll();
   }
 }

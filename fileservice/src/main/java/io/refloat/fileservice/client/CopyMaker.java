@@ -105,7 +105,7 @@ final class CopyMaker {
   }
 
   private <R> boolean succeeds(Node node, CompletableFuture<R> call) {
-    var answers = new Answers<Node, R>();
+    var answers = new Answers<Node, R>(environment);
     answers.expect(node, call);
     boolean succeeded = answers.next(Duration.ofDays(1)).map(Answer::reply).isPresent();
     if (!succeeded) {
@@ -120,7 +120,7 @@ final class CopyMaker {
     private final boolean forLog;
     private final Predicate<Node> allowed;
     private final long startNanos = environment.nanos();
-    private final Answers<Node, CreateReply> answers = new Answers<>();
+    private final Answers<Node, CreateReply> answers = new Answers<>(environment);
     private final Set<String> asked = new HashSet<>();
     private final List<Node> countedOn = new ArrayList<>();
     private final List<Grant> grants = new ArrayList<>();

@@ -1,8 +1,6 @@
 package io.refloat.fileservice.client;
 
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
@@ -37,17 +35,7 @@ final class CopyStream extends ClientCall.Listener<AppendReply> {
     this.environment = nodes.environment();
     this.freeSpace = nodes.freeSpace();
     this.observer = observer;
-    // A stream opened while answering a call must not end with that call.
-    Context answering = Context.ROOT.attach();
-    try {
-      call =
-          nodes
-              .network()
-              .channel(node.address())
-              .newCall(CopiesGrpc.getAppendMethod(), CallOptions.DEFAULT);
-    } finally {
-      Context.ROOT.detach(answering);
-    }
+    this.call = nodes.network().stream(node.address(), CopiesGrpc.getAppendMethod());
     call.start(this, new Metadata());
     call.request(1);
     send(

@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Segment;
@@ -20,9 +21,13 @@ import io.refloat.storage.StoragePath;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -32,19 +37,19 @@ import org.slf4j.event.Level;
  */
 public final class FileService implements SharedStorage {
   private static final Logger logger = LoggerFactory.getLogger(FileService.class);
-  private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
+  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
   private static final Duration SLOW_FENCE = Duration.ofMillis(30);
 
-  private final GrpcNetwork network = new GrpcNetwork();
-  private final Set<LogWriter> writers = ConcurrentHashMap.newKeySet();
+  private final Set<LogWriter> writers = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
   private final NodeDirectory nodes;
   private final Names names;
   private final FileLookups lookups;
   private final Retries retries;
   private final Sealer sealer;
 
-  private FileService(List<Address> catalogMembers, Duration patience) {
-    Environment environment = Environment.system();
+  private FileService(
+      List<Address> catalogMembers, Duration patience, Network network, Environment environment) {
     var catalog = new CatalogClient(network, environment, catalogMembers);
     nodes = new NodeDirectory(environment, network, catalog, patience);
     names = new Names(catalog, patience);
@@ -62,7 +67,21 @@ public final class FileService implements SharedStorage {
    * failure is final, holds out for twice as long.
    */
   public static FileService connect(List<Address> catalogMembers, Duration patience) {
-    return new FileService(catalogMembers, patience);
+    var network = new GrpcNetwork();
+    FileService service = connect(catalogMembers, patience, network, Environment.system());
+    service.closed().thenRun(network::close);
+    return service;
+  }
+
+  /** Through a network that stays the caller's to close. */
+  public static FileService connect(
+      List<Address> catalogMembers, Duration patience, Network network, Environment environment) {
+    return new FileService(catalogMembers, patience, network, environment);
+  }
+
+  /** Completes at the end of {@link #close}. */
+  public CompletionStage<@Nullable Void> closed() {
+    return closed;
   }
 
   @Override
@@ -172,9 +191,9 @@ public final class FileService implements SharedStorage {
 
   @Override
   public void close() {
-    writers.forEach(LogWriter::close);
+    List.copyOf(writers).forEach(LogWriter::close);
     nodes.close();
-    network.close();
+    closed.complete(null);
   }
 
   private SegmentChain fenceOnce(StoragePath path) {

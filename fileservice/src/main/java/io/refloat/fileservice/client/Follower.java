@@ -27,7 +27,7 @@ record Follower(NodeDirectory nodes) {
 
   /** Asks every copy of {@code segments}. That none answers is a failure, not a lack of news. */
   Optional<Sighting> await(List<Segment> segments, long entry, Duration wait) {
-    var answers = new Answers<Asked, FollowReply>();
+    var answers = new Answers<Asked, FollowReply>(nodes.environment());
     for (Segment segment : segments) {
       for (Node node : nodes.holding(segment.getCopiesList())) {
         var request =

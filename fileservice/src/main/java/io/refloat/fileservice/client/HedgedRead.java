@@ -34,7 +34,7 @@ final class HedgedRead {
   private final SegmentId segment;
   private final Part part;
   private final Deque<Node> unasked;
-  private final Answers<Node, ReadReply> answers = new Answers<>();
+  private final Answers<Node, ReadReply> answers;
   private final List<CompletableFuture<ReadReply>> calls = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private int copiesNotKnownBad;
@@ -51,6 +51,7 @@ final class HedgedRead {
 
   HedgedRead(NodeDirectory nodes, Segment segment, Part part) {
     this.nodes = nodes;
+    this.answers = new Answers<>(nodes.environment());
     this.source = segment;
     this.segment = SegmentId.of(segment.getId());
     this.part = part;

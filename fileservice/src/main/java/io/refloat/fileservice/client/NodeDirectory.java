@@ -5,7 +5,7 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.Copy;
@@ -15,7 +15,6 @@ import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
 import io.refloat.storage.StorageException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,10 +39,10 @@ final class NodeDirectory implements AutoCloseable {
   private static final Duration UNREST = Duration.ofSeconds(5);
 
   private final Environment environment;
-  private final GrpcNetwork network;
+  private final Network network;
   private final CatalogClient catalog;
   private final Duration patience;
-  private final RandomGenerator ids = new SecureRandom();
+  private final RandomGenerator ids;
   private final Suspects slowWriters;
   private final Suspects slowReaders;
   private final ReadPace readPace = new ReadPace();
@@ -55,11 +54,12 @@ final class NodeDirectory implements AutoCloseable {
   private volatile long calmFromNanos;
 
   NodeDirectory(
-      Environment environment, GrpcNetwork network, CatalogClient catalog, Duration patience) {
+      Environment environment, Network network, CatalogClient catalog, Duration patience) {
     this.environment = environment;
     this.network = network;
     this.catalog = catalog;
     this.patience = patience;
+    this.ids = environment.secureRandom();
     this.slowWriters = new Suspects(environment);
     this.slowReaders = new Suspects(environment);
     this.freeSpace = new FreeSpace(environment, LONGEST_HOLD);
@@ -71,7 +71,7 @@ final class NodeDirectory implements AutoCloseable {
     return environment;
   }
 
-  GrpcNetwork network() {
+  Network network() {
     return network;
   }
 

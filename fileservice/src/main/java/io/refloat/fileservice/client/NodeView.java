@@ -4,6 +4,7 @@ import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -33,7 +34,7 @@ record NodeView(int era, long version, Map<String, Node> byName, Set<String> ove
       nodes = changed;
     }
     return new NodeView(
-        reply.getEra(), reply.getVersion(), nodes, Set.copyOf(reply.getOverdueList()));
+        reply.getEra(), reply.getVersion(), nodes, new LinkedHashSet<>(reply.getOverdueList()));
   }
 
   /** Whether so many nodes have gone silent that their servers' recovery will keep all busy. */

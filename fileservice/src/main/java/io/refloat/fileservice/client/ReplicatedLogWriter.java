@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -107,10 +109,12 @@ final class ReplicatedLogWriter implements LogWriter {
     fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has been closed"));
     try {
       if (!isSender()) {
-        sender.join(SILENCE_ALLOWED);
+        environment.await(ended, SILENCE_ALLOWED);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      log.debug("The writer of {} is slow to end", self);
     }
   }
 

@@ -46,7 +46,7 @@ final class Sealer {
    * open; empty if the log has been deleted. What it could seal stays sealed if it fails.
    */
   Optional<SegmentChain> seal(LogRef log, List<Segment> open) {
-    var attempts = new Answers<Segment, Segment>();
+    var attempts = new Answers<Segment, Segment>(nodes.environment());
     for (Segment segment : open) {
       attempts.expect(
           segment,
@@ -124,7 +124,7 @@ final class Sealer {
   }
 
   private Answers<Node, RevokeReply> revoke(Segment segment) {
-    var answers = new Answers<Node, RevokeReply>();
+    var answers = new Answers<Node, RevokeReply>(nodes.environment());
     for (Copy copy : segment.getCopiesList()) {
       for (Node node : nodes.holding(List.of(copy))) {
         var request =

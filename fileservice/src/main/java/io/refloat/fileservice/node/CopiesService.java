@@ -6,6 +6,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
+import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.segment.WireBytes;
@@ -33,7 +34,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -46,25 +46,36 @@ final class CopiesService implements AutoCloseable {
 
   private static final int MAX_FOLLOW_MILLIS = 5_000;
 
+  private final Environment environment;
   private final String name;
   private final CopyStore store;
   private final CopyFolder folder;
   private final Fetcher fetcher;
   private final ReadCalls reads;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
-  private final DiskThreads writes = new DiskThreads("write", 64);
+  private final DiskThreads writes;
 
-  private final DiskThreads urgentFetches = new DiskThreads("fetch", 16);
-  private final DiskThreads repairs = new DiskThreads("repair", 4);
-  private final DiskThreads chores = new DiskThreads("chore", 2);
+  private final DiskThreads urgentFetches;
+  private final DiskThreads repairs;
+  private final DiskThreads chores;
 
   CopiesService(
-      String name, CopyStore store, CopyFolder folder, Fetcher fetcher, Scrubber scrubber) {
+      Environment environment,
+      String name,
+      CopyStore store,
+      CopyFolder folder,
+      Fetcher fetcher,
+      Scrubber scrubber) {
+    this.environment = environment;
     this.name = name;
     this.store = store;
     this.folder = folder;
     this.fetcher = fetcher;
-    this.reads = new ReadCalls(name, folder, scrubber);
+    this.reads = new ReadCalls(environment, name, folder, scrubber);
+    this.writes = new DiskThreads(environment, "write", 64);
+    this.urgentFetches = new DiskThreads(environment, "fetch", 16);
+    this.repairs = new DiskThreads(environment, "repair", 4);
+    this.chores = new DiskThreads(environment, "chore", 2);
   }
 
   Routes routes() {
@@ -165,13 +176,12 @@ final class CopiesService implements AutoCloseable {
 
   private CompletableFuture<FollowReply> follow(FollowRequest request) {
     int millis = Math.clamp(request.getWaitMillis(), 0, MAX_FOLLOW_MILLIS);
-    return store
-        .live(SegmentId.of(request.getSegment()))
-        .map(copy -> copy.follow(request.getEntry(), Duration.ofMillis(millis)))
-        .orElseGet(
-            () ->
-                new CompletableFuture<FrameRange>()
-                    .completeOnTimeout(FrameRange.EMPTY, millis, TimeUnit.MILLISECONDS))
+    Optional<LiveCopy> copy = store.live(SegmentId.of(request.getSegment()));
+    CompletableFuture<FrameRange> news =
+        copy.map(live -> live.follow(request.getEntry())).orElseGet(CompletableFuture::new);
+    Environment.Alarm timeUp =
+        environment.after(Duration.ofMillis(millis), () -> news.complete(FrameRange.EMPTY));
+    return news.whenComplete((_, _) -> timeUp.cancel())
         .thenApply(frames -> FollowReply.newBuilder().setAcknowledged(frames.toProto()).build());
   }
 

@@ -45,7 +45,7 @@ final class CopyFolder implements AutoCloseable {
   /** Takes the folder for this process alone, and clears away what a crash left half fetched. */
   static CopyFolder open(Path root, String node, Disk disk) throws IOException {
     Files.createDirectories(root);
-    var folder = new CopyFolder(disk, root, FileChannel.open(root.resolve("lock"), CREATE, WRITE));
+    var folder = new CopyFolder(disk, root, disk.open(root.resolve("lock"), CREATE, WRITE));
     try {
       if (!folder.tryLock()) {
         throw new IOException("another file node is using it");
@@ -86,7 +86,7 @@ final class CopyFolder implements AutoCloseable {
 
   /** Opens a copy, or throws {@link NoSuchFileException}. */
   CopyFile open(SegmentId segment) throws IOException {
-    return new CopyFile(disk, segment, FileChannel.open(pathOf(segment), READ, WRITE));
+    return new CopyFile(disk, segment, disk.open(pathOf(segment), READ, WRITE));
   }
 
   CopyFile createDraft(SegmentId segment) throws IOException {
@@ -143,7 +143,7 @@ final class CopyFolder implements AutoCloseable {
 
   private CopyFile make(SegmentId segment, Path path, OpenOption... options) throws IOException {
     try {
-      return new CopyFile(disk, segment, FileChannel.open(path, options));
+      return new CopyFile(disk, segment, disk.open(path, options));
     } catch (NoSuchFileException e) {
       makeBuckets(); // the disk was emptied under the running node
       throw e;
@@ -172,14 +172,14 @@ final class CopyFolder implements AutoCloseable {
 
   private List<Path> filesIn(int bucket) throws IOException {
     try (Stream<Path> files = Files.list(bucket(bucket))) {
-      return files.toList();
+      return files.sorted().toList();
     } catch (NoSuchFileException e) {
       return List.of();
     }
   }
 
   private void sync(Path path) throws IOException {
-    try (var channel = FileChannel.open(path, READ)) {
+    try (var channel = disk.open(path, READ)) {
       disk.sync(channel);
     }
   }

@@ -6,7 +6,6 @@ import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileAlreadyExistsException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +25,7 @@ final class CopyStore {
 
   private final Environment environment;
   private final CopyFolder folder;
-  private final RandomGenerator tokens = new SecureRandom();
+  private final RandomGenerator tokens;
   private final Map<SegmentId, LiveCopy> live = new ConcurrentHashMap<>();
   private final Map<SegmentId, Long> damagedAt = new ConcurrentHashMap<>();
   private final Set<SegmentId> syncFailed = ConcurrentHashMap.newKeySet();
@@ -35,6 +34,7 @@ final class CopyStore {
   CopyStore(Environment environment, CopyFolder folder) {
     this.environment = environment;
     this.folder = folder;
+    this.tokens = environment.secureRandom();
     this.shunnedUntilNanos = environment.nanos();
   }
 

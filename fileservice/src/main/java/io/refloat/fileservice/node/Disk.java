@@ -3,11 +3,17 @@ package io.refloat.fileservice.node;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
 /** The calls through which a disk can be slow, full or broken. The defaults are the real disk. */
 public interface Disk {
   Disk REAL = new Disk() {};
+
+  /** Opens a file, or a folder in order to sync it. */
+  default FileChannel open(Path path, OpenOption... options) throws IOException {
+    return FileChannel.open(path, options);
+  }
 
   default int read(FileChannel file, ByteBuffer into, long offset) throws IOException {
     return file.read(into, offset);
@@ -28,6 +34,11 @@ public interface Disk {
     return total == 0
         ? new Space(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2)
         : new Space(folder.toFile().getUsableSpace(), total);
+  }
+
+  /** How much of it to set aside against other programs that may fill it. */
+  default long ballastBytes() {
+    return 32 << 20;
   }
 
   /** The size of a disk, and how much of that can still be written. */

@@ -1,7 +1,7 @@
 package io.refloat.fileservice.node;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.Status;
+import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
@@ -15,7 +15,6 @@ import io.refloat.protocol.files.ReadRequest;
 import io.refloat.protocol.files.Source;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,17 +42,23 @@ final class Fetcher {
   private final Network network;
   private final CopyStore store;
   private final CopyFolder folder;
-  private final RateLimiter repairRate;
+  private final Throttle repairRate;
 
   private final Lock lock = new ReentrantLock();
   private final Set<SegmentId> fetching = new HashSet<>();
-  private volatile long stamp = new SecureRandom().nextLong(1, Long.MAX_VALUE / 2);
+  private volatile long stamp;
 
-  Fetcher(Network network, CopyStore store, CopyFolder folder, long repairBytesPerSecond) {
+  Fetcher(
+      Environment environment,
+      Network network,
+      CopyStore store,
+      CopyFolder folder,
+      long repairBytesPerSecond) {
     this.network = network;
     this.store = store;
     this.folder = folder;
-    this.repairRate = RateLimiter.create((double) repairBytesPerSecond, RAMP);
+    this.repairRate = new Throttle(environment, repairBytesPerSecond, RAMP);
+    this.stamp = environment.secureRandom().nextLong(1, Long.MAX_VALUE / 2);
   }
 
   /** Changes whenever a fetch begins or ends. */

@@ -8,31 +8,31 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.files.NodeInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.util.List;
 
 /** A running file node. It serves at once, and keeps trying the catalog until that hears it. */
 public final class FileNode implements AutoCloseable {
-  private final GrpcNetwork network = new GrpcNetwork();
+  private final Network network;
   private final CopyFolder folder;
   private final Scrubber scrubber;
   private final CopiesService service;
   private final Network.Listener listener;
   private final Thread heartbeating;
 
-  private FileNode(FileNodeSettings settings, CopyFolder folder) {
-    Environment environment = Environment.system();
+  private FileNode(
+      FileNodeSettings settings, CopyFolder folder, Network network, Environment environment) {
+    this.network = network;
     var store = new CopyStore(environment, folder);
     int catalogId = folder.identity().map(Identity::catalog).orElse(CatalogClient.ANY_CATALOG);
     network.refuseUntilBound();
     network.bindTo(catalogId);
     var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId);
     var heartbeats = new Heartbeats(environment, network, catalog, store, folder);
-    var fetcher = new Fetcher(network, store, folder, settings.repairBytesPerSecond());
+    var fetcher = new Fetcher(environment, network, store, folder, settings.repairBytesPerSecond());
     this.folder = folder;
     scrubber =
         new Scrubber(environment, store, settings.scrubBytesPerSecond(), heartbeats::reportDamage);
-    service = new CopiesService(settings.name(), store, folder, fetcher, scrubber);
+    service = new CopiesService(environment, settings.name(), store, folder, fetcher, scrubber);
     try {
       listener = network.listen(settings.listen(), service.routes(), List.of(service.bulkCalls()));
     } catch (RuntimeException e) {
@@ -46,7 +46,7 @@ public final class FileNode implements AutoCloseable {
             .setName(settings.name())
             .setRack(settings.rack())
             .setAddress(new Address(advertised.host(), port).toString())
-            .setBoot(new SecureRandom().nextLong())
+            .setBoot(environment.secureRandom().nextLong())
             .build();
     folder.disk().tendBallast(environment);
     heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self));
@@ -57,8 +57,18 @@ public final class FileNode implements AutoCloseable {
   }
 
   public static FileNode start(FileNodeSettings settings, Disk disk) {
+    return start(settings, disk, new GrpcNetwork(), Environment.system());
+  }
+
+  /** Closing the node closes {@code network}. */
+  public static FileNode start(
+      FileNodeSettings settings, Disk disk, Network network, Environment environment) {
     try {
-      return new FileNode(settings, CopyFolder.open(settings.folder(), settings.name(), disk));
+      return new FileNode(
+          settings,
+          CopyFolder.open(settings.folder(), settings.name(), disk),
+          network,
+          environment);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the folder " + settings.folder() + ": " + e, e);
     }

@@ -12,6 +12,7 @@ import io.refloat.protocol.files.NodeInfo;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -68,7 +69,7 @@ final class Heartbeats {
   }
 
   private void beat(NodeInfo self) {
-    Map<SegmentId, Long> reports = Map.copyOf(unreported);
+    Map<SegmentId, Long> reports = new HashMap<>(unreported);
     RationedDisk.Reading disk = folder.disk().measure();
     var heartbeat = NodeHeartbeat.newBuilder().setNode(self);
     heartbeat

@@ -1,11 +1,9 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.fileservice.segment.FrameRange;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,15 +90,15 @@ final class LiveCopy {
     satisfied.forEach(follower -> follower.news.complete(frames));
   }
 
-  /** What is acknowledged, as soon as that reaches {@code entry} or {@code wait} has passed. */
-  synchronized CompletableFuture<FrameRange> follow(long entry, Duration wait) {
+  /** What is acknowledged, as soon as that reaches {@code entry}. The caller may end the wait. */
+  synchronized CompletableFuture<FrameRange> follow(long entry) {
     followers.removeIf(follower -> follower.news.isDone());
     if (entry < acknowledged.end() || followers.size() == MAX_FOLLOWERS) {
       return CompletableFuture.completedFuture(acknowledged);
     }
     var news = new CompletableFuture<FrameRange>();
     followers.add(new Follower(entry, news));
-    return news.completeOnTimeout(acknowledged, wait.toNanos(), TimeUnit.NANOSECONDS);
+    return news;
   }
 
   private record Follower(long entry, CompletableFuture<FrameRange> news) {}

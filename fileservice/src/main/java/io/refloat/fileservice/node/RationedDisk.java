@@ -6,6 +6,7 @@ import io.refloat.storage.StorageSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -19,7 +20,6 @@ import org.slf4j.event.Level;
  */
 final class RationedDisk implements Disk, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(RationedDisk.class);
-  private static final long BALLAST_BYTES = 32 << 20;
 
   /** Of free space and ballast together. */
   private static final long KEPT_FOR_SMALL_APPENDS = 8 << 20;
@@ -42,7 +42,7 @@ final class RationedDisk implements Disk, AutoCloseable {
   RationedDisk(Disk disk, Path folder) {
     this.disk = disk;
     this.folder = folder;
-    this.ballast = new Ballast(folder, BALLAST_BYTES, () -> disk.space(folder).freeBytes());
+    this.ballast = new Ballast(folder, disk.ballastBytes(), () -> disk.space(folder).freeBytes());
     Space space = disk.space(folder);
     this.last = new Reading(Room.AMPLE.after(space), space);
   }
@@ -113,6 +113,11 @@ final class RationedDisk implements Disk, AutoCloseable {
         }
       }
     }
+  }
+
+  @Override
+  public FileChannel open(Path path, OpenOption... options) throws IOException {
+    return disk.open(path, options);
   }
 
   @Override

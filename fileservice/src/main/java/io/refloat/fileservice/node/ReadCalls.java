@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.ReadManyReply;
@@ -30,10 +31,11 @@ final class ReadCalls implements AutoCloseable {
   private final String name;
   private final CopyFolder folder;
   private final Scrubber scrubber;
-  private final DiskThreads threads = new DiskThreads("read", 16);
+  private final DiskThreads threads;
   private final AtomicLong unsentBytes = new AtomicLong();
 
-  ReadCalls(String name, CopyFolder folder, Scrubber scrubber) {
+  ReadCalls(Environment environment, String name, CopyFolder folder, Scrubber scrubber) {
+    this.threads = new DiskThreads(environment, "read", 16);
     this.name = name;
     this.folder = folder;
     this.scrubber = scrubber;

@@ -1,6 +1,5 @@
 package io.refloat.fileservice.node;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
@@ -24,10 +23,10 @@ final class Scrubber implements AutoCloseable {
 
   private final Environment environment;
   private final CopyStore store;
-  private final RateLimiter rate;
+  private final Throttle rate;
   private final ObjLongConsumer<SegmentId> report;
   private final Set<SegmentId> suspects = ConcurrentHashMap.newKeySet();
-  private final DiskThreads examiners = new DiskThreads("examine", 2);
+  private final DiskThreads examiners;
   private final Thread rounds;
 
   /** Tells {@code report} of each copy that may need repair, and how many bytes it can serve. */
@@ -38,7 +37,8 @@ final class Scrubber implements AutoCloseable {
       ObjLongConsumer<SegmentId> report) {
     this.environment = environment;
     this.store = store;
-    this.rate = RateLimiter.create((double) bytesPerSecond);
+    this.rate = new Throttle(environment, bytesPerSecond, Duration.ZERO);
+    this.examiners = new DiskThreads(environment, "examine", 2);
     this.report = report;
     this.rounds = environment.startDedicated("scrubber", this::makeRounds);
   }

@@ -17,7 +17,9 @@ import java.util.concurrent.CompletableFuture;
 /** Repair's calls to file nodes. */
 record NodeCalls(Network network) {
   private static final Duration CHORE = Duration.ofSeconds(10);
-  private static final Duration FETCH = Duration.ofHours(1);
+
+  /** Far below a node's rate of repair, which several fetches share. */
+  private static final long SLOWEST_FETCH_BYTES_PER_SECOND = 256 << 10;
 
   CompletableFuture<FetchReply> fetch(Remedy remedy) {
     var request =
@@ -28,8 +30,9 @@ record NodeCalls(Network network) {
     for (NodeRecord source : remedy.sources()) {
       request.addSourcesBuilder().setNode(source.name()).setAddress(source.address().toString());
     }
+    Duration timeout = CHORE.plusSeconds(request.getLength() / SLOWEST_FETCH_BYTES_PER_SECOND);
     return network.call(
-        remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), FETCH);
+        remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), timeout);
   }
 
   CompletableFuture<InventoryReply> inventory(NodeRecord node, int page) {

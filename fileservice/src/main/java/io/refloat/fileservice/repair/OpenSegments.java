@@ -1,5 +1,6 @@
 package io.refloat.fileservice.repair;
 
+import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
@@ -7,6 +8,7 @@ import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,16 +34,21 @@ final class OpenSegments {
 
   private final Namespace namespace;
   private final FleetWatch watch;
-  private final Address catalog;
+  private final Supplier<FileService> connector;
   private final Set<SegmentId> damaged = ConcurrentHashMap.newKeySet();
   private Set<SegmentId> stuckLastRound = Set.of();
 
   private record Stuck(String path, StoredLog log, List<Open> segments) {}
 
-  OpenSegments(Namespace namespace, FleetWatch watch, Address catalog) {
+  OpenSegments(
+      Namespace namespace,
+      FleetWatch watch,
+      Address catalog,
+      Network network,
+      Environment environment) {
     this.namespace = namespace;
     this.watch = watch;
-    this.catalog = catalog;
+    this.connector = () -> FileService.connect(List.of(catalog), PATIENCE, network, environment);
   }
 
   void sealSoon(SegmentId id) {
@@ -60,7 +68,7 @@ final class OpenSegments {
             .flatMap(stuck -> stuck.segments().stream().map(Open::id))
             .collect(Collectors.toSet());
     if (!overdue.isEmpty()) {
-      try (FileService files = FileService.connect(List.of(catalog), PATIENCE)) {
+      try (FileService files = connector.get()) {
         overdue.forEach(stuck -> seal(files, stuck));
       }
     }

@@ -52,7 +52,7 @@ public final class Repair implements AutoCloseable {
         new Mender(
             namespace, fleet, new Copier(leadership, nodes, schedule, environment), menderHasWork);
     this.inventories = new Inventories(leadership, nodes, schedule, mender, environment);
-    this.openSegments = new OpenSegments(namespace, fleet, catalog);
+    this.openSegments = new OpenSegments(namespace, fleet, catalog, network, environment);
     this.garbage = new Garbage(leadership.state(), nodes);
     namespace.watch(new Changes());
     repeat("repair", Duration.ofMillis(100), menderHasWork, mender::work);

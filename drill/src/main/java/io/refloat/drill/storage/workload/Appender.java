@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -36,7 +35,7 @@ final class Appender {
       for (int burst = random.nextInt(LONGEST_BURST); burst >= 0; burst--) {
         append();
       }
-      Thread.sleep(Duration.ofNanos(random.nextLong(2 * usualGap.toNanos())));
+      session.environment().sleep(Duration.ofNanos(random.nextLong(2 * usualGap.toNanos())));
       while (inFlight.size() > MOST_IN_FLIGHT
           || (!inFlight.isEmpty() && inFlight.peek().isDone())) {
         awaitOldest();
@@ -46,7 +45,7 @@ final class Appender {
 
   void append() {
     byte[] entry = Contents.entry(history.path(), history.sending());
-    long start = System.nanoTime();
+    long start = session.environment().nanos();
     inFlight.add(writer.append(entry).whenComplete((_, failure) -> time(start, failure == null)));
   }
 
@@ -59,7 +58,7 @@ final class Appender {
 
   /** A wait that the fence ended was a stall until the fence began, so it is not left out. */
   private void time(long start, boolean acknowledged) {
-    long now = System.nanoTime();
+    long now = session.environment().nanos();
     long end = acknowledged ? now : history.fenceBeganNanos().orElse(now);
     if (end - start > 0) {
       session.stopwatch().append(start, end);
@@ -69,7 +68,7 @@ final class Appender {
   private void awaitOldest() throws InterruptedException {
     Duration limit = session.patience().limit();
     try {
-      history.acknowledged(inFlight.remove().get(limit.toNanos(), TimeUnit.NANOSECONDS));
+      history.acknowledged(session.environment().await(inFlight.remove(), limit));
       session.ledger().countAcknowledged();
     } catch (TimeoutException e) {
       throw new BrokenPromise("an append had no outcome after " + limit.toSeconds() + " s");

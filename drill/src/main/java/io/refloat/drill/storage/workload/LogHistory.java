@@ -78,9 +78,9 @@ final class LogHistory {
   }
 
   /** Somebody is about to fence or delete the log. */
-  synchronized void fencing() {
+  synchronized void fencing(long nowNanos) {
     if (fenceBeganNanos.isEmpty()) {
-      fenceBeganNanos = OptionalLong.of(System.nanoTime());
+      fenceBeganNanos = OptionalLong.of(nowNanos);
     }
   }
 

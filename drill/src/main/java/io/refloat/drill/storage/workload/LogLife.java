@@ -72,8 +72,8 @@ final class LogLife {
       }
       writer = created.get();
       appender = new Appender(session, history, writer);
-      long start = System.nanoTime();
-      appender.appendUntil(() -> System.nanoTime() - start > span.toNanos(), random);
+      long start = session.environment().nanos();
+      appender.appendUntil(() -> session.environment().nanos() - start > span.toNanos(), random);
       appender.append();
     }
     writer.close();
@@ -89,7 +89,7 @@ final class LogLife {
     try (LogWriter writer = created.get()) {
       Thread writing = startWriting(writer);
       session.goesOnAfter(span);
-      history.fencing();
+      history.fencing(session.environment().nanos());
       Auditor.delete(session, session.anyClient(random), log.path());
       history.cutOff();
       writing.join();
@@ -139,7 +139,9 @@ final class LogLife {
     return session.start(
         log.path(),
         () -> {
-          Thread.sleep(Duration.ofNanos(own.nextLong(Duration.ofMillis(5).toNanos())));
+          session
+              .environment()
+              .sleep(Duration.ofNanos(own.nextLong(Duration.ofMillis(5).toNanos())));
           SharedStorage storage = session.anyClient(own);
           log.readToEnd(storage, log.fence(storage).first());
         });

@@ -1,5 +1,6 @@
 package io.refloat.drill.storage.workload;
 
+import io.refloat.environment.Environment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
@@ -7,12 +8,12 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** How long storage may be unavailable before that is a violation: far longer than any fault. */
-record Patience(Duration limit) {
+record Patience(Environment environment, Duration limit) {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(10);
 
   /** Makes a call until it is answered. Any failure but {@code UNAVAILABLE} is an answer. */
   <T> T insist(Supplier<T> call) throws InterruptedException {
-    long start = System.nanoTime();
+    long start = environment.nanos();
     while (true) {
       try {
         return call.get();
@@ -23,7 +24,7 @@ record Patience(Duration limit) {
         BrokenPromise.unless(
             !hasRunOutSince(start), "unavailable for %d s: %s", limit.toSeconds(), e.getMessage());
       }
-      Thread.sleep(BETWEEN_TRIES);
+      environment.sleep(BETWEEN_TRIES);
     }
   }
 
@@ -40,6 +41,6 @@ record Patience(Duration limit) {
   }
 
   boolean hasRunOutSince(long startNanos) {
-    return System.nanoTime() - startNanos > limit.toNanos();
+    return environment.nanos() - startNanos > limit.toNanos();
   }
 }

@@ -2,16 +2,16 @@ package io.refloat.drill.storage.workload;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.refloat.drill.Violations;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -20,29 +20,38 @@ import java.util.stream.Stream;
 final class Session implements AutoCloseable {
   private static final int CLIENTS = 4;
 
+  private final Environment environment;
   private final Workload.Settings settings;
   private final Supplier<SharedStorage> connector;
   private final Stopwatch stopwatch;
   private final Violations violations;
   private final List<SharedStorage> clients;
   private final Ledger ledger = new Ledger();
-  private final CountDownLatch stop = new CountDownLatch(1);
-  private final Set<Thread> running = ConcurrentHashMap.newKeySet();
+  private final Set<Signal> resting = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final Set<Thread> running = Collections.synchronizedSet(new LinkedHashSet<>());
+  private volatile boolean stopped;
   private volatile boolean closed;
 
-  /** Not from the seed, which may be used twice on one cluster. */
-  private final String name = "drill-" + UUID.randomUUID().toString().substring(0, 8);
+  /** Not from a drill's seed, which may be used twice on one cluster. */
+  private final String name;
 
   Session(
+      Environment environment,
       Workload.Settings settings,
       Supplier<SharedStorage> connector,
       Stopwatch stopwatch,
       Violations violations) {
+    this.environment = environment;
+    this.name = "drill-%08x".formatted(environment.secureRandom().nextInt());
     this.settings = settings;
     this.connector = connector;
     this.stopwatch = stopwatch;
     this.violations = violations;
     this.clients = Stream.generate(connector).limit(CLIENTS).toList();
+  }
+
+  Environment environment() {
+    return environment;
   }
 
   Workload.Settings settings() {
@@ -58,7 +67,7 @@ final class Session implements AutoCloseable {
   }
 
   Patience patience() {
-    return new Patience(settings.patience());
+    return new Patience(environment, settings.patience());
   }
 
   /** What every name in this session begins with. */
@@ -81,7 +90,8 @@ final class Session implements AutoCloseable {
   }
 
   void stop() {
-    stop.countDown();
+    stopped = true;
+    List.copyOf(resting).forEach(Signal::raise);
   }
 
   boolean isClosed() {
@@ -90,7 +100,16 @@ final class Session implements AutoCloseable {
 
   /** Waits for {@code time}, and says whether the workload is to go on. */
   boolean goesOnAfter(Duration time) throws InterruptedException {
-    return !stop.await(time.toNanos(), TimeUnit.NANOSECONDS);
+    var stopping = new Signal(environment);
+    resting.add(stopping);
+    try {
+      if (!stopped) {
+        stopping.await(time);
+      }
+      return !stopped;
+    } finally {
+      resting.remove(stopping);
+    }
   }
 
   /** Does {@code work} on this thread. Whatever it throws is a violation about {@code subject}. */
@@ -108,9 +127,7 @@ final class Session implements AutoCloseable {
 
   /** The same on a new thread. */
   Thread start(Object subject, Work work) {
-    return Thread.ofVirtual()
-        .name(subject.toString())
-        .start(() -> checkUnlessClosed(subject, work));
+    return environment.start(subject.toString(), () -> checkUnlessClosed(subject, work));
   }
 
   /** Ends every thread, whichever other thread started it, and waits until they have ended. */
@@ -118,9 +135,10 @@ final class Session implements AutoCloseable {
   public void close() {
     closed = true;
     stop();
-    running.forEach(Thread::interrupt);
+    List.copyOf(running).forEach(Thread::interrupt);
     clients.forEach(SharedStorage::close);
-    running.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, settings.patience()));
+    List.copyOf(running)
+        .forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, settings.patience()));
   }
 
   /** A thread is listed before it looks, so that {@link #close} sees it or it sees that. */

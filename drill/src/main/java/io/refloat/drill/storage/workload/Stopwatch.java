@@ -1,6 +1,6 @@
 package io.refloat.drill.storage.workload;
 
-/** Is told of each wait as it ends, on any thread. Times are from {@link System#nanoTime}. */
+/** Is told of each wait as it ends, on any thread. Times are from the workload's clock. */
 public interface Stopwatch {
   /** An append was acknowledged, or its writer gave up, or it was still waiting at the fence. */
   void append(long startNanos, long endNanos);

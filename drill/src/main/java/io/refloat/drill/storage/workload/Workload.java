@@ -2,6 +2,7 @@ package io.refloat.drill.storage.workload;
 
 import com.google.common.collect.Lists;
 import io.refloat.drill.Violations;
+import io.refloat.environment.Environment;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
@@ -38,11 +39,12 @@ public final class Workload implements AutoCloseable {
 
   /** Each call of {@code connector} gives a new client of the same storage. */
   public Workload(
+      Environment environment,
       Settings settings,
       Supplier<SharedStorage> connector,
       Stopwatch stopwatch,
       Violations violations) {
-    session = new Session(settings, connector, stopwatch, violations);
+    session = new Session(environment, settings, connector, stopwatch, violations);
     counter = new CounterRace(session);
   }
 

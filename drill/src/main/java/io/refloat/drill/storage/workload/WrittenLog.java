@@ -37,11 +37,11 @@ record WrittenLog(Session session, LogHistory history) implements Stored {
 
   FencedLog fence(SharedStorage storage) throws InterruptedException {
     boolean live = !history.isCutOff();
-    history.fencing();
-    long start = System.nanoTime();
+    history.fencing(session.environment().nanos());
+    long start = session.environment().nanos();
     FencedLog result = session.patience().insist(() -> making(storage::fenceLog));
     if (live) {
-      session.stopwatch().fence(start, System.nanoTime());
+      session.stopwatch().fence(start, session.environment().nanos());
     }
     history.fenced(result);
     return result;
@@ -64,12 +64,12 @@ record WrittenLog(Session session, LogHistory history) implements Stored {
     Patience patience = session.patience();
     try (LogReader reader = patience.insist(() -> storage.readLog(path(), from))) {
       long next = from;
-      long lastMovedNanos = System.nanoTime();
+      long lastMovedNanos = session.environment().nanos();
       while (true) {
         switch (patience.insist(() -> reader.next(WAIT))) {
           case LogReader.Entries entries -> {
             next = verify(entries, next);
-            lastMovedNanos = System.nanoTime();
+            lastMovedNanos = session.environment().nanos();
           }
           case LogReader.Idle() ->
               BrokenPromise.unless(

@@ -73,7 +73,7 @@ class LogHistoryTest {
 
   @Test
   void aReaderMustSeeTheEndThatTheSealersSaw() {
-    history.fencing();
+    history.fencing(0);
     history.readEnd(1);
 
     assertBroken(() -> fenceAt(2), "readers were told");
@@ -111,7 +111,7 @@ class LogHistoryTest {
   }
 
   private void fenceAt(long end) {
-    history.fencing();
+    history.fencing(0);
     history.fenced(new FencedLog(0, end, end == 0 ? List.of() : List.of(new Span(0, end, 1))));
   }
 

@@ -216,7 +216,7 @@ class WorkloadTest {
   }
 
   private Workload start(Supplier<SharedStorage> connector) {
-    var workload = new Workload(QUICK, connector, new Untimed(), violations);
+    var workload = new Workload(Environment.system(), QUICK, connector, new Untimed(), violations);
     workload.start(new SplittableRandom(1));
     return workload;
   }

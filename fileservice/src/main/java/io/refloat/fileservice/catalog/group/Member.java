@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Keeps one member in the group for as long as its process lives: it rejoins, runs Ratis, and
  * begins again whenever Ratis stops, the disk fails, or the leader's log has left it behind.
  */
-public final class Member implements AutoCloseable {
+public final class Member implements GroupView, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Member.class);
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(25), Duration.ofMillis(400));
   private static final Backoff RESTARTS =
@@ -89,26 +89,27 @@ public final class Member implements AutoCloseable {
     thread = environment.startDedicated("catalog-member", () -> run(lead));
   }
 
-  /** Fails with {@code UNAVAILABLE} until the member has joined. */
+  @Override
   public long term() {
     return joined().term();
   }
 
-  /** Whom it takes for the leader, perhaps itself. Fails as {@link #term} does. */
+  @Override
   public Optional<Address> leader() {
     return joined().leader();
   }
 
-  /** 0 until it has applied the catalog's first era. Fails as {@link #term} does. */
+  @Override
   public int catalogId() {
     return joined().catalogId();
   }
 
-  /** Why its last attempt to join failed, unless it has joined since. */
+  @Override
   public Optional<String> obstacle() {
     return Optional.ofNullable(obstacle);
   }
 
+  @Override
   public Roster roster() {
     Replica running = replica;
     return running == null ? rosterOnDisk : running.roster();

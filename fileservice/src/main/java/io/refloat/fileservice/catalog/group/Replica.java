@@ -132,7 +132,7 @@ final class Replica implements AutoCloseable {
   /** The present term's leadership, if it is ours and all earlier terms have been applied. */
   @Nullable Leadership leadership() {
     long term = term();
-    var leadership = new Leadership(division, term, machine.state(), peers);
+    var leadership = new RaftLeadership(division, term, machine.state(), peers);
     if (!leadership.holds()) {
       return null;
     }

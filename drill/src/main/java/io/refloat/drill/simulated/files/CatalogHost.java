@@ -1,0 +1,93 @@
+package io.refloat.drill.simulated.files;
+
+import io.refloat.fileservice.catalog.CatalogService;
+import io.refloat.fileservice.catalog.CatalogSettings;
+import io.refloat.fileservice.catalog.disk.Roster;
+import io.refloat.fileservice.catalog.group.GroupView;
+import io.refloat.fileservice.catalog.group.Member;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Routes;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * A member of the catalog, with its real service, state and repair, on the {@link ConsensusModel}.
+ */
+final class CatalogHost extends StorageHost implements GroupView {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(25);
+
+  private final CatalogSettings settings;
+  private final ConsensusModel consensus;
+  private long knownTerm;
+
+  CatalogHost(
+      Simulation simulation, String rack, CatalogSettings settings, ConsensusModel consensus) {
+    super(simulation, settings.address().host(), rack);
+    this.settings = settings;
+    this.consensus = consensus;
+  }
+
+  @Override
+  public long term() {
+    return knownTerm;
+  }
+
+  @Override
+  public Optional<Address> leader() {
+    return consensus
+        .leader()
+        .filter(leader -> consensus.areInTouch(this, leader))
+        .map(leader -> leader.settings.address());
+  }
+
+  @Override
+  public int catalogId() {
+    return consensus.log().stream()
+        .findFirst()
+        .map(first -> first.getBeginEra().getEra())
+        .orElse(0);
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Roster roster() {
+    return Roster.of(settings.members());
+  }
+
+  @Override
+  Runnable programOf(SimulatedNode fresh) {
+    consensus.resign(this);
+    return () -> {
+      try {
+        serve(fresh);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    };
+  }
+
+  private void serve(SimulatedNode process) throws InterruptedException {
+    var service = new CatalogService(this, process.network(), process);
+    var routes = new Routes();
+    service.addTo(routes);
+    process.network().listen(settings.listen(), routes);
+    while (true) {
+      process.sleep(LOOK_EVERY);
+      if (leader().isPresent()) {
+        knownTerm = consensus.term();
+      }
+      if (consensus.leader().equals(Optional.of(this))) {
+        var leadership = new ModelLeadership(this, consensus);
+        try (Member.Duties _ = service.lead(leadership, settings)) {
+          leadership.commitUntilDeposed();
+        }
+      }
+    }
+  }
+}

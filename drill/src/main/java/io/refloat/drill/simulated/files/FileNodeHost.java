@@ -1,0 +1,69 @@
+package io.refloat.drill.simulated.files;
+
+import io.refloat.fileservice.node.FileNode;
+import io.refloat.fileservice.node.FileNodeSettings;
+import io.refloat.localcluster.NodeDisk;
+import io.refloat.protocol.Address;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** A real file node on a {@link SimulatedDisk}. */
+final class FileNodeHost extends StorageHost {
+  private final FileNodeSettings settings;
+  private final Duration syncLatency;
+  private final SimulatedDisk.Durability durability = new SimulatedDisk.Durability();
+  private SimulatedDisk disk;
+
+  FileNodeHost(
+      Simulation simulation,
+      String name,
+      String rack,
+      Path scratch,
+      List<Address> catalog,
+      Duration syncLatency) {
+    super(simulation, name, rack);
+    Path folder = scratch.resolve(name, "data");
+    this.settings = new FileNodeSettings(name, rack, new Address(name, 7200), folder, catalog);
+    this.syncLatency = syncLatency;
+    this.disk = new SimulatedDisk(process(), syncLatency, durability);
+  }
+
+  SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** Its files, to be saved or harmed as a whole. They count as durable from here on. */
+  NodeDisk files() throws IOException {
+    durability.writeBack();
+    return new NodeDisk(settings.folder());
+  }
+
+  @Override
+  void kill() throws IOException {
+    super.kill();
+    disk.closeAll();
+  }
+
+  @Override
+  void losePower() throws IOException {
+    super.losePower();
+    durability.losePower(simulation.random());
+  }
+
+  /** Gives back the real files that it holds open. */
+  void release() throws IOException {
+    disk.closeAll();
+    durability.writeBack();
+  }
+
+  @Override
+  Runnable programOf(SimulatedNode fresh) {
+    var own = new SimulatedDisk(fresh, syncLatency, durability);
+    disk = own;
+    return () -> FileNode.start(settings, own, fresh.network(), fresh);
+  }
+}

@@ -1,0 +1,42 @@
+package io.refloat.drill.simulated.files;
+
+import io.refloat.drill.storage.workload.Workload;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * The settings of one seed.
+ *
+ * @param faultsAtOnce how many faults may overlap
+ */
+record FileServiceKnobs(
+    int racks,
+    int fileNodes,
+    int catalogMembers,
+    Duration syncLatency,
+    Duration replaceAfter,
+    Duration betweenBursts,
+    int faultsAtOnce) {
+  /** The limit on any outage. Faults follow each other, so one wait may span several. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  static FileServiceKnobs draw(RandomGenerator random) {
+    int racks = random.nextInt(3, 6);
+    return new FileServiceKnobs(
+        racks,
+        oneOf(random, Math.max(racks, 4), 2 * racks),
+        oneOf(random, 3, 5),
+        Duration.ofMillis(oneOf(random, 1, 1, 8)),
+        Duration.ofSeconds(oneOf(random, 1, 5, 60)),
+        Duration.ofMillis(oneOf(random, 50, 150)),
+        oneOf(random, 1, 1, 3));
+  }
+
+  Workload.Settings load() {
+    return new Workload.Settings(7, betweenBursts, Duration.ofSeconds(4), PATIENCE);
+  }
+
+  private static int oneOf(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

@@ -1,0 +1,70 @@
+package io.refloat.drill.simulated.files;
+
+import io.refloat.drill.WaitTimes;
+import io.refloat.drill.storage.workload.Stopwatch;
+import io.refloat.environment.Environment;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/**
+ * Judges the waits that no fault excuses: those that begin and end while at most one fault is in
+ * place, and one that the file service is meant to ride out.
+ */
+final class MaskedWaits implements Stopwatch {
+  /** Less than the shortest fault lasts. */
+  private static final Duration LONGEST_APPEND = Duration.ofSeconds(1);
+
+  /** A fence also needs the catalog, which may first have to elect a leader and be found. */
+  private static final Duration LONGEST_FENCE = Duration.ofSeconds(3);
+
+  /** For what an outage leaves behind: calls that time out, and connections that break late. */
+  private static final Duration AFTERMATH = Duration.ofSeconds(5);
+
+  private final Environment driver;
+  private final WaitTimes appends;
+  private final WaitTimes fences;
+  private OptionalLong judgedFromNanos;
+
+  /** Also adds the waits that it judges to {@code appends} and {@code fences}. */
+  MaskedWaits(Environment driver, WaitTimes appends, WaitTimes fences) {
+    this.driver = driver;
+    this.appends = appends;
+    this.fences = fences;
+    this.judgedFromNanos = OptionalLong.of(driver.nanos());
+  }
+
+  void outageBegins() {
+    judgedFromNanos = OptionalLong.empty();
+  }
+
+  void outageEnds() {
+    judgedFromNanos = OptionalLong.of(driver.nanos() + AFTERMATH.toNanos());
+  }
+
+  @Override
+  public void append(long startNanos, long endNanos) {
+    judge("an append", startNanos, endNanos, LONGEST_APPEND, appends);
+  }
+
+  @Override
+  public void fence(long startNanos, long endNanos) {
+    judge("a fence", startNanos, endNanos, LONGEST_FENCE, fences);
+  }
+
+  private void judge(String what, long startNanos, long endNanos, Duration limit, WaitTimes times) {
+    if (judgedFromNanos.isEmpty() || startNanos - judgedFromNanos.getAsLong() < 0) {
+      return;
+    }
+    times.record(startNanos, endNanos);
+    Duration took = Duration.ofNanos(endNanos - startNanos);
+    if (took.compareTo(limit) > 0) {
+      // On a thread of its own, since this one may be completing a future.
+      driver.start(
+          "waits",
+          () -> {
+            throw new AssertionError(
+                what + " took " + took + ", under a fault that should be masked");
+          });
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.refloat.drill.simulated.files;
+
+import io.refloat.fileservice.catalog.CatalogSettings;
+import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.NodeInfo;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A whole file service in one simulation, with its files in a scratch folder. */
+final class SimulatedFileService {
+  private static final Duration RECOVERED_WITHIN = Duration.ofMinutes(2);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
+  final Simulation simulation;
+  final ConsensusModel consensus;
+  final List<FileNodeHost> fileNodes = new ArrayList<>();
+
+  /** The processes of the clients, in the order in which they connected. */
+  final List<SimulatedNode> clients = new ArrayList<>();
+
+  private final List<Address> members;
+  private final CatalogClient catalog;
+
+  SimulatedFileService(Simulation simulation, FileServiceKnobs knobs, Path scratch) {
+    this.simulation = simulation;
+    this.consensus = new ConsensusModel(simulation);
+    this.members =
+        IntStream.range(0, knobs.catalogMembers())
+            .mapToObj(i -> new Address("catalog-" + (i + 1), 7100))
+            .toList();
+    this.catalog = new CatalogClient(simulation.driver().network(), simulation.driver(), members);
+    for (int i = 0; i < members.size(); i++) {
+      var settings =
+          new CatalogSettings(members.get(i), members, scratch)
+              .withReplaceAfter(knobs.replaceAfter());
+      consensus.members().add(new CatalogHost(simulation, rack(i, knobs), settings, consensus));
+    }
+    for (int i = 0; i < knobs.fileNodes(); i++) {
+      String name = "file-node-" + (i + 1);
+      fileNodes.add(
+          new FileNodeHost(
+              simulation, name, rack(i, knobs), scratch, members, knobs.syncLatency()));
+    }
+  }
+
+  List<StorageHost> hosts() {
+    return Stream.<StorageHost>concat(consensus.members().stream(), fileNodes.stream()).toList();
+  }
+
+  List<StorageHost> inRack(String rack) {
+    return hosts().stream().filter(host -> host.rack.equals(rack)).toList();
+  }
+
+  /** Returns once the catalog has heard every file node. */
+  void start() throws InterruptedException {
+    hosts().forEach(StorageHost::start);
+    consensus.start();
+    awaitRepair(List.of());
+  }
+
+  /** A client in a process of its own, which ends when the client is closed. */
+  FileService connect() {
+    SimulatedNode process = simulation.node("client-" + (clients.size() + 1));
+    clients.add(process);
+    var client =
+        FileService.connect(members, FileService.DEFAULT_PATIENCE, process.network(), process);
+    client.closed().thenRun(process::kill);
+    return client;
+  }
+
+  /** What tells the present runs of the file nodes from their later ones. */
+  List<Long> boots(Predicate<String> ofNode) {
+    return catalog.status(RECOVERED_WITHIN).getFileNodesList().stream()
+        .filter(node -> ofNode.test(node.getName()))
+        .map(NodeInfo::getBoot)
+        .toList();
+  }
+
+  /**
+   * Waits until the catalog hears every node, none in one of {@code oldBoots}, and lacks no copy.
+   */
+  void awaitRepair(List<Long> oldBoots) throws InterruptedException {
+    SimulatedNode driver = simulation.driver();
+    for (long start = driver.nanos(); ; driver.sleep(LOOK_EVERY)) {
+      CatalogStatus status = catalog.status(RECOVERED_WITHIN);
+      long back =
+          status.getFileNodesList().stream()
+              .filter(node -> node.getAlive() && !oldBoots.contains(node.getBoot()))
+              .count();
+      if (back == fileNodes.size() && !status.getSurveying() && status.getUnderReplicated() == 0) {
+        return;
+      }
+      if (driver.since(start).compareTo(RECOVERED_WITHIN) > 0) {
+        throw new AssertionError("the file service does not repair itself: " + status);
+      }
+    }
+  }
+
+  /** For when the simulation has ended. */
+  void release() throws IOException {
+    for (FileNodeHost node : fileNodes) {
+      node.release();
+    }
+  }
+
+  private static String rack(int index, FileServiceKnobs knobs) {
+    return "rack-" + (index % knobs.racks() + 1);
+  }
+}
