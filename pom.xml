@@ -23,6 +23,7 @@
     <module>protocol</module>
     <module>simulation</module>
     <module>fileservice</module>
+    <module>hdfs</module>
     <module>procedure</module>
     <module>shard</module>
     <module>client</module>
@@ -39,6 +40,7 @@
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
+    <hadoop.version>3.5.0</hadoop.version>
     <!-- The simulation gives virtual threads its own scheduler, which needs java.lang opened. -->
     <test.jvm>-Xmx3g -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm>
   </properties>

@@ -1,0 +1,222 @@
+package io.refloat.hdfs;
+
+import io.refloat.environment.Environment;
+import io.refloat.hdfs.log.HdfsFence;
+import io.refloat.hdfs.log.HdfsLogReader;
+import io.refloat.hdfs.log.HdfsLogWriter;
+import io.refloat.hdfs.log.LogDirectory;
+import io.refloat.hdfs.names.GenerationCounters;
+import io.refloat.hdfs.names.HdfsCall;
+import io.refloat.hdfs.names.HdfsTree;
+import io.refloat.hdfs.names.InodeLocator;
+import io.refloat.hdfs.names.NameListing;
+import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.Locator;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageSpace;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.io.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A client of the store in one folder of HDFS. */
+public final class HdfsStorage implements SharedStorage {
+  private static final Logger log = LoggerFactory.getLogger(HdfsStorage.class);
+  private static final Duration TIDY_EVERY = Duration.ofHours(1);
+  private static final Duration CLOSING_TIME = Duration.ofSeconds(1);
+
+  /** Each log has a bounded number of calls under way, and none may wait for another's. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("hdfs-", 1).factory());
+
+  private final URI address;
+  private final Environment environment;
+  private final StoreRoot root;
+  private final GenerationCounters counters;
+  private final Set<HdfsLogWriter> writers = ConcurrentHashMap.newKeySet();
+  private final HdfsSpace space;
+  private final Thread tidier;
+
+  /** Asks nobody yet. {@code address} is like {@code hdfs://NAMENODE:PORT/FOLDER}. */
+  public HdfsStorage(URI address, Configuration configuration, Environment environment) {
+    String folder = address.getPath() == null ? "" : address.getPath().replaceFirst("/+$", "");
+    if (!"hdfs".equals(address.getScheme()) || address.getHost() == null || folder.isEmpty()) {
+      throw new IllegalArgumentException("'" + address + "' is not like hdfs://HOST:PORT/FOLDER");
+    }
+    ClientConfiguration.refuseObservers(configuration, address.getHost());
+    this.address = address;
+    this.environment = environment;
+    var tree =
+        new HdfsTree(
+            HdfsCall.about(address, () -> new DFSClient(address, configuration)), configuration);
+    this.root = new StoreRoot(tree, environment, folder);
+    this.counters = new GenerationCounters(root);
+    this.space = new HdfsSpace(tree.client(), environment);
+    this.tidier = environment.start("hdfs-tidier", this::tidyUntilInterrupted);
+  }
+
+  @Override
+  public StorageSpace space() {
+    return space.get();
+  }
+
+  @Override
+  public FileWriter createFile(StoragePath path) {
+    return HdfsCall.about(path, () -> new HdfsFileWriter(root, path, space));
+  }
+
+  @Override
+  public FileReader openFile(StoragePath path) {
+    return openFile(path, Locator.NONE);
+  }
+
+  @Override
+  public FileReader openFile(StoragePath path, Locator locator) {
+    return new HdfsFileReader(root, path, require(path, locator, false));
+  }
+
+  @Override
+  public LogWriter createLog(StoragePath path) {
+    LogDirectory directory =
+        HdfsCall.about(path, () -> LogDirectory.create(root, path, false))
+            .orElseThrow(() -> new StorageException(Reason.ALREADY_EXISTS, path + " exists"));
+    var writer = new HdfsLogWriter(directory, environment, THREADS);
+    writers.add(writer);
+    writer.stopped().thenRun(() -> writers.remove(writer));
+    return writer;
+  }
+
+  @Override
+  public LogReader readLog(StoragePath path, long from) {
+    return HdfsLogReader.from(logAt(path, Locator.NONE), environment, from);
+  }
+
+  @Override
+  public LogReader readSpan(StoragePath path, FencedLog.Span span) {
+    return HdfsLogReader.of(logAt(path, span.locator()), environment, span);
+  }
+
+  @Override
+  public FencedLog fenceLog(StoragePath path) {
+    HdfsCall.about(
+        path, () -> root.find(path).isEmpty() && LogDirectory.create(root, path, true).isPresent());
+    return fenceExistingLog(path);
+  }
+
+  @Override
+  public FencedLog fenceExistingLog(StoragePath path) {
+    return HdfsCall.about(path, new HdfsFence(logAt(path, Locator.NONE), environment)::fence);
+  }
+
+  @Override
+  public List<StoragePath> list(String prefix, String after, int limit) {
+    return HdfsCall.about(prefix, new NameListing(root, prefix, after, limit)::read);
+  }
+
+  @Override
+  public void delete(StoragePath path) {
+    Optional<HdfsFileStatus> found = HdfsCall.about(path, () -> root.find(path));
+    if (found.isEmpty()) {
+      return;
+    }
+    long inode = found.get().getFileId();
+    if (found.get().isDirectory()) {
+      // DataNodes learn of a deletion only later, and would go on acknowledging the writer.
+      new HdfsFence(new LogDirectory(root, path, inode), environment).stopWriterUnlessDeleted();
+    }
+    // By inode, or a late call could delete a live log that has taken the name since.
+    HdfsCall.about(path, () -> root.tree().delete(HdfsTree.pathOf(inode)));
+  }
+
+  @Override
+  public long generation(String counter) {
+    return HdfsCall.about(counter, () -> counters.read(counter));
+  }
+
+  @Override
+  public boolean advanceGeneration(String counter, long expected) {
+    return HdfsCall.about(counter, () -> counters.advance(counter, expected));
+  }
+
+  @Override
+  public long clusterId() {
+    return HdfsCall.about(address, root::clusterId);
+  }
+
+  @Override
+  public void probe() {
+    try {
+      root.requirePresent();
+    } catch (IOException e) {
+      throw HdfsCall.failure(address, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    tidier.interrupt();
+    space.close();
+    writers.forEach(HdfsLogWriter::close);
+    var stopped = writers.stream().map(HdfsLogWriter::stopped).toArray(CompletableFuture[]::new);
+    try {
+      environment.await(CompletableFuture.allOf(stopped), CLOSING_TIME);
+    } catch (ExecutionException | TimeoutException e) {
+      log.debug("A log stays open until it is fenced", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    // Hadoop's client waits for the DataNodes of every file that is still open.
+    THREADS.execute(() -> IOUtils.closeStream(root.tree().client()));
+  }
+
+  private LogDirectory logAt(StoragePath path, Locator locator) {
+    return new LogDirectory(root, path, require(path, locator, true).getFileId());
+  }
+
+  private HdfsFileStatus require(StoragePath path, Locator locator, boolean isLog) {
+    return HdfsCall.about(path, () -> root.find(path))
+        .filter(found -> found.isDirectory() == isLog)
+        .filter(found -> !new InodeLocator(found.getFileId()).contradicts(locator, path))
+        .orElseThrow(
+            () ->
+                new StorageException(
+                    Reason.NOT_FOUND, "no such " + (isLog ? "log: " : "file: ") + path));
+  }
+
+  private void tidyUntilInterrupted() {
+    try {
+      while (true) {
+        environment.sleep(TIDY_EVERY);
+        try {
+          root.deleteAbandoned();
+        } catch (IOException e) {
+          log.warn("Cannot tidy the staging directory of {}: {}", address, e.toString());
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

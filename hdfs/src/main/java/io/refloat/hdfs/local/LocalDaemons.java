@@ -1,0 +1,68 @@
+package io.refloat.hdfs.local;
+
+import io.refloat.storage.HdfsPlugin.Daemon;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+
+/** Starts Hadoop's daemons in this process, with the settings in {@code daemons.xml}. */
+public final class LocalDaemons {
+  private static final long STALE_MILLIS = 3_000;
+
+  private LocalDaemons() {}
+
+  public static NameNode startNameNode(Daemon daemon) throws IOException {
+    Configuration configuration = configure(daemon, URI.create("hdfs://" + addressOf(daemon)));
+    configuration.set("dfs.namenode.name.dir", daemon.dataDir().toUri().toString());
+    if (isEmpty(daemon)) {
+      NameNode.format(configuration);
+    }
+    return NameNode.createNameNode(new String[0], configuration);
+  }
+
+  public static DataNode startDataNode(Daemon daemon, URI nameNode) throws IOException {
+    Configuration configuration = configure(daemon, nameNode);
+    configuration.set("dfs.datanode.data.dir", daemon.dataDir().toUri().toString());
+    configuration.set("dfs.datanode.address", addressOf(daemon));
+    configuration.set(
+        "dfs.datanode.hostname", RackInHostName.hostName(daemon.name(), daemon.rack()));
+    return DataNode.createDataNode(new String[0], configuration);
+  }
+
+  public static String nameOf(DatanodeInfo node) {
+    return RackInHostName.nameIn(node.getHostName());
+  }
+
+  /** Whether its disk has been heard of, and lately. */
+  public static boolean takesWrites(DatanodeInfo node) {
+    return node.getCapacity() > 0
+        && node.getLastBlockReportTime() > 0
+        && System.currentTimeMillis() - node.getLastUpdate() < STALE_MILLIS;
+  }
+
+  private static Configuration configure(Daemon daemon, URI nameNode) {
+    // Formatting and then starting in one process registers the same metrics twice.
+    DefaultMetricsSystem.setMiniClusterMode(true);
+    var configuration = new HdfsConfiguration();
+    configuration.addResource(LocalDaemons.class.getResource("daemons.xml"));
+    configuration.set("fs.defaultFS", "hdfs://" + nameNode.getAuthority());
+    daemon.settings().forEach(configuration::set);
+    return configuration;
+  }
+
+  private static boolean isEmpty(Daemon daemon) throws IOException {
+    try (var entries = Files.list(Files.createDirectories(daemon.dataDir()))) {
+      return entries.findAny().isEmpty();
+    }
+  }
+
+  private static String addressOf(Daemon daemon) {
+    return daemon.listen().getHostString() + ":" + daemon.listen().getPort();
+  }
+}

@@ -1,0 +1,173 @@
+package io.refloat.hdfs.log;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Signal;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The writer's side of a log's segments. It syncs each batch to the last one, and adds another when
+ * that is full, broken or slow: Hadoop's client would wait far longer for a silent DataNode than
+ * the coordinator waits for a server. For one thread, except {@link #trim}.
+ */
+final class SegmentChain {
+  private static final Logger log = LoggerFactory.getLogger(SegmentChain.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration SLOW_SYNC = Duration.ofMillis(200);
+  private static final Duration TICK = Duration.ofMillis(20);
+
+  private final LogDirectory directory;
+  private final Environment environment;
+  private final Executor threads;
+  private final Runnable beforeWaiting;
+  private final Signal news;
+  private final SparePipelines spares;
+  private final Metrics.Counter moves;
+  private final List<SegmentFile> segments = new CopyOnWriteArrayList<>();
+  private @Nullable SegmentPipeline current;
+  private long added;
+
+  /** The longest recent sync. Where all DataNodes are slow, moving would only add to their work. */
+  private long usualSyncNanos;
+
+  /** {@code beforeWaiting} throws if the writer is no longer wanted. */
+  SegmentChain(
+      LogDirectory directory, Environment environment, Executor threads, Runnable beforeWaiting) {
+    this.beforeWaiting = beforeWaiting;
+    this.directory = directory;
+    this.environment = environment;
+    this.threads = threads;
+    this.news = new Signal(environment);
+    this.spares = new SparePipelines(directory.root(), environment, threads, news::raise);
+    this.moves =
+        environment
+            .metrics()
+            .counter("refloat_hdfs_log_moves_total", "Logs that left a slow or broken pipeline.");
+  }
+
+  /**
+   * Returns once {@code batch} is on the disks of the last segment's DataNodes. No fence had
+   * finished when it was sent, since a fence stops at least one of them.
+   *
+   * @param first the number of the first entry that has not been acknowledged
+   */
+  void persist(byte[] batch, long first) throws InterruptedException {
+    long start = environment.nanos();
+    SegmentPipeline pipeline = pipelineFor(batch, first, start);
+    // Doubled with each move, so that a batch which takes long anywhere gets through in the end.
+    for (long slow = Math.max(SLOW_SYNC.toNanos(), 2 * usualSyncNanos); ; slow *= 2) {
+      Optional<SegmentPipeline> better = syncOrFindBetter(pipeline, batch, slow, start);
+      if (better.isEmpty()) {
+        break;
+      }
+      log.info("{} leaves the DataNodes {} for {}", directory.name(), pipeline, better.get());
+      moves.increment();
+      pipeline = add(better.get(), first, start);
+    }
+    if (!pipeline.isFull()) {
+      spares.dismiss();
+    }
+  }
+
+  /** Deletes the oldest segment first, so that a fence at any moment finds no gap. */
+  synchronized void trim(long before) throws IOException {
+    directory.requireOpen();
+    while (segments.size() > 1 && segments.get(1).first() <= before) {
+      directory.drop(segments.getFirst());
+      segments.removeFirst();
+    }
+  }
+
+  /** Closes the last segment, which makes a later fence quick. It may take long. */
+  void close() {
+    spares.dismiss();
+    if (current != null) {
+      current.retire(environment);
+    }
+  }
+
+  /** A full segment is written on until its successor is ready. */
+  private SegmentPipeline pipelineFor(byte[] batch, long first, long start)
+      throws InterruptedException {
+    SegmentPipeline last = current;
+    while (last == null || last.isFull() || !last.hasRoomFor(batch)) {
+      Optional<SegmentPipeline> spare = spares.poll();
+      if (spare.isPresent()) {
+        return add(spare.get(), first, start);
+      }
+      if (last != null && last.hasRoomFor(batch)) {
+        break;
+      }
+      awaitNews(start);
+    }
+    return last;
+  }
+
+  /** Returns nothing once the sync has succeeded, or a spare that was ready before that. */
+  private Optional<SegmentPipeline> syncOrFindBetter(
+      SegmentPipeline pipeline, byte[] batch, long slowNanos, long start)
+      throws InterruptedException {
+    long sent = environment.nanos();
+    CompletableFuture<Void> sync = pipeline.sync(batch, threads);
+    sync.whenComplete((_, _) -> news.raise());
+    while (!sync.isDone() || sync.isCompletedExceptionally()) {
+      if (sync.isCompletedExceptionally() || environment.nanos() - sent > slowNanos) {
+        Optional<SegmentPipeline> spare = spares.poll();
+        if (spare.isPresent()) {
+          return spare;
+        }
+      }
+      awaitNews(start);
+    }
+    usualSyncNanos = Math.max(environment.nanos() - sent, usualSyncNanos * 3 / 4);
+    return Optional.empty();
+  }
+
+  /**
+   * From here on nothing is acknowledged from the segment before. A rename without an answer is
+   * repeated until it has one, or it might land after later segments had come and gone.
+   */
+  private SegmentPipeline add(SegmentPipeline spare, long first, long start)
+      throws InterruptedException {
+    SegmentPipeline left = current;
+    current = spare;
+    if (left != null) {
+      threads.execute(() -> left.retire(environment));
+    }
+    var segment = new SegmentFile(added++, first, spare.inode(), 0);
+    while (true) {
+      try {
+        directory.add(segment);
+        segments.add(segment);
+        return spare;
+      } catch (IOException e) {
+        log.debug("Cannot add a segment to {} yet", directory.name(), e);
+        awaitNews(start);
+      }
+    }
+  }
+
+  private void awaitNews(long start) throws InterruptedException {
+    beforeWaiting.run();
+    if (environment.since(start).compareTo(PATIENCE) > 0) {
+      Exception cause = spares.lastFailure().orElse(null);
+      throw new StorageException(
+          Reason.UNAVAILABLE,
+          "HDFS has taken no append to %s for %d s%s"
+              .formatted(directory.name(), PATIENCE.toSeconds(), cause == null ? "" : ": " + cause),
+          cause);
+    }
+    news.await(TICK);
+  }
+}

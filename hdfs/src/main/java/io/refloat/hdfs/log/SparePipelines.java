@@ -1,0 +1,100 @@
+package io.refloat.hdfs.log;
+
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.hdfs.names.StoreRoot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a writer its next segment. The NameNode chooses the DataNodes, and for some seconds goes on
+ * choosing ones that have fallen silent. So spares are opened in growing numbers until one has
+ * synced, and the others are thrown away. Thread-safe.
+ */
+final class SparePipelines {
+  private static final Backoff BETWEEN_ROUNDS =
+      new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
+  private static final int MOST_PER_ROUND = 4;
+  private static final int MOST_OPENING = 32;
+
+  private final StoreRoot root;
+  private final Environment environment;
+  private final Executor threads;
+  private final Runnable whenReady;
+
+  /** Of the present search, or 0 while no spare is wanted. */
+  private int rounds;
+
+  private long nextRoundNanos;
+  private int opening;
+  private @Nullable SegmentPipeline ready;
+  private @Nullable Exception lastFailure;
+
+  SparePipelines(StoreRoot root, Environment environment, Executor threads, Runnable whenReady) {
+    this.root = root;
+    this.environment = environment;
+    this.threads = threads;
+    this.whenReady = whenReady;
+  }
+
+  /** A spare, if one is ready. Otherwise the search begins or goes on, so ask again soon. */
+  synchronized Optional<SegmentPipeline> poll() {
+    SegmentPipeline found = ready;
+    if (found != null) {
+      ready = null;
+      rounds = 0;
+    } else if (rounds == 0 || environment.nanos() - nextRoundNanos >= 0) {
+      rounds++;
+      nextRoundNanos = environment.nanos() + BETWEEN_ROUNDS.after(rounds).toNanos();
+      for (int i = 0; i < Math.min(rounds, MOST_PER_ROUND) && opening < MOST_OPENING; i++) {
+        opening++;
+        threads.execute(this::open);
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  /**
+   * Ends the search. A spare is not kept, as its worth is that its DataNodes have just answered.
+   */
+  synchronized void dismiss() {
+    rounds = 0;
+    if (ready != null) {
+      threads.execute(ready::discard);
+      ready = null;
+    }
+  }
+
+  synchronized Optional<Exception> lastFailure() {
+    return Optional.ofNullable(lastFailure);
+  }
+
+  private void open() {
+    try {
+      SegmentPipeline spare = SegmentPipeline.open(root);
+      if (offer(spare)) {
+        whenReady.run();
+      } else {
+        spare.discard();
+      }
+    } catch (IOException | RuntimeException e) {
+      failed(e);
+    }
+  }
+
+  private synchronized boolean offer(SegmentPipeline spare) {
+    opening--;
+    lastFailure = null;
+    boolean wanted = rounds > 0 && ready == null;
+    ready = wanted ? spare : ready;
+    return wanted;
+  }
+
+  private synchronized void failed(Exception cause) {
+    opening--;
+    lastFailure = cause;
+  }
+}

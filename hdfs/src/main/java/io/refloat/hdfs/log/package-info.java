@@ -1,0 +1,5 @@
+/**
+ * A log as a directory of segments, each an HDFS file of one block. Only the last segment can be
+ * acknowledged from. So a fence keeps segments from being added, and then closes the last.
+ */
+package io.refloat.hdfs.log;

@@ -1,0 +1,150 @@
+package io.refloat.hdfs.names;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.Options.ChecksumOpt;
+import org.apache.hadoop.fs.Options.Rename;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.util.DataChecksum;
+
+/** The NameNode's calls, with the outcomes that callers expect as results. Thread-safe. */
+public record HdfsTree(DFSClient client, Configuration configuration) {
+  /** The bytes under one of HDFS's checksums. */
+  public static final int CHUNK_BYTES = 512;
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** How a rename ended. It never replaces anything. */
+  public enum Renamed {
+    DONE,
+    /** The source does not exist, or the target's directory. */
+    MISSING,
+    TAKEN
+  }
+
+  /** A path that follows a file or directory through renames, and never leads to another. */
+  public static String pathOf(long inode) {
+    return "/.reserved/.inodes/" + inode;
+  }
+
+  public Optional<HdfsFileStatus> stat(String path) throws IOException {
+    return unlessAbsent(() -> client.getFileInfo(path));
+  }
+
+  /** All of a directory, in order. Up to a page (a thousand entries) is seen at one instant. */
+  public Optional<List<HdfsFileStatus>> list(String directory) throws IOException {
+    var entries = new ArrayList<HdfsFileStatus>();
+    for (byte[] after = HdfsFileStatus.EMPTY_NAME; ; ) {
+      DirectoryListing page = page(directory, after).orElse(null);
+      if (page == null) {
+        return Optional.empty();
+      }
+      entries.addAll(List.of(page.getPartialListing()));
+      if (!page.hasMore()) {
+        return Optional.of(entries);
+      }
+      after = page.getLastName();
+    }
+  }
+
+  Optional<DirectoryListing> page(String directory, byte[] after) throws IOException {
+    return unlessAbsent(() -> client.listPaths(directory, after));
+  }
+
+  public Renamed rename(String from, String to) throws IOException {
+    try {
+      return succeeds(() -> client.rename(from, to, Rename.NONE)) ? Renamed.DONE : Renamed.MISSING;
+    } catch (FileAlreadyExistsException e) {
+      return Renamed.TAKEN;
+    } catch (RemoteException e) {
+      // The NameNode has no particular answer for a file in a directory's way, or the reverse.
+      if (stat(to).isPresent() && stat(from).isPresent()) {
+        return Renamed.TAKEN;
+      }
+      throw e;
+    }
+  }
+
+  /** Deletes a file or a whole directory, and says whether it was there. */
+  public boolean delete(String path) throws IOException {
+    return unlessAbsent(() -> client.delete(path, true)).orElse(false);
+  }
+
+  /** Makes a directory, whose parent must exist. */
+  public void mkdir(String path) throws IOException {
+    client.mkdirs(path, null, false);
+  }
+
+  /**
+   * Makes all that this client has seen durable, and says whether {@code path} still exists. The
+   * NameNode shows a change to readers before its edit log has been synced, and so may forget it.
+   * It answers a change of our own only when that, and so all before it, is synced.
+   */
+  public boolean syncEditLog(String path) throws IOException {
+    return succeeds(() -> client.setTimes(path, System.currentTimeMillis(), -1));
+  }
+
+  /** A new file that is replicated, as erasure coding ignores syncs, and synced at its close. */
+  public DFSOutputStream create(String path, long blockBytes) throws IOException {
+    return client.create(
+        path,
+        null,
+        // A copy beside the writer is lost with it, and a hung one would be in every pipeline.
+        EnumSet.of(
+            CreateFlag.CREATE,
+            CreateFlag.SYNC_BLOCK,
+            CreateFlag.SHOULD_REPLICATE,
+            CreateFlag.NO_LOCAL_WRITE),
+        false,
+        client.getConf().getDefaultReplication(),
+        blockBytes,
+        null,
+        BUFFER_BYTES,
+        new ChecksumOpt(DataChecksum.Type.CRC32C, CHUNK_BYTES));
+  }
+
+  /** HDFS is content with a pipeline of one DataNode, and the contract is not. */
+  public void requireEnoughCopies(int copies) throws IOException {
+    if (copies < Math.min(2, client.getConf().getDefaultReplication())) {
+      throw new IOException("only " + copies + " DataNodes took the bytes");
+    }
+  }
+
+  private interface Query<T> {
+    T ask() throws IOException;
+  }
+
+  private interface Update {
+    void make() throws IOException;
+  }
+
+  private static boolean succeeds(Update update) throws IOException {
+    Query<Boolean> made =
+        () -> {
+          update.make();
+          return true;
+        };
+    return unlessAbsent(made).isPresent();
+  }
+
+  private static <T> Optional<T> unlessAbsent(Query<T> query) throws IOException {
+    try {
+      return Optional.ofNullable(query.ask());
+    } catch (IOException e) {
+      if (HdfsCall.isAbsence(e)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+}
