@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.refloat</groupId>
+      <artifactId>refloat-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.refloat</groupId>
       <artifactId>refloat-protocol</artifactId>
     </dependency>
     <dependency>

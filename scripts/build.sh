@@ -38,17 +38,17 @@ build_in_turn() {
   if [[ $build == "$builds/$(sources_checksum)" ]]; then touch "$build/ready"; fi
 }
 
-# Makes the folder afresh, with the compiled sources and all that they need in its lib.
+# Makes the folder afresh, with a module (cli, unless one is named) and all that it needs in its lib.
 gather_jars() {
-  local folder=$1
+  local folder=$1 module=${2:-cli}
   rm -rf "$folder" && mkdir -p "$folder"
-  if ! "$root/dev" mvn --threads 4 --projects cli --also-make -Drefloat.lib="$folder/lib" compile jar:jar \
+  if ! "$root/dev" mvn --threads 4 --projects "$module" --also-make -Drefloat.lib="$folder/lib" compile jar:jar \
     >"$folder/maven.log" 2>&1; then
     grep -v -E '^\[INFO' "$folder/maven.log" | sed "/\[Help 1\]/,\$d"
     echo "refloat: the build failed; see $folder/maven.log"
     return 1
   fi
-  cp "$root"/cli/target/refloat-cli-*.jar "$folder/lib"
+  cp "$root/$module/target/refloat-$module"-*.jar "$folder/lib"
 }
 
 # Keeps the latest, which a command may be about to start, and any that a process is running from.

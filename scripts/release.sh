@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Sourced by ./dev, after build.sh.
 
-# Prints the archive's path.
+# Prints the archive's path. Beside it goes the -hdfs archive, to be unpacked over it by those who
+# want that.
 make_release() {
   local build name
   build=$builds/$(sources_checksum)
@@ -13,6 +14,9 @@ make_release() {
   gather_release "$build" "$staging/$name"
   tar -czf "$staging/archive" -C "$staging" "$name"
   mv "$staging/archive" "$root/target/$name.tar.gz"
+  "$root/scripts/build-hdfs" "$build/lib-hdfs"
+  cp -R "$build/lib-hdfs" "$staging/$name"
+  tar -cf "$root/target/$name-hdfs.tar" -C "$staging" "$name/lib-hdfs"
   echo "$root/target/$name.tar.gz"
 }
 

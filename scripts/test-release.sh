@@ -36,4 +36,18 @@ refloat table create greetings --family f >/dev/null
 refloat put greetings row f:q 'grüß dich' >/dev/null
 [[ $(refloat get greetings row) == *'grüß dich'* ]] || fail "what was put did not come back"
 refloat cluster down >/dev/null
+
+# Hadoop comes in an archive of its own, and only the processes that use it ever open its jars.
+[[ $(echo "$home"/lib/*) != *hadoop* ]] || fail "Hadoop is on everybody's class path"
+rm -rf "$scratch/cluster"
+up_on_hdfs() { refloat cluster up --storage hdfs --racks 3 --servers 1 --file-nodes 3 --coordinators 1; }
+[[ $(up_on_hdfs 2>&1 || true) == *'-hdfs archive'* ]] || fail "it does not say that HDFS is not installed"
+tar -xf "${archive%.tar.gz}-hdfs.tar" -C "$home" --strip-components 1
+up_on_hdfs >/dev/null
+refloat table create greetings --family f >/dev/null
+refloat put greetings row f:q hello >/dev/null
+refloat cluster down >/dev/null
+refloat cluster up >/dev/null
+[[ $(refloat get greetings row) == *hello* ]] || fail "what was put on HDFS did not come back"
+refloat cluster down >/dev/null
 echo "The release archive works."

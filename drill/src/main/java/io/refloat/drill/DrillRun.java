@@ -4,6 +4,7 @@ import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.StorageKind;
 import io.refloat.localcluster.ThrowawayCluster;
 import io.refloat.localcluster.Tuning;
 import java.io.IOException;
@@ -142,8 +143,8 @@ public final class DrillRun {
           case Given(LocalCluster given) -> given;
           case Elsewhere _ ->
               throw new IllegalStateException("it needs a local cluster's folder, not addresses");
-          case Scratch(Path folder) -> {
-            throwaways.add(new ThrowawayCluster(folder, shape));
+          case Scratch(Path folder, StorageKind storage) -> {
+            throwaways.add(new ThrowawayCluster(folder, shape.on(storage)));
             yield throwaways.getLast().cluster();
           }
         };
@@ -171,7 +172,11 @@ public final class DrillRun {
   public sealed interface Venue {}
 
   /** On a throwaway cluster, made under {@code folder}. */
-  public record Scratch(Path folder) implements Venue {}
+  public record Scratch(Path folder, StorageKind storage) implements Venue {
+    public Scratch(Path folder) {
+      this(folder, StorageKind.FILE_SERVICE);
+    }
+  }
 
   /** On the user's cluster, which stays. */
   public record Given(LocalCluster cluster) implements Venue {}

@@ -1,8 +1,15 @@
 package io.refloat.localcluster;
 
+import java.util.Objects;
+
 /** How many racks and nodes a cluster has. With no coordinators it is shared storage alone. */
 public record ClusterShape(
-    int racks, int servers, int fileNodes, int coordinators, int catalogMembers) {
+    int racks,
+    int servers,
+    int fileNodes,
+    int coordinators,
+    int catalogMembers,
+    StorageKind storage) {
   private static final int MOST_OF_A_KIND = 2_000;
 
   public ClusterShape {
@@ -17,6 +24,12 @@ public record ClusterShape(
     if (catalogMembers != 3 && catalogMembers != 5) {
       throw new IllegalArgumentException("a catalog has 3 or 5 members, not " + catalogMembers);
     }
+    storage = Objects.requireNonNullElse(storage, StorageKind.FILE_SERVICE);
+  }
+
+  /** On the file service. */
+  public ClusterShape(int racks, int servers, int fileNodes, int coordinators, int catalogMembers) {
+    this(racks, servers, fileNodes, coordinators, catalogMembers, StorageKind.FILE_SERVICE);
   }
 
   /** With five members of the catalog if each can have a rack of its own, and otherwise three. */
@@ -29,10 +42,14 @@ public record ClusterShape(
     return new ClusterShape(racks, 0, fileNodes, 0);
   }
 
+  public ClusterShape on(StorageKind other) {
+    return new ClusterShape(racks, servers, fileNodes, coordinators, catalogMembers, other);
+  }
+
   /** How many nodes have {@code role}. */
   public int count(Role role) {
     return switch (role) {
-      case CATALOG -> catalogMembers;
+      case CATALOG -> storage == StorageKind.HDFS ? 1 : catalogMembers;
       case FILE_NODE -> fileNodes;
       case COORDINATOR -> coordinators;
       case SERVER -> servers;
@@ -41,6 +58,10 @@ public record ClusterShape(
 
   @Override
   public String toString() {
+    if (storage == StorageKind.HDFS) {
+      return "%d racks, %d servers, %d coordinators, and HDFS with %d DataNodes"
+          .formatted(racks, servers, coordinators, fileNodes);
+    }
     return "%d racks, %d servers, %d file nodes, %d coordinators and %d catalog members"
         .formatted(racks, servers, fileNodes, coordinators, catalogMembers);
   }

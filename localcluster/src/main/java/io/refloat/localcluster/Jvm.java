@@ -26,7 +26,9 @@ public final class Jvm {
     command.add("@" + optionsFile);
     // In plain sight, which is how ./refloat knows that a build is still in use.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.startsWith("-XX:AOTCache="))
+        .filter(
+            option ->
+                option.startsWith("-XX:AOTCache=") || option.startsWith("-Drefloat.hdfs.lib="))
         .forEach(command::add);
     return command;
   }

@@ -1,8 +1,10 @@
 package io.refloat.localcluster;
 
 import io.refloat.protocol.Address;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /** Which nodes a cluster has, and where. Fixed when the cluster is made. */
@@ -16,8 +18,11 @@ public record Layout(ClusterShape shape, List<Node> nodes) {
     var nodes = new ArrayList<Node>();
     for (Role role : Role.values()) {
       for (int i = 0; i < shape.count(role); i++) {
-        String rack = "rack-" + (i % shape.racks() + 1);
-        nodes.add(new Node(role.label() + "-" + (i + 1), role, rack, ports.getAsInt()));
+        // The NameNode has no standby, so it is kept out of the racks that drills take away.
+        boolean apart = role == Role.CATALOG && shape.storage() == StorageKind.HDFS;
+        String rack = "rack-" + (apart ? 0 : i % shape.racks() + 1);
+        String name = shape.storage().commandOf(role) + "-" + (i + 1);
+        nodes.add(new Node(name, role, rack, ports.getAsInt()));
       }
     }
     return new Layout(shape, nodes);
@@ -46,8 +51,19 @@ public record Layout(ClusterShape shape, List<Node> nodes) {
     return nodes.stream().filter(node -> node.rack().equals(rack)).toList();
   }
 
+  /** The members of the file service's catalog: none, on HDFS. */
   public List<Address> catalog() {
-    return withRole(Role.CATALOG).stream().map(Node::address).toList();
+    return hdfs().isPresent()
+        ? List.of()
+        : withRole(Role.CATALOG).stream().map(Node::address).toList();
+  }
+
+  /** The store's folder, if the cluster is on HDFS. */
+  public Optional<URI> hdfs() {
+    return shape.storage() == StorageKind.HDFS
+        ? Optional.of(
+            URI.create("hdfs://" + withRole(Role.CATALOG).getFirst().address() + "/refloat"))
+        : Optional.empty();
   }
 
   public List<Address> coordinators() {

@@ -1,6 +1,7 @@
 package io.refloat.localcluster;
 
 import io.refloat.protocol.Address;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the name by which others reach this machine
  * @param listen the address of this machine that its nodes listen on
+ * @param hdfs the store's folder, or null for the file service
  */
 public record MachinePlan(
     String host,
@@ -21,7 +23,8 @@ public record MachinePlan(
     String rack,
     List<Address> catalog,
     List<Address> coordinators,
-    Map<Role, Crew> crews) {
+    Map<Role, Crew> crews,
+    @Nullable URI hdfs) {
   private static final int CATALOG_PORT = 7100;
   private static final int COORDINATOR_PORT = 7300;
   private static final int FIRST_FILE_NODE_PORT = 7201;
@@ -60,10 +63,24 @@ public record MachinePlan(
     require(
         crewOf(crews, Role.SERVER).count() == 0 || !coordinators.isEmpty(),
         "servers need the addresses of the coordinators");
+    require(
+        hdfs == null || (catalog.isEmpty() && crewOf(crews, Role.FILE_NODE).count() == 0),
+        "a cluster on HDFS has no catalog and no file nodes");
     requireListed(crews, Role.CATALOG, new Address(host, CATALOG_PORT), catalog);
     if (!coordinators.isEmpty()) {
       requireListed(crews, Role.COORDINATOR, new Address(host, COORDINATOR_PORT), coordinators);
     }
+  }
+
+  /** On the file service. */
+  public MachinePlan(
+      String host,
+      String listen,
+      String rack,
+      List<Address> catalog,
+      List<Address> coordinators,
+      Map<Role, Crew> crews) {
+    this(host, listen, rack, catalog, coordinators, crews, null);
   }
 
   public Crew crew(Role role) {

@@ -35,14 +35,16 @@ record NodeLauncher(ClusterFolder folder, Site site) {
   }
 
   List<String> arguments(Node node) {
-    var words = new ArrayList<>(List.of("run", node.role().label()));
+    StorageKind storage = site.hdfs().isPresent() ? StorageKind.HDFS : StorageKind.FILE_SERVICE;
+    var words = new ArrayList<>(List.of("run", storage.commandOf(node.role())));
     words.add("--name=" + node.name());
     words.add("--rack=" + node.rack());
     words.add("--listen=" + site.listen(node));
     if (!site.listen(node).equals(node.address())) {
       words.add("--advertise=" + node.address());
     }
-    words.add("--catalog=" + joined(site.catalog()));
+    words.add(
+        site.hdfs().map(it -> "--storage=" + it).orElse("--catalog=" + joined(site.catalog())));
     words.addAll(
         switch (node.role()) {
           case CATALOG, FILE_NODE -> List.of("--data-dir=" + folder.data(node));

@@ -3,6 +3,7 @@ package io.refloat.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.refloat.protocol.Address;
+import io.refloat.storage.HdfsPlugin;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.time.Duration;
@@ -59,6 +60,8 @@ final class NodeProcesses {
       throws IOException {
     refresh();
     resume(nodes);
+    // Built once here if it must be, and its absence is then the command's own error.
+    site.hdfs().ifPresent(_ -> HdfsPlugin.load());
     var launcher = new NodeLauncher(folder, site);
     for (Node node : nodes) {
       if (living(node).isEmpty()) {

@@ -1,9 +1,11 @@
 package io.refloat.localcluster;
 
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.storage.HdfsPlugin;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Tells whether a cluster serves, by asking its nodes. */
@@ -28,6 +30,10 @@ final class Readiness implements AutoCloseable {
   }
 
   private Optional<String> obstacleInStorage() {
+    if (layout.hdfs().isPresent()) {
+      Set<String> live = HdfsPlugin.load().liveDataNodes(layout.hdfs().get());
+      return absent(Role.FILE_NODE, node -> live.contains(node.name()));
+    }
     Optional<CatalogView> catalog = CatalogView.ask(network, layout.catalog(), TIMEOUT);
     if (catalog.isEmpty()) {
       return Optional.of("the catalog to elect a leader");

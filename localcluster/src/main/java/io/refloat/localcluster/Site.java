@@ -1,12 +1,17 @@
 package io.refloat.localcluster;
 
 import io.refloat.protocol.Address;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** All that differs between starting a local cluster's node and one of a deployed machine. */
 sealed interface Site {
   List<Address> catalog();
+
+  /** Takes the place of the catalog. */
+  Optional<URI> hdfs();
 
   List<Address> coordinators();
 
@@ -28,6 +33,11 @@ sealed interface Site {
     @Override
     public List<Address> catalog() {
       return layout.catalog();
+    }
+
+    @Override
+    public Optional<URI> hdfs() {
+      return layout.hdfs();
     }
 
     @Override
@@ -66,6 +76,11 @@ sealed interface Site {
     @Override
     public List<Address> catalog() {
       return plan.catalog();
+    }
+
+    @Override
+    public Optional<URI> hdfs() {
+      return Optional.ofNullable(plan.hdfs());
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class StatusCommand extends Subcommand {
   private static StatusReport ofLocal(LocalCluster local, Network network) {
     local.refresh();
     var view = CoordinatorView.ask(network, awake(local, Role.COORDINATOR), TIMEOUT);
-    Optional<CatalogView> catalog = CatalogView.ask(network, awake(local, Role.CATALOG), TIMEOUT);
+    Optional<CatalogView> catalog = CatalogView.ask(network, awakeCatalog(local), TIMEOUT);
     return report(
         local.layout().nodes().stream().map(node -> localNode(local, node, view, catalog)),
         view,
@@ -61,7 +61,7 @@ public final class StatusCommand extends Subcommand {
   }
 
   private static List<String> waitsOfCatalog(LocalCluster local, Network network, boolean isLed) {
-    List<Address> awake = awake(local, Role.CATALOG);
+    List<Address> awake = awakeCatalog(local);
     var waits = new ArrayList<>(CatalogView.obstacles(network, awake, TIMEOUT));
     if (!isLed && !awake.isEmpty()) {
       int members = local.layout().catalog().size();
@@ -70,6 +70,11 @@ public final class StatusCommand extends Subcommand {
               .formatted(members / 2 + 1, members));
     }
     return waits;
+  }
+
+  /** A NameNode has the catalog's role, and not its protocol. */
+  private static List<Address> awakeCatalog(LocalCluster local) {
+    return local.layout().hdfs().isPresent() ? List.of() : awake(local, Role.CATALOG);
   }
 
   /** Asking a paused node would only cost the timeout. */

@@ -6,6 +6,7 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,12 @@ final class UpCommand extends Subcommand {
       description = "Default: 5. Of 3, one that restarts while another is down must wait for it.")
   private @Nullable Integer catalogMembers;
 
+  @Option(
+      names = "--storage",
+      paramLabel = "KIND",
+      description = "file-service, or hdfs for a NameNode and DataNodes. Default: file-service.")
+  private @Nullable StorageKind storage;
+
   @Override
   protected void run() throws Exception {
     int rackCount = requireNonNullElse(racks, 4);
@@ -52,7 +59,7 @@ final class UpCommand extends Subcommand {
     ClusterShape shape = local.layout().shape();
     if (!askedOr(shape).equals(shape)) {
       throw new CommandFailure(
-          "the cluster in %s has %s; for other numbers, name a new folder with --cluster"
+          "the cluster in %s has %s; for other numbers or storage, name a new folder with --cluster"
               .formatted(local.folder(), shape));
     }
     local.up(output()::progress);
@@ -69,7 +76,8 @@ final class UpCommand extends Subcommand {
         requireNonNullElse(servers, otherwise.servers()),
         requireNonNullElse(fileNodes, otherwise.fileNodes()),
         requireNonNullElse(coordinators, otherwise.coordinators()),
-        requireNonNullElse(catalogMembers, otherwise.catalogMembers()));
+        requireNonNullElse(catalogMembers, otherwise.catalogMembers()),
+        requireNonNullElse(storage, otherwise.storage()));
   }
 
   private static String describe(LocalCluster local, List<String> addresses) {

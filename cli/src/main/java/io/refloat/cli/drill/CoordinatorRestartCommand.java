@@ -4,6 +4,7 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.restart.RestartDrill;
 import io.refloat.drill.restart.RestartPlan;
 import io.refloat.drill.stage.Shape;
+import io.refloat.localcluster.StorageKind;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
     },
     footer = "refloat drill coordinator-restart --json")
 final class CoordinatorRestartCommand extends DrillSubcommand {
+  @Mixin private final StorageChoice storage = new StorageChoice();
   @Mixin private final ShapeOption shape = new ShapeOption(Shape.FULL);
 
   @Option(
@@ -30,5 +32,10 @@ final class CoordinatorRestartCommand extends DrillSubcommand {
   protected Drill drill() {
     RestartPlan plan = RestartPlan.of(shape.get());
     return new RestartDrill(entries == null ? plan : plan.withEntries(entries));
+  }
+
+  @Override
+  StorageKind storage() {
+    return storage.kind;
   }
 }

@@ -11,6 +11,7 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Verdict;
 import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,11 @@ public abstract class DrillSubcommand extends Subcommand {
 
   /** The drill, set up as its own options say. */
   protected abstract Drill drill() throws IOException;
+
+  /** What the drill's own cluster is to start as shared storage. */
+  StorageKind storage() {
+    return StorageKind.FILE_SERVICE;
+  }
 
   final Path scratch() {
     return scratch;
@@ -85,7 +91,10 @@ public abstract class DrillSubcommand extends Subcommand {
 
   private DrillRun.Venue venue() {
     if (!clusterIsOnCommandLine()) {
-      return new DrillRun.Scratch(scratch);
+      return new DrillRun.Scratch(scratch, storage());
+    }
+    if (storage() != StorageKind.FILE_SERVICE) {
+      throw new CommandFailure("--storage needs a cluster that the drill starts; omit --cluster");
     }
     return switch (cluster()) {
       case ClusterLocation.Local(Path folder) -> new DrillRun.Given(LocalCluster.open(folder));

@@ -6,11 +6,13 @@ import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.NodeOptions.Reader;
 import io.refloat.drill.stage.Shape;
 import io.refloat.localcluster.Role;
+import io.refloat.localcluster.StorageKind;
 import picocli.CommandLine.Mixin;
 
 /** A drill by which designs and settings are compared, and which therefore passes options on. */
 abstract class MeasuringSubcommand extends DrillSubcommand {
   @Mixin private final ShapeOption shape;
+  @Mixin private final StorageChoice storage = new StorageChoice();
   @Mixin private final PassedOptions passed = new PassedOptions();
 
   MeasuringSubcommand() {
@@ -44,5 +46,10 @@ abstract class MeasuringSubcommand extends DrillSubcommand {
     if (clusterIsOnCommandLine()) {
       throw new CommandFailure(what + " needs a cluster that the drill starts; omit --cluster");
     }
+  }
+
+  @Override
+  final StorageKind storage() {
+    return storage.kind;
   }
 }

@@ -20,6 +20,7 @@ import io.refloat.drill.rackloss.RackLossPlan.Timing;
 import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.NodeOptions.Reader;
 import io.refloat.localcluster.Role;
+import io.refloat.localcluster.StorageKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -160,6 +161,9 @@ final class RackLossCommand extends MeasuringSubcommand {
       return nodeOptions();
     }
     requireOwnCluster("--repair");
+    if (storage() == StorageKind.HDFS) {
+      throw new CommandFailure("--repair is a setting of the file service; omit --storage");
+    }
     return nodeOptions().with(Role.CATALOG, Reader.COMMAND, List.of("--replace-after=1s"));
   }
 

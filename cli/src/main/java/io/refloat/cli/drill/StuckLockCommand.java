@@ -3,6 +3,7 @@ package io.refloat.cli.drill;
 import io.refloat.drill.Drill;
 import io.refloat.drill.stage.Shape;
 import io.refloat.drill.stucklock.StuckLockDrill;
+import io.refloat.localcluster.StorageKind;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Option;
         "Queue operations behind one that is stuck with a table's lock, and kill a server.",
     footer = "refloat drill stuck-lock --json")
 final class StuckLockCommand extends DrillSubcommand {
+  @Mixin private final StorageChoice storage = new StorageChoice();
   @Mixin private final ShapeOption shape = new ShapeOption(Shape.SMALL);
 
   @Option(names = "--queued", paramLabel = "N", description = "Default: 10000.")
@@ -30,5 +32,10 @@ final class StuckLockCommand extends DrillSubcommand {
   @Override
   protected Drill drill() {
     return new StuckLockDrill(shape.get(), queued, Optional.ofNullable(deadline));
+  }
+
+  @Override
+  StorageKind storage() {
+    return storage.kind;
   }
 }

@@ -3,6 +3,7 @@ package io.refloat.cli.drill;
 import io.refloat.drill.Drill;
 import io.refloat.drill.stage.Shape;
 import io.refloat.drill.zombie.ZombieDrill;
+import io.refloat.localcluster.StorageKind;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Option;
         "Pause a server in mid-flush, wake it after it was replaced, and tempt it to serve.",
     footer = "refloat drill zombie --pause 10s")
 final class ZombieCommand extends DrillSubcommand {
+  @Mixin private final StorageChoice storage = new StorageChoice();
   @Mixin private final ShapeOption shape = new ShapeOption(Shape.TINY);
 
   @Option(
@@ -25,5 +27,10 @@ final class ZombieCommand extends DrillSubcommand {
   @Override
   protected Drill drill() {
     return new ZombieDrill(shape.get(), pause);
+  }
+
+  @Override
+  StorageKind storage() {
+    return storage.kind;
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.cli.frame;
 
+import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -56,6 +57,7 @@ public final class Commands {
     return parser
         .registerConverter(Address.class, converter(Address::parse))
         .registerConverter(Duration.class, converter(Durations::parse))
+        .registerConverter(StorageKind.class, converter(StorageKind::parse))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)

@@ -7,6 +7,7 @@ import io.refloat.localcluster.MachinePlan;
 import io.refloat.localcluster.MachinePlan.Crew;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
+import java.net.URI;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,12 @@ final class MachineUpCommand extends MachineSubcommand {
       paramLabel = "HOST:PORT",
       description = "Every member of the file service's catalog.")
   private List<Address> catalog = List.of();
+
+  @Option(
+      names = "--storage",
+      paramLabel = "URI",
+      description = "A folder in HDFS instead, such as hdfs://namenode:8020/refloat.")
+  private @Nullable URI hdfs;
 
   @Option(
       names = "--coordinators",
@@ -120,14 +127,15 @@ final class MachineUpCommand extends MachineSubcommand {
   }
 
   private MachinePlan plan() {
-    if (host.isEmpty() || rack.isEmpty() || catalog.isEmpty()) {
-      throw new CommandFailure("give --host, --rack and --catalog, or else nothing but --dir");
+    if (host.isEmpty() || rack.isEmpty() || (catalog.isEmpty() && hdfs == null)) {
+      throw new CommandFailure(
+          "give --host, --rack and --catalog (or --storage), or else nothing but --dir");
     }
     var crews = new EnumMap<Role, Crew>(Role.class);
     for (Role role : Role.values()) {
       crews.put(role, crew(role));
     }
-    return new MachinePlan(host, listen, rack, catalog, coordinators, crews);
+    return new MachinePlan(host, listen, rack, catalog, coordinators, crews, hdfs);
   }
 
   private Crew crew(Role role) {

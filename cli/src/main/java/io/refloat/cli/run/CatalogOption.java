@@ -4,7 +4,7 @@ import io.refloat.protocol.Address;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** {@code --catalog}, by which every node finds shared storage. */
+/** {@code --catalog}, by which the file service's own nodes find each other. */
 final class CatalogOption {
   @Option(
       names = "--catalog",

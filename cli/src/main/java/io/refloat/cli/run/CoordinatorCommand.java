@@ -3,7 +3,6 @@ package io.refloat.cli.run;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.SharedStorage;
@@ -18,7 +17,7 @@ import picocli.CommandLine.Option;
         "refloat run coordinator --name c1 --rack r1 --listen a:7300"
             + " --catalog a:7100,b:7100,c:7100")
 final class CoordinatorCommand extends NodeCommand {
-  @Mixin private CatalogOption catalog;
+  @Mixin private StorageOption shared;
 
   @Option(
       names = "--snapshot-every",
@@ -48,7 +47,7 @@ final class CoordinatorCommand extends NodeCommand {
             .withTimeouts(timeouts.get())
             .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
-    SharedStorage storage = process.own(FileService.connect(catalog.members));
+    SharedStorage storage = process.own(shared.connect(Environment.system()));
     Coordinator coordinator =
         process.own(Coordinator.start(settings, Environment.system(), network, storage));
     process.haltIfFails(coordinator.stopped());

@@ -11,6 +11,8 @@ import picocli.CommandLine.Command;
       CatalogCommand.class,
       FileNodeCommand.class,
       CoordinatorCommand.class,
-      ServerCommand.class
+      ServerCommand.class,
+      HdfsDaemonCommand.NameNodeCommand.class,
+      HdfsDaemonCommand.DataNodeCommand.class
     })
 public final class RunCommand {}

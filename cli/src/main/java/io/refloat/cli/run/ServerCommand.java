@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Pace;
@@ -13,6 +12,7 @@ import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
+import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
         "refloat run server --name s1 --rack r1 --listen 10.0.1.1:7400"
             + " --catalog c1:7100,c2:7100,c3:7100 --coordinators c1:7300,c2:7300")
 final class ServerCommand extends NodeCommand {
-  @Mixin private CatalogOption catalog;
+  @Mixin private StorageOption shared;
 
   @Option(
       names = "--coordinators",
@@ -104,7 +104,7 @@ final class ServerCommand extends NodeCommand {
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
     ServerSettings settings = settings();
-    FileService storage = process.own(FileService.connect(catalog.members));
+    SharedStorage storage = process.own(shared.connect(Environment.system()));
     process.own(StorageServer.start(settings, Environment.system(), network, storage));
   }
 

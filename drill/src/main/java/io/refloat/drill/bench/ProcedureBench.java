@@ -3,8 +3,8 @@ package io.refloat.drill.bench;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.WaitTimes;
+import io.refloat.drill.stage.StorageClients;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Tuning;
@@ -48,7 +48,7 @@ public record ProcedureBench(Duration each, int tallies, long replayRecords) imp
     LocalCluster cluster = run.startCluster(ClusterShape.storageOnly(3, 3), Tuning.DEFAULTS);
     String directory = "bench/" + System.currentTimeMillis();
     RunnerSettings settings = RunnerSettings.named("bench");
-    try (SharedStorage storage = FileService.connect(cluster.layout().catalog())) {
+    try (SharedStorage storage = StorageClients.connect(cluster.layout())) {
       RunnerSettings shipped = settings.withDirectory(new StoragePath(directory + "/steps"));
       var rates = new ArrayList<Rate>();
       long steps = measureRates(run, storage, shipped, rates);

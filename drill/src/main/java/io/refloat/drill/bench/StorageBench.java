@@ -3,7 +3,7 @@ package io.refloat.drill.bench;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.WaitTimes;
-import io.refloat.fileservice.client.FileService;
+import io.refloat.drill.stage.StorageClients;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Tuning;
@@ -52,7 +52,7 @@ public record StorageBench(Duration each) implements Drill {
     var random = new SplittableRandom(run.seed());
     var rows = new ArrayList<Row>();
     long acknowledged = 0;
-    try (SharedStorage storage = FileService.connect(cluster.layout().catalog())) {
+    try (SharedStorage storage = StorageClients.connect(cluster.layout())) {
       for (AppendPattern pattern : PATTERNS) {
         var entry = new byte[pattern.entryBytes()];
         random.nextBytes(entry);

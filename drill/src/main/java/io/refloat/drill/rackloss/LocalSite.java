@@ -102,7 +102,10 @@ final class LocalSite implements Site {
 
   @Override
   public List<Address> catalog() {
-    return survivors().stream().filter(it -> it.role() == Role.CATALOG).map(Node::address).toList();
+    return survivors().stream()
+        .map(Node::address)
+        .filter(cluster.layout().catalog()::contains)
+        .toList();
   }
 
   private List<Node> survivors() {

@@ -6,9 +6,9 @@ import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.drill.Violations;
+import io.refloat.drill.stage.StorageClients;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.protocol.StorageLayout;
@@ -40,7 +40,7 @@ final class Scribe implements AutoCloseable {
         CoordinatorSettings.of(node.name(), node.rack(), node.address())
             .withTimeouts(Timeouts.DEFAULT.withSilence(SILENCE_LIMIT))
             .withSnapshotEvery(0);
-    storage = withoutSortedFiles(FileService.connect(cluster.layout().catalog()));
+    storage = withoutSortedFiles(StorageClients.connect(cluster.layout()));
     coordinator = Coordinator.start(settings, Environment.system(), network, storage);
   }
 

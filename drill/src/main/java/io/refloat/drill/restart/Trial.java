@@ -4,8 +4,8 @@ import static io.refloat.drill.stage.Units.seconds;
 
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.stage.Stage;
+import io.refloat.drill.stage.StorageClients;
 import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -126,7 +126,7 @@ final class Trial {
 
   private void writePastASnapshot() throws Exception {
     run.step("waiting for a snapshot");
-    try (SharedStorage storage = FileService.connect(cluster.layout().catalog())) {
+    try (SharedStorage storage = StorageClients.connect(cluster.layout())) {
       Layout layout = RunnerSettings.named(first.name()).layout();
       Stage.await("there is a snapshot", () -> !layout.snapshots(storage).isEmpty());
     }

@@ -1,0 +1,37 @@
+package io.refloat.cli.run;
+
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.protocol.Address;
+import io.refloat.storage.HdfsPlugin;
+import io.refloat.storage.SharedStorage;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a server or a coordinator finds shared storage. */
+final class StorageOption {
+  @Option(
+      names = "--catalog",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The members of the file service's catalog.")
+  private List<Address> catalog = List.of();
+
+  @Option(
+      names = "--storage",
+      paramLabel = "URI",
+      description = "A folder in HDFS instead, such as hdfs://namenode:8020/refloat.")
+  private @Nullable URI hdfs;
+
+  SharedStorage connect(Environment environment) {
+    if (catalog.isEmpty() == (hdfs == null)) {
+      throw new CommandFailure("give either --catalog or --storage");
+    }
+    return hdfs == null
+        ? FileService.connect(catalog)
+        : HdfsPlugin.load().connect(hdfs, environment);
+  }
+}
