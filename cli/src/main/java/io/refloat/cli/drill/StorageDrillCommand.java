@@ -1,9 +1,12 @@
 package io.refloat.cli.drill;
 
 import io.refloat.drill.Drill;
+import io.refloat.drill.storage.HdfsDrill;
 import io.refloat.drill.storage.StorageDrill;
 import io.refloat.drill.storage.StorageShape;
+import io.refloat.localcluster.StorageKind;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -27,8 +30,17 @@ final class StorageDrillCommand extends DrillSubcommand {
   @Option(names = "--rounds", paramLabel = "N", description = "Of faults. Default: 1.")
   private int rounds = 1;
 
+  @Mixin private final StorageChoice storage = new StorageChoice();
+
+  @Override
+  StorageKind storage() {
+    return storage.kind;
+  }
+
   @Override
   protected Drill drill() {
-    return new StorageDrill(shape, rounds);
+    return storage() == StorageKind.HDFS
+        ? new HdfsDrill(shape, rounds)
+        : new StorageDrill(shape, rounds);
   }
 }

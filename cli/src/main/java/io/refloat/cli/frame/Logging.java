@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -43,6 +44,12 @@ public final class Logging {
     context.getLogger("io.refloat").setLevel(ours);
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(ours.isGreaterOrEqual(Level.WARN) ? ours : Level.WARN);
+    // Hadoop's client prints a stack for each try that fails, and our own code reports the outcome.
+    for (String name : List.of("DataStreamer", "DFSClient")) {
+      context
+          .getLogger("org.apache.hadoop.hdfs." + name)
+          .setLevel(ours.isGreaterOrEqual(Level.INFO) ? Level.ERROR : null);
+    }
     // Detached but not stopped, which would close standard error.
     root.iteratorForAppenders().forEachRemaining(root::detachAppender);
     if (!ours.equals(Level.OFF)) {
