@@ -55,13 +55,14 @@ final class Incarnation {
     lifetime =
         new Lifetime(
             "Incarnation " + number + " of " + settings.identity().name(), process.environment());
-    log = new WriteAheadLog(writer, new Beat(settings.gather(), process.environment()), lifetime);
+    var beat = new Beat(settings.gather(), process.environment());
+    log = new WriteAheadLog(writer, beat, settings.timeouts().late(), lifetime);
     var host =
         new Host(
             lifetime,
             process.clock(),
             log,
-            new FileReports(number, process.coordinator(), lifetime));
+            new FileReports(number, process.coordinator(), settings.timeouts().call(), lifetime));
     var context =
         new ShardContext(
             process.environment(),

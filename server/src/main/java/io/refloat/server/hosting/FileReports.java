@@ -34,17 +34,19 @@ public final class FileReports {
 
   private static final int CHANGES_PER_CALL = 512;
   private static final int FULL_CALL_BYTES = 1 << 20;
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Backoff BETWEEN_TRIES =
       new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
   private final long incarnation;
   private final ActiveCoordinator coordinator;
+  private final Duration callTimeout;
   private final Lifetime lifetime;
   private final Signal work;
   private final Map<Long, Queue<Report>> byEpoch = new LinkedHashMap<>(); // guarded by this
 
-  public FileReports(long incarnation, ActiveCoordinator coordinator, Lifetime lifetime) {
+  public FileReports(
+      long incarnation, ActiveCoordinator coordinator, Duration callTimeout, Lifetime lifetime) {
+    this.callTimeout = callTimeout;
     this.incarnation = incarnation;
     this.coordinator = coordinator;
     this.lifetime = lifetime;
@@ -106,7 +108,7 @@ public final class FileReports {
     Environment environment = lifetime.environment();
     for (int failures = 1; ; failures++) {
       try {
-        return coordinator.call(method, request, TIMEOUT).get();
+        return coordinator.call(method, request, callTimeout).get();
       } catch (ExecutionException e) {
         if (Status.fromThrowable(e).getCode() == Status.Code.INVALID_ARGUMENT) {
           // It would block every later report, and so in the end every write. The log has it all.

@@ -31,11 +31,9 @@ public final class WriteAheadLog {
 
   private static final int APPENDS_IN_FLIGHT = 2;
 
-  /** An idle server appends too, or nobody would learn that it cannot. */
-  private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
-
   private final LogWriter writer;
   private final Beat beat;
+  private final Duration probeEvery;
   private final Lifetime lifetime;
   private final Environment environment;
   private final Signal work;
@@ -54,9 +52,11 @@ public final class WriteAheadLog {
   /** The sender's own. True once all that was sent is applied, which keeps entries in order. */
   private CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
 
-  public WriteAheadLog(LogWriter writer, Beat beat, Lifetime lifetime) {
+  /** An idle server appends {@code probeEvery} too, or nobody would learn that it cannot. */
+  public WriteAheadLog(LogWriter writer, Beat beat, Duration probeEvery, Lifetime lifetime) {
     this.writer = writer;
     this.beat = beat;
+    this.probeEvery = probeEvery;
     this.lifetime = lifetime;
     this.environment = lifetime.environment();
     this.work = new Signal(environment);
@@ -156,7 +156,7 @@ public final class WriteAheadLog {
   private void probeNowAndThen() {
     if (!lifetime.isOver()) {
       commitFresh();
-      environment.after(PROBE_EVERY, this::probeNowAndThen);
+      environment.after(probeEvery, this::probeNowAndThen);
     }
   }
 
