@@ -4,6 +4,7 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.drill.Drill;
 import io.refloat.drill.failover.FailoverCase;
 import io.refloat.drill.failover.FailoverDrill;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
     description = {
       "Hold each fault on each role under load. No request may wait over 10 s, and no healthy"
           + " server may be evicted.",
-      "A case takes about 40 s, two cores and 3 GiB. It needs Linux and gcc."
+      "A case takes about 45 s, two cores and 3 GiB. It needs Linux and gcc."
     },
     footer = "refloat drill failover --only server/pause,catalog-leader")
 final class FailoverCommand extends DrillSubcommand {
@@ -45,6 +46,14 @@ final class FailoverCommand extends DrillSubcommand {
       description = "How many cases run side by side. Default: one for every four cores.")
   private int atOnce = Math.max(Runtime.getRuntime().availableProcessors() / CORES_FOR_A_CASE, 1);
 
+  @Option(
+      names = "--hold",
+      paramLabel = "TIME",
+      description =
+          "For how long new requests meet each fault. It stays until they are answered, or late."
+              + " Default: 20s.")
+  private Duration hold = Duration.ofSeconds(20);
+
   @Override
   protected Drill drill() {
     if (part < 1 || part > parts) {
@@ -56,6 +65,7 @@ final class FailoverCommand extends DrillSubcommand {
             .filter(index -> index % parts == part - 1)
             .mapToObj(chosen::get)
             .toList(),
+        hold,
         atOnce);
   }
 }

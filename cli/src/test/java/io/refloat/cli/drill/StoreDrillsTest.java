@@ -81,6 +81,13 @@ class StoreDrillsTest {
   }
 
   @Test
+  void aServerThatIsCutOffAndADiskThatHangsCostOnlySeconds() throws IOException {
+    JsonNode result = pass("drill failover --only server/cut-off,file-node/stalled-disk --hold 4s");
+    assertThat(result.get("cases")).hasSize(2);
+    assertThat(result.at("/cases/0/evictions/0").asText()).contains("silent");
+  }
+
+  @Test
   void aMinuteOfChaosBreaksNoPromise() throws IOException {
     JsonNode result = pass("drill chaos --minutes 1");
     assertThat(result.get("faults").asInt()).isPositive();

@@ -29,11 +29,11 @@ import java.util.SplittableRandom;
  * Runs one case: load, the fault, the deaths that make it matter, and more load with the fault
  * still in place. Then it heals the cluster, which must become whole, and checks every answer.
  */
-record CaseDrill(FailoverCase subject) implements Drill {
+record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
   /** Three catalog members, which is the fewest that can lose one, and a standby to spare. */
-  private static final ClusterShape SHAPE = new ClusterShape(4, 4, 4, 3);
+  static final ClusterShape SHAPE = new ClusterShape(4, 4, 4, 3);
 
   private static final int SHARDS = 24;
   private static final int WRITES_PER_SECOND = 500;
@@ -43,9 +43,6 @@ record CaseDrill(FailoverCase subject) implements Drill {
 
   /** The fault is in force by then, and nobody has had time to get used to it. */
   private static final Duration UNTIL_THE_DEATHS = Duration.ofMillis(500);
-
-  /** Twice the limit, so that a wait which begins late can still be seen to pass it. */
-  private static final Duration HELD = LONGEST_WAIT.multipliedBy(2);
 
   /**
    * The shipped limits on time. Servers flush often and recover through splitters, so that they
@@ -119,10 +116,10 @@ record CaseDrill(FailoverCase subject) implements Drill {
       }
       Thread.sleep(UNTIL_THE_DEATHS);
       killMore(run, topology, troubles);
-      run.pass(HELD.dividedBy(2), "holding the fault");
+      run.pass(hold.dividedBy(2), "holding the fault");
       List<Node> late = subject.killedLater(topology);
       troubles.begin(killOf(late));
-      run.pass(HELD.dividedBy(2), "holding the fault, having killed " + late);
+      run.pass(hold.dividedBy(2), "holding the fault, having killed " + late);
       // What still waits must be answered without the help of the healing.
       draining = Thread.ofVirtual().start(() -> stopLoad(stage));
       draining.join(LONGEST_WAIT.plusSeconds(1));
@@ -148,7 +145,8 @@ record CaseDrill(FailoverCase subject) implements Drill {
     // The last append reaches only the victim, whose copy is then the one longest.
     List<Node> fileNodes = topology.withRole(Role.FILE_NODE);
     var loss = new Fault.Loss(doomed, fileNodes.subList(1, fileNodes.size()), 100);
-    var cut = new Fault(Harm.PARTIAL_PARTITION, doomed, HELD, List.of(loss), Duration.ZERO);
+    var cut =
+        new Fault(Harm.PARTIAL_PARTITION, doomed, Duration.ZERO, List.of(loss), Duration.ZERO);
     troubles.begin(cut);
     Thread.sleep(50);
     troubles.begin(killOf(fileNodes));
@@ -157,7 +155,7 @@ record CaseDrill(FailoverCase subject) implements Drill {
   }
 
   private static Fault killOf(List<Node> nodes) {
-    return new Fault(Harm.KILL, nodes, HELD, List.of(), Duration.ZERO);
+    return new Fault(Harm.KILL, nodes, Duration.ZERO, List.of(), Duration.ZERO);
   }
 
   private static void stopLoad(Stage stage) {

@@ -81,11 +81,16 @@ public record FailoverCase(Victim victim, FaultKind fault) {
     return servers.equals(cluster.withRole(Role.SERVER)) ? servers.subList(1, 2) : List.of();
   }
 
-  /** Whether a server may be evicted for this fault. None is to blame for a disk. */
+  /**
+   * Whether a server may be evicted for this fault. None is to blame for a disk, or for what ails
+   * most of them.
+   */
   boolean excuses(Node server, Topology cluster) {
     return alsoKilled(cluster).contains(server)
         || killedLater(cluster).contains(server)
-        || (victim.in(cluster).contains(server) && !fault.isOfDisks());
+        || (victim.in(cluster).contains(server)
+            && !fault.isOfDisks()
+            && victim != Victim.MOST_SERVERS);
   }
 
   private List<Node> otherServers(Topology cluster) {

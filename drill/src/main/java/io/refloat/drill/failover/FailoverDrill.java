@@ -2,6 +2,7 @@ package io.refloat.drill.failover;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,8 +12,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Runs {@code cases}, {@code atOnce} at a time, each on a cluster of its own. */
-public record FailoverDrill(List<FailoverCase> cases, int atOnce) implements Drill {
+/**
+ * Runs {@code cases}, {@code atOnce} at a time, each on a cluster of its own. New requests come for
+ * {@code hold} after the fault.
+ */
+public record FailoverDrill(List<FailoverCase> cases, Duration hold, int atOnce) implements Drill {
   /** A case that could not finish has no row, and is among the violations. */
   public record FailoverTable(double longestWaitS, long healthyEvicted, List<CaseResult> cases) {}
 
@@ -25,7 +29,7 @@ public record FailoverDrill(List<FailoverCase> cases, int atOnce) implements Dri
   @Override
   public Findings run(DrillRun run) throws InterruptedException, ExecutionException {
     var tasks = new ArrayList<Callable<Optional<Findings>>>();
-    cases.forEach(it -> tasks.add(() -> run.judgePart(it.toString(), new CaseDrill(it))));
+    cases.forEach(it -> tasks.add(() -> run.judgePart(it.toString(), new CaseDrill(it, hold))));
     var found = new ArrayList<Findings>();
     try (ExecutorService threads = Executors.newFixedThreadPool(run.makesClusters() ? atOnce : 1)) {
       for (Future<Optional<Findings>> task : threads.invokeAll(tasks)) {
