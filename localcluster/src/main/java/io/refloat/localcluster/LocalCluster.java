@@ -155,6 +155,11 @@ public final class LocalCluster {
     ProcessTable.pause(processes.of(nodes));
   }
 
+  /** Like {@link #pause}, but waits for nothing, so another thread may resume them at any time. */
+  public void beginPause(Collection<Node> nodes) {
+    processes.of(nodes).forEach(process -> process.signal(OsSignal.STOP));
+  }
+
   public void resume(Collection<Node> nodes) {
     processes.resume(nodes);
   }

@@ -13,7 +13,6 @@ import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CorruptDisks;
-import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
@@ -31,9 +30,6 @@ import java.util.SplittableRandom;
  */
 record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
-
-  /** Three catalog members, which is the fewest that can lose one, and a standby to spare. */
-  static final ClusterShape SHAPE = new ClusterShape(4, 4, 4, 3);
 
   private static final int SHARDS = 24;
   private static final int WRITES_PER_SECOND = 500;
@@ -57,7 +53,7 @@ record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
 
   @Override
   public Findings run(DrillRun run) throws IOException, InterruptedException {
-    LocalCluster cluster = run.prepareCluster(SHAPE);
+    LocalCluster cluster = run.prepareCluster(subject.shape());
     // Nodes that are running already have not loaded the shim.
     cluster.down();
     var hardware = new Hardware(cluster);

@@ -10,6 +10,7 @@ import static io.refloat.drill.failover.FaultKind.FULL_DISK;
 import static io.refloat.drill.failover.FaultKind.KILL;
 import static io.refloat.drill.failover.FaultKind.SLOW_PROCESSOR;
 
+import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import java.util.EnumSet;
@@ -57,6 +58,14 @@ public record FailoverCase(Victim victim, FaultKind fault) {
     Set<FaultKind> all = EnumSet.range(from, to);
     all.addAll(faults);
     return all;
+  }
+
+  /**
+   * Three catalog members, which is the fewest that can lose one, and a standby to spare. Where the
+   * victim must hold a copy of the dead log, there are no more file nodes than copies.
+   */
+  ClusterShape shape() {
+    return new ClusterShape(4, 4, fault == CUT_FROM_RESTARTED_FILE_NODES ? 3 : 4, 3);
   }
 
   /**

@@ -28,7 +28,7 @@ final class Throttle {
   private static void cycle(LocalCluster cluster, List<Node> nodes) {
     try {
       while (true) {
-        cluster.pause(nodes);
+        cluster.beginPause(nodes);
         Thread.sleep(STOPPED);
         cluster.resume(nodes);
         Thread.sleep(RUNNING);

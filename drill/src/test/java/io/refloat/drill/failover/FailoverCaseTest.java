@@ -3,6 +3,7 @@ package io.refloat.drill.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import java.util.ArrayList;
@@ -24,8 +25,8 @@ class FailoverCaseTest {
   /** A case with no victim, no recovery or no server that must survive could not fail. */
   @Test
   void everyCaseHasAVictimAndCostsAServerButNotAll() {
-    Topology cluster = cluster();
     for (FailoverCase subject : FailoverCase.all()) {
+      Topology cluster = cluster(subject.shape());
       List<Node> spared =
           cluster.withRole(Role.SERVER).stream()
               .filter(it -> !subject.excuses(it, cluster))
@@ -35,10 +36,10 @@ class FailoverCaseTest {
     }
   }
 
-  private static Topology cluster() {
+  private static Topology cluster(ClusterShape shape) {
     var nodes = new ArrayList<Node>();
     for (Role role : Role.values()) {
-      for (int i = 0; i < CaseDrill.SHAPE.count(role); i++) {
+      for (int i = 0; i < shape.count(role); i++) {
         nodes.add(new Node(role.label() + "-" + i, role, "rack-" + i, nodes.size() + 1));
       }
     }
