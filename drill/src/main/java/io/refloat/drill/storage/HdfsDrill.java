@@ -6,6 +6,7 @@ import io.refloat.drill.stage.StorageClients;
 import io.refloat.drill.storage.Fault.Harm;
 import io.refloat.drill.storage.Fault.Target;
 import io.refloat.drill.storage.workload.Workload;
+import io.refloat.environment.Environment;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
@@ -35,6 +36,7 @@ public record HdfsDrill(StorageShape shape, int rounds) implements Drill {
     var timings = new Timings();
     try (var workload =
         new Workload(
+            Environment.system(),
             shape.load(),
             () -> StorageClients.connect(cluster.layout()),
             timings,
