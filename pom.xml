@@ -29,6 +29,7 @@
     <module>client</module>
     <module>coordinator</module>
     <module>server</module>
+    <module>monitoring</module>
     <module>localcluster</module>
     <module>drill</module>
     <module>cli</module>
@@ -130,6 +131,11 @@
       <dependency>
         <groupId>io.refloat</groupId>
         <artifactId>refloat-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.refloat</groupId>
+        <artifactId>refloat-monitoring</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,7 +1,9 @@
 package io.refloat.environment;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Where one node records what it does. A real node exports it to Prometheus. Nothing can be read
@@ -17,6 +19,9 @@ import java.util.function.DoubleSupplier;
  * first appears at one is not seen to increase.
  */
 public interface Metrics {
+  /** The gauge that {@link #readiness} sets. */
+  String READY = "refloat_ready";
+
   /** Records nothing. */
   Metrics NONE =
       new Metrics() {
@@ -24,6 +29,9 @@ public interface Metrics {
         public Counter counter(String name, String help, String... labels) {
           return amount -> {};
         }
+
+        @Override
+        public void counter(String name, String help, LongSupplier count, String... labels) {}
 
         @Override
         public Timer timer(String name, String help, String... labels) {
@@ -39,6 +47,9 @@ public interface Metrics {
   /** A count that only grows. Its name ends in {@code _total}. */
   Counter counter(String name, String help, String... labels);
 
+  /** The same for what the caller counts already, for the life of its process. */
+  void counter(String name, String help, LongSupplier count, String... labels);
+
   /** A histogram of durations. Its name ends in {@code _seconds}. */
   Timer timer(String name, String help, String... labels);
 
@@ -47,6 +58,11 @@ public interface Metrics {
    * replaces any gauge with the same name and labels, as when a part is made afresh.
    */
   Gauge gauge(String name, String help, DoubleSupplier value, String... labels);
+
+  /** Says whether the node can do its role's work, for its readiness check. Must not block. */
+  default void readiness(BooleanSupplier ready) {
+    gauge(READY, "1 if the node can do its role's work.", () -> ready.getAsBoolean() ? 1 : 0);
+  }
 
   /** Counts events or bytes. */
   interface Counter {

@@ -2,9 +2,12 @@ package io.refloat.protocol;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Where a node listens. Port 0 asks for any free port. */
 public record Address(String host, int port) {
+  private static final int HTTP_PORT_OFFSET = 1_000;
+
   public Address {
     if (host.isEmpty() || port < 0 || port > 65_535) {
       throw new IllegalArgumentException("not a valid HOST:PORT: '" + host + ":" + port + "'");
@@ -25,6 +28,12 @@ public record Address(String host, int port) {
   /** Parses {@code HOST:PORT,HOST:PORT,...}. */
   public static List<Address> parseAll(String text) {
     return Arrays.stream(text.split(",", -1)).map(String::strip).map(Address::parse).toList();
+  }
+
+  /** Where the node at this address serves HTTP. It is a rule so that nobody has to be told. */
+  public Optional<Address> http() {
+    int http = port == 0 ? 0 : port + HTTP_PORT_OFFSET;
+    return http > 65_535 ? Optional.empty() : Optional.of(new Address(host, http));
   }
 
   @Override

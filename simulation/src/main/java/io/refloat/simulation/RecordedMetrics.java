@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -21,6 +22,12 @@ public final class RecordedMetrics implements Metrics {
   public Counter counter(String name, String help, String... labels) {
     check(name.endsWith("_total"), name, "a counter's name ends in _total");
     return counts.computeIfAbsent(series(name, labels), _ -> new LongAdder())::add;
+  }
+
+  @Override
+  public void counter(String name, String help, LongSupplier count, String... labels) {
+    check(name.endsWith("_total"), name, "a counter's name ends in _total");
+    levels.put(series(name, labels), () -> (double) count.getAsLong());
   }
 
   @Override

@@ -20,6 +20,7 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/WatchMap", READ_ONLY),
           entry("refloat.admin.Admin/Submit", ADMIN),
           entry("refloat.admin.Admin/Cancel", ADMIN),
+          entry("refloat.admin.Admin/Check", ADMIN),
           entry("refloat.data.Data/Read", READ_ONLY),
           entry("refloat.data.Data/ReadStream", READ_ONLY),
           entry("refloat.data.Data/Scan", READ_ONLY),

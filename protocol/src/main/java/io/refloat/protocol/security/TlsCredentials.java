@@ -34,16 +34,29 @@ public final class TlsCredentials {
     return new TlsCredentials(folder);
   }
 
-  /** Uses the files as they are now for new connections. If it throws, nothing has changed. */
-  public void renew() {
+  /**
+   * Uses the files as they are now for new connections, and says whether they had changed. If it
+   * throws, the old ones stay in use.
+   */
+  public boolean renew() {
     TlsFiles files = TlsFiles.read(folder);
-    if (!files.keyFitsCertificate()) {
-      throw TlsFiles.unusable(folder, "the key is not the certificate's");
+    if (files.equals(latest.files)) {
+      return false;
     }
+    files.requireSound(folder);
     if (files.holder().role() != holder().role()) {
       throw TlsFiles.unusable(folder, "its role is no longer " + holder().role().label());
     }
     latest = contextsOf(files);
+    return true;
+  }
+
+  /** Throws unless these are a node's, and would pass a handshake with others like them. */
+  public void requireFitForNode() {
+    if (latest.serving.isEmpty()) {
+      throw notANode();
+    }
+    latest.files.requireSound(folder);
   }
 
   public Path folder() {

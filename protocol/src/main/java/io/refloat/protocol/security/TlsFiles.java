@@ -70,8 +70,18 @@ public record TlsFiles(
         .orElseThrow();
   }
 
-  /** False halfway through a renewal, when only one of the two files has been replaced. */
-  boolean keyFitsCertificate() {
+  /** Fails halfway through a renewal, when only some of the files have been replaced. */
+  void requireSound(Path folder) {
+    if (!keyFitsCertificate()) {
+      throw unusable(folder, "the key is not the certificate's");
+    }
+    var issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
+    if (authorities.stream().noneMatch(it -> it.getSubjectX500Principal().equals(issuer))) {
+      throw unusable(folder, AUTHORITIES + " lacks the certificate's own authority");
+    }
+  }
+
+  private boolean keyFitsCertificate() {
     try {
       var signature =
           Signature.getInstance(

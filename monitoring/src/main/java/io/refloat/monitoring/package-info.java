@@ -1,0 +1,5 @@
+/**
+ * What a monitoring system sees of a node. Only a node's process uses this module: the other
+ * modules record through {@link io.refloat.environment.Metrics}. See docs/operations.md.
+ */
+package io.refloat.monitoring;
