@@ -9,6 +9,8 @@ import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.CheckReply;
+import io.refloat.protocol.admin.CheckRequest;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
@@ -150,6 +152,11 @@ public final class Admin {
 
   public ClusterStatus status() {
     return ask(AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+  }
+
+  /** Has the coordinator verify the cluster's invariants, which changes nothing. */
+  public CheckReply check() {
+    return ask(AdminGrpc.getCheckMethod(), CheckRequest.getDefaultInstance());
   }
 
   private static Stream<ShardInfo> shardsOf(MapPage page) {

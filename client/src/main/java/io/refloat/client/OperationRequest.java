@@ -87,6 +87,11 @@ public final class OperationRequest {
     return new OperationRequest(message.toBuilder().setToken(token));
   }
 
+  /** Who is to be recorded as having submitted it. Under TLS the certificate says that instead. */
+  public OperationRequest withSubmitter(String name) {
+    return new OperationRequest(message.toBuilder().setClaimedSubmitter(name));
+  }
+
   private static SubmitRequest.Builder on(String table) {
     return SubmitRequest.newBuilder().setTable(table);
   }

@@ -9,6 +9,7 @@ import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Image;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.procedure.NotActiveException;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.runner.Runner;
@@ -77,6 +78,7 @@ public final class Coordinator implements AutoCloseable {
                 lead(new Term(engine, environment, network, storage, settings.timeouts()), started),
             settings.log(address));
     started.complete(runner);
+    registerMetrics(environment.metrics(), runner);
     lookout = new Lookout(runner, address, environment, network, settings.timeouts());
   }
 
@@ -112,6 +114,23 @@ public final class Coordinator implements AutoCloseable {
     listener.close();
   }
 
+  private static void registerMetrics(Metrics metrics, Runner<?, ?, ?> runner) {
+    // A standby is ready once it follows the log, from which it would take over.
+    metrics.readiness(() -> runner.status().generation() > 0);
+    metrics.gauge(
+        "refloat_coordinator_active",
+        "1 if this coordinator is the active one.",
+        () -> runner.status().active() ? 1 : 0);
+    metrics.gauge(
+        "refloat_coordinator_generation",
+        "Rises with each takeover.",
+        () -> (double) runner.status().generation());
+    metrics.counter(
+        "refloat_procedure_records_total",
+        "Records written to the procedure log.",
+        () -> runner.status().recordsWritten());
+  }
+
   private Leadership lead(
       Term term, CompletableFuture<Runner<ClusterState, Change, Effect>> started) {
     clusterId = term.storage().clusterId();
@@ -136,6 +155,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));
     add(routes, AdminGrpc.getCancelMethod(), (to, ask) -> to.admin.cancel(ask));
     add(routes, AdminGrpc.getGetStatusMethod(), (to, _) -> to.admin.getStatus());
+    add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
     add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
     add(routes, MembershipGrpc.getHeartbeatMethod(), (to, ask) -> to.membership.heartbeat(ask));
     add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));

@@ -1,8 +1,11 @@
 package io.refloat.coordinator;
 
 import io.refloat.coordinator.api.AdminService;
+import io.refloat.coordinator.api.CheckService;
+import io.refloat.coordinator.api.ClusterMetrics;
 import io.refloat.coordinator.api.MapService;
 import io.refloat.coordinator.api.MembershipService;
+import io.refloat.coordinator.api.OperationLog;
 import io.refloat.coordinator.assignment.Assignments;
 import io.refloat.coordinator.assignment.Leases;
 import io.refloat.coordinator.assignment.SchemaSpreader;
@@ -23,6 +26,7 @@ import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.time.ClusterClock;
 import io.refloat.procedure.Leader;
+import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,15 +43,20 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final Vigil vigil;
   private final Assignments assignments;
   private final DeadLogs deadLogs;
+  private final ClusterMetrics metrics;
+  private final OperationLog operationLog;
   private final Set<Incarnation> changedServers = new LinkedHashSet<>();
 
   final MembershipService membership;
   final AdminService admin;
   final MapService maps;
+  final CheckService checks;
 
   Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
     this.term = term;
     this.onEnd = onEnd;
+    metrics = new ClusterMetrics(term.environment().metrics(), term.storage());
+    operationLog = new OperationLog(term.environment().metrics());
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     var evictions = new Evictions(term.environment().metrics());
     var muster = new Muster(detector, term.timeouts());
@@ -59,6 +68,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     var clock = new ClusterClock(term.environment(), term.timeouts(), settings.advertised().host());
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
     admin = new AdminService(term.engine(), term.storage());
+    checks = new CheckService(term);
     maps = new MapService(term.engine(), term.environment());
   }
 
@@ -86,6 +96,13 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
       }
     }
     changedServers.clear();
+    for (Change change : changes) {
+      if (change instanceof Change.RecoveryEnded(var server, _)) {
+        state.servers().recoveries().stream()
+            .filter(recovery -> recovery.incarnation().equals(server))
+            .forEach(it -> transaction.send(new Effect.Start(() -> operationLog.recovered(it))));
+      }
+    }
     assignments.settle(transaction);
   }
 
@@ -102,7 +119,13 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   }
 
   @Override
+  public void ended(ProcedureStatus outcome) {
+    operationLog.ended(outcome);
+  }
+
+  @Override
   public void end() {
+    metrics.remove();
     onEnd.run();
   }
 
@@ -115,6 +138,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   }
 
   private void tick(Transaction<ClusterState, Change, Effect> transaction) {
+    metrics.update(transaction);
     assignments.tick(transaction);
     vigil.tick(transaction);
     // A timer would overtake the signs of life that wait for a busy core, and find servers silent.

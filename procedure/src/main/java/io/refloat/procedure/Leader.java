@@ -28,6 +28,9 @@ public interface Leader<S, C, E> {
    */
   void perform(List<E> effects);
 
+  /** A procedure's end is durable. A crash may lose this call, but never repeats it. */
+  default void ended(ProcedureStatus outcome) {}
+
   /** Comes last: this process is no longer active, and its state has been thrown away. */
   default void end() {}
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param reason why it is rolling back, rolled back or is being retried, or empty
  * @param blockers for a queued procedure, the first few that are in its way
  * @param children those that are live
+ * @param submitter as given to {@link Transaction#attribute}, or empty
  * @param endedMicros 0 while it is live
  */
 public record ProcedureStatus(
@@ -23,6 +24,7 @@ public record ProcedureStatus(
     String reason,
     List<Blocker> blockers,
     List<ProcedureId> children,
+    String submitter,
     long submittedMicros,
     long endedMicros) {
 

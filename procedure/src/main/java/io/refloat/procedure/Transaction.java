@@ -31,6 +31,9 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
    */
   ProcedureId submit(Procedure<S, C, E> procedure, String token, Duration deadline);
 
+  /** Records who submitted a live procedure, for as long as that is remembered. */
+  void attribute(ProcedureId id, String submitter);
+
   /**
    * Rolls a procedure back. True if it will end, or has ended, rolled back; false if it is unknown
    * or past its commit point.

@@ -29,4 +29,7 @@ public interface View<S> {
 
   /** How many procedures wait for their locks. */
   int queued();
+
+  /** How many procedures are stuck. Looks at every live one. */
+  int stuck();
 }

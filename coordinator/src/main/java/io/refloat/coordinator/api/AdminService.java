@@ -19,6 +19,7 @@ import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.security.AccessControl;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.Optional;
@@ -47,6 +48,7 @@ public final class AdminService {
     String token = Requests.token(request);
     Duration deadline = Requests.deadline(request);
     var operation = Requests.operation(request);
+    String submitter = Requests.submitter(request);
     return engine
         .transact(
             transaction -> {
@@ -56,6 +58,7 @@ public final class AdminService {
               }
               Optional<Refusal> refusal = operation.refusal(transaction.state());
               ProcedureId id = transaction.submit(operation, token, deadline);
+              transaction.attribute(id, submitter);
               refusal.ifPresent(it -> transaction.cancel(id, it.message()));
               return new Submission(id, refusal);
             })
@@ -87,12 +90,13 @@ public final class AdminService {
 
   public CompletableFuture<CancelReply> cancel(CancelRequest request) {
     var id = new ProcedureId(request.getId());
+    String reason = "cancelled" + AccessControl.caller().map(it -> " by " + it.name()).orElse("");
     return engine.transact(
         transaction -> {
           if (transaction.procedure(id).isEmpty()) {
             throw unknown(id);
           }
-          return CancelReply.newBuilder().setAccepted(transaction.cancel(id, "cancelled")).build();
+          return CancelReply.newBuilder().setAccepted(transaction.cancel(id, reason)).build();
         });
   }
 

@@ -75,6 +75,7 @@ final class Reports {
             .setStep(status.step())
             .setCommitted(status.committed())
             .setReason(status.reason())
+            .setSubmitter(status.submitter())
             .setSubmittedMicros(status.submittedMicros())
             .setEndedMicros(status.endedMicros());
     status.children().forEach(child -> operation.addChildIds(child.value()));

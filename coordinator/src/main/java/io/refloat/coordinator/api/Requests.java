@@ -14,6 +14,8 @@ import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.protocol.table.FamilySchema;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 /** Turns requests into operations, refusing those that are wrong whatever the cluster's state. */
 final class Requests {
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]*+");
+  private static final Pattern CLAIMED_NAME = Pattern.compile("[\\w.@-]{1,64}");
   private static final int MAX_TOKEN_LENGTH = 256;
   private static final Duration USUAL_DEADLINE = Duration.ofMinutes(10);
   private static final Duration LONGEST_DEADLINE = Duration.ofDays(365);
@@ -61,6 +64,14 @@ final class Requests {
               name("server", request.getMoveShard().getServer()));
       case KIND_NOT_SET -> throw new IllegalArgumentException("the request names no operation");
     };
+  }
+
+  /** Must be called on the thread that was handed the request. */
+  static String submitter(SubmitRequest request) {
+    String claimed = request.getClaimedSubmitter();
+    // It goes into logs and onto terminals, where a control character could forge a line.
+    String shown = CLAIMED_NAME.matcher(claimed).matches() ? claimed : "anonymous";
+    return AccessControl.caller().map(CertificateHolder::name).orElse(shown + " (unverified)");
   }
 
   static String token(SubmitRequest request) {

@@ -26,6 +26,8 @@ import java.util.List;
  */
 public record RecoverServer(Incarnation server, String name)
     implements Procedure<ClusterState, Change, Effect> {
+  public static final String KIND = "recover_server";
+
   /**
    * The only way for a server to die. The death and its recovery are one record, and a death that
    * is noticed twice counts once.
@@ -81,7 +83,7 @@ public record RecoverServer(Incarnation server, String name)
 
   @Override
   public String kind() {
-    return "recover_server";
+    return KIND;
   }
 
   @Override

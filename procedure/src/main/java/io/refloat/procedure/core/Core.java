@@ -42,7 +42,7 @@ public final class Core<S, C, E> {
     this.bugs = bugs;
     this.recorder = new Recorder<>(ledger, sleepers);
     this.agenda = new Agenda(ledger, sleepers);
-    this.lifecycle = new Lifecycle<>(ledger, recorder, scheduler, agenda, bugs);
+    this.lifecycle = new Lifecycle<>(ledger, recorder, scheduler, agenda, bugs, this::ended);
     this.transaction = new OpenTransaction<>(this);
     ledger.live().forEach(lifecycle::resume);
   }
@@ -124,6 +124,10 @@ public final class Core<S, C, E> {
       refuse(e);
       bugs.report("a transaction", e);
     }
+  }
+
+  private void ended(ProcedureId id) {
+    transaction.procedure(id).ifPresent(outcome -> recorder.reply(() -> leader.ended(outcome)));
   }
 
   private <R> Runnable answer(Function<Transaction<S, C, E>, R> work, Reply<R> reply) {

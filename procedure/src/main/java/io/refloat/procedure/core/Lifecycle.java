@@ -17,6 +17,7 @@ import io.refloat.procedure.ledger.Transition.Started;
 import io.refloat.procedure.ledger.Transition.Submitted;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of a procedure's life, from submission to outcome. Each call fits in one record. */
@@ -32,13 +33,16 @@ final class Lifecycle<S, C, E> {
   private final Scheduler<S, C, E> scheduler;
   private final Agenda agenda;
   private final BugReporter bugs;
+  private final Consumer<ProcedureId> onEnd;
 
   Lifecycle(
       Ledger<S, C, E> ledger,
       Recorder<S, C, E> recorder,
       Scheduler<S, C, E> scheduler,
       Agenda agenda,
-      BugReporter bugs) {
+      BugReporter bugs,
+      Consumer<ProcedureId> onEnd) {
+    this.onEnd = onEnd;
     this.ledger = ledger;
     this.recorder = recorder;
     this.scheduler = scheduler;
@@ -229,6 +233,7 @@ final class Lifecycle<S, C, E> {
         new Ended(run.id(), definition.kind(), definition.description(), agenda.wallMicros()));
     run.ended = true;
     scheduler.remove(run);
+    onEnd.accept(run.id());
   }
 
   /** Reports a bug, unless it is being retried, and returns it as a reason. */

@@ -6,6 +6,7 @@ import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.ledger.Ledger;
+import io.refloat.procedure.ledger.Transition.Attributed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +63,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   }
 
   @Override
+  public void attribute(ProcedureId id, String submitter) {
+    core.recorder.record(new Attributed(core.scheduler.get(id).id(), Definition.brief(submitter)));
+  }
+
+  @Override
   public boolean cancel(ProcedureId id, String reason) {
     Run<S, C, E> run = core.scheduler.find(id);
     if (run == null) {
@@ -114,6 +120,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   @Override
   public int queued() {
     return ledger.live().size() - ledger.started();
+  }
+
+  @Override
+  public int stuck() {
+    return (int) core.scheduler.all().stream().filter(run -> run.stuck).count();
   }
 
   private Definition<S, C, E> define(Procedure<S, C, E> procedure) {

@@ -28,7 +28,7 @@ final class Statuses {
     if (run != null) {
       return Optional.of(ofLive(run));
     }
-    return Optional.ofNullable(ledger.outcomes().get(id)).map(Statuses::ofEnded);
+    return Optional.ofNullable(ledger.outcomes().get(id)).map(this::ofEnded);
   }
 
   List<ProcedureStatus> list(ProcedureId after, int limit, boolean onlyLive) {
@@ -36,7 +36,7 @@ final class Statuses {
         scheduler.all().stream()
             .dropWhile(run -> run.id().compareTo(after) <= 0)
             .limit(limit)
-            .map(Statuses::ofLive);
+            .map(this::ofLive);
     if (onlyLive) {
       return live.toList();
     }
@@ -53,7 +53,7 @@ final class Statuses {
         .toList();
   }
 
-  private static ProcedureStatus ofLive(Run<?, ?, ?> run) {
+  private ProcedureStatus ofLive(Run<?, ?, ?> run) {
     String abortReason = Objects.requireNonNullElse(run.progress.abortReason(), "");
     return new ProcedureStatus(
         run.id(),
@@ -68,6 +68,7 @@ final class Statuses {
             ? List.of()
             : run.lockTable.blockers(run.lockRequest, BLOCKERS_SHOWN),
         List.copyOf(run.progress.children()),
+        ledger.submitter(run.id()),
         run.progress.submitted().wallMicros(),
         0);
   }
@@ -82,7 +83,7 @@ final class Statuses {
     return run.progress.locks() == null ? State.QUEUED : State.RUNNING;
   }
 
-  private static ProcedureStatus ofEnded(Outcome outcome) {
+  private ProcedureStatus ofEnded(Outcome outcome) {
     boolean completed = outcome.abortReason() == null;
     return new ProcedureStatus(
         outcome.ended().id(),
@@ -95,6 +96,7 @@ final class Statuses {
         Objects.requireNonNullElse(outcome.abortReason(), ""),
         List.of(),
         List.of(),
+        ledger.submitter(outcome.ended().id()),
         outcome.submittedMicros(),
         outcome.ended().wallMicros());
   }

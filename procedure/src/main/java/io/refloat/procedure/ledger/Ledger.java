@@ -6,6 +6,7 @@ import io.refloat.procedure.Waker;
 import io.refloat.procedure.ledger.Transition.Aborted;
 import io.refloat.procedure.ledger.Transition.Acted;
 import io.refloat.procedure.ledger.Transition.Advanced;
+import io.refloat.procedure.ledger.Transition.Attributed;
 import io.refloat.procedure.ledger.Transition.Ended;
 import io.refloat.procedure.ledger.Transition.Faulted;
 import io.refloat.procedure.ledger.Transition.Remembered;
@@ -29,6 +30,7 @@ public final class Ledger<S, C, E> {
   public static final long NEVER = Long.MAX_VALUE;
 
   final Deque<Outcome> outcomesByAge = new ArrayDeque<>();
+  final Map<ProcedureId, String> submitters = new LinkedHashMap<>();
   long lastId;
   long clock;
 
@@ -63,6 +65,7 @@ public final class Ledger<S, C, E> {
   public void apply(Transition transition) {
     switch (transition) {
       case Submitted submitted -> add(new Progress(submitted));
+      case Attributed(var id, var submitter) -> submitters.put(id, submitter);
       case Started(var id, var locks) -> {
         progress(id).locks = locks;
         started++;
@@ -131,6 +134,11 @@ public final class Ledger<S, C, E> {
     return Optional.ofNullable(tokens.get(token));
   }
 
+  /** Who submitted a live or remembered procedure, or empty if the application did so itself. */
+  public String submitter(ProcedureId id) {
+    return submitters.getOrDefault(id, "");
+  }
+
   void add(Progress progress) {
     Submitted submitted = progress.submitted;
     live.put(submitted.id(), progress);
@@ -183,6 +191,7 @@ public final class Ledger<S, C, E> {
   private void forgetOldestOutcome() {
     Outcome oldest = outcomesByAge.removeFirst();
     outcomes.remove(oldest.ended().id());
+    submitters.remove(oldest.ended().id());
     tokens.remove(oldest.token(), oldest.ended().id());
   }
 }

@@ -21,6 +21,8 @@ public final class SnapshotFormat {
     ledger.live().forEach(progress -> writeProgress(progress, out));
     out.int32(ledger.outcomesByAge.size());
     ledger.outcomesByAge.forEach(outcome -> writeOutcome(outcome, out));
+    // Last and without a count, so that a snapshot from before they were kept is still read.
+    ledger.submitters.forEach((id, submitter) -> out.id(id).text(submitter));
     new DataOutputStream(stream).writeInt(out.size());
     stream.write(out.take());
     ledger.domain().writeSnapshot(ledger.state(), stream);
@@ -37,6 +39,9 @@ public final class SnapshotFormat {
     }
     for (int left = in.int32(); left > 0; left--) {
       ledger.add(readOutcome(in));
+    }
+    while (in.hasMore()) {
+      ledger.submitters.put(in.id(), in.text());
     }
     return ledger;
   }

@@ -25,6 +25,9 @@ public sealed interface Transition {
       long wallMicros)
       implements Transition {}
 
+  /** Who submitted it. */
+  record Attributed(ProcedureId id, String submitter) implements Transition {}
+
   /** It holds these locks until it ends. */
   record Started(ProcedureId id, List<Lock> locks) implements Transition {}
 

@@ -3,6 +3,7 @@ package io.refloat.procedure.ledger;
 import io.refloat.procedure.ledger.Transition.Aborted;
 import io.refloat.procedure.ledger.Transition.Acted;
 import io.refloat.procedure.ledger.Transition.Advanced;
+import io.refloat.procedure.ledger.Transition.Attributed;
 import io.refloat.procedure.ledger.Transition.Ended;
 import io.refloat.procedure.ledger.Transition.Faulted;
 import io.refloat.procedure.ledger.Transition.Remembered;
@@ -22,12 +23,14 @@ final class TransitionFormat {
   private static final int ABORTED = 7;
   private static final int FAULTED = 8;
   private static final int ENDED = 9;
+  private static final int ATTRIBUTED = 10;
 
   private TransitionFormat() {}
 
   static void write(Transition transition, Encoder out) {
     switch (transition) {
       case Submitted submitted -> writeSubmitted(submitted, out.int8(SUBMITTED));
+      case Attributed(var id, var submitter) -> out.int8(ATTRIBUTED).id(id).text(submitter);
       case Started(var id, var locks) -> out.int8(STARTED).id(id).locks(locks);
       case Remembered(var id, var value) -> out.int8(REMEMBERED).id(id).bytes(value);
       case Acted(var id, var joining) -> out.int8(ACTED).id(id).flag(joining);
@@ -41,6 +44,7 @@ final class TransitionFormat {
   static Transition read(int tag, Decoder in) {
     return switch (tag) {
       case SUBMITTED -> readSubmitted(in);
+      case ATTRIBUTED -> new Attributed(in.id(), in.text());
       case STARTED -> new Started(in.id(), in.locks());
       case REMEMBERED -> new Remembered(in.id(), in.bytes());
       case ACTED -> new Acted(in.id(), in.flag());

@@ -62,6 +62,29 @@ class SnapshotsTest {
   }
 
   @Test
+  void aSnapshotKeepsWhoSubmittedAProcedure() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, OFTEN);
+          Member first = fleet.startActive("a");
+          var id = first.transact(t -> t.submit(Script.holder("old")));
+          first.transact(
+              t -> {
+                t.attribute(id, "alice");
+                return id;
+              });
+          write(first, 1000);
+          first.node().kill();
+          Member second = fleet.start("a");
+
+          assertThat(second.transact(t -> t.procedure(id)).orElseThrow().submitter())
+              .isEqualTo("alice");
+          assertThat(second.runner().status().recordsRead()).isLessThan(200);
+        });
+  }
+
+  @Test
   void withSnapshotsOffEveryRecordThatWasWrittenIsRead() {
     Simulation.run(
         1,
