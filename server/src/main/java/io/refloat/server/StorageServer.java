@@ -27,6 +27,7 @@ public final class StorageServer implements AutoCloseable {
     ServerSettings settings = process.settings();
     Environment environment = process.environment();
     incarnations = new Incarnations(process);
+    ServerMetrics.register(process, incarnations);
     var routes = new Routes();
     new DataService(this::desk, process.scheduler(), environment, process.counters())
         .addTo(routes, settings.arrivingBytes());

@@ -17,6 +17,7 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.server.Identity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
+import io.refloat.simulation.RecordedMetrics;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.memory.MemoryStorage;
@@ -84,6 +85,10 @@ final class PlainCluster {
 
   void kill(String name) {
     requireNonNull(nodes.get(name)).kill();
+  }
+
+  RecordedMetrics metricsOf(String name) {
+    return requireNonNull(nodes.get(name)).metrics();
   }
 
   Table create(String name, int shards) {

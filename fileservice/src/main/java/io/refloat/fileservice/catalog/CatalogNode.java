@@ -61,6 +61,7 @@ public final class CatalogNode implements AutoCloseable {
       closers.push(member::close);
       keepBallast(settings.directory(), environment);
       var service = new CatalogService(member, network, environment);
+      CatalogMetrics.register(environment.metrics(), member, service);
       var routes = new Routes();
       member.addRoutesTo(routes);
       service.addTo(routes);

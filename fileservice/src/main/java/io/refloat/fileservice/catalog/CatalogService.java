@@ -158,6 +158,10 @@ public final class CatalogService {
         });
   }
 
+  boolean isLeading() {
+    return ready() != null;
+  }
+
   private @Nullable Leader ready() {
     Leader leader = current;
     return leader != null && leader.isReady() ? leader : null;

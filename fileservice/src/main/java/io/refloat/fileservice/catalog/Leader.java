@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog;
 import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
@@ -42,6 +43,7 @@ final class Leader implements AutoCloseable {
   private final Liveness liveness;
   private final NodeNews news;
   private final Repair repair;
+  private final List<Metrics.Gauge> gauges;
   private volatile boolean closed;
 
   Leader(
@@ -52,6 +54,7 @@ final class Leader implements AutoCloseable {
     this.liveness = new Liveness(leadership);
     this.news = new NodeNews(leadership.state(), liveness, environment);
     this.repair = new Repair(leadership, self, settings.replaceAfter(), network, environment);
+    this.gauges = CatalogMetrics.ofLeader(environment.metrics(), leadership.state(), repair);
     environment.start("catalog-leader", this::tickUntilClosed);
   }
 
@@ -140,6 +143,7 @@ final class Leader implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    gauges.forEach(Metrics.Gauge::remove);
     news.close();
     repair.close();
   }

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.space.NodeSpace;
@@ -35,6 +36,9 @@ final class Heartbeats {
   private final CopyFolder folder;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
   private boolean bound;
+  private volatile Disk.Space lastSpace;
+  private volatile boolean heard;
+  private final Metrics.Counter damaged;
 
   Heartbeats(
       Environment environment,
@@ -48,9 +52,22 @@ final class Heartbeats {
     this.store = store;
     this.folder = folder;
     this.bound = folder.identity().isPresent();
+    lastSpace = folder.disk().measure().space();
+    Metrics metrics = environment.metrics();
+    metrics.readiness(() -> heard);
+    metrics.gauge(
+        "refloat_disk_free_bytes",
+        "Free space on this file node's disk.",
+        () -> (double) lastSpace.freeBytes());
+    metrics.gauge(
+        "refloat_disk_size_bytes", "The size of that disk.", () -> (double) lastSpace.totalBytes());
+    damaged =
+        metrics.counter(
+            "refloat_damaged_copies_total", "Copies that were found damaged on this disk.");
   }
 
   void reportDamage(SegmentId segment, long validLength) {
+    damaged.increment();
     if (unreported.size() < MAX_UNREPORTED) {
       unreported.put(segment, validLength);
     }
@@ -71,6 +88,7 @@ final class Heartbeats {
   private void beat(NodeInfo self) {
     Map<SegmentId, Long> reports = new HashMap<>(unreported);
     RationedDisk.Reading disk = folder.disk().measure();
+    lastSpace = disk.space();
     var heartbeat = NodeHeartbeat.newBuilder().setNode(self);
     heartbeat
         .getNodeBuilder()
@@ -84,7 +102,9 @@ final class Heartbeats {
       network.bindTo(heartbeat.getCatalog());
       catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), PATIENCE);
       reports.forEach(unreported::remove);
+      heard = true;
     } catch (StorageException e) {
+      heard = false;
       log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());
     }
   }

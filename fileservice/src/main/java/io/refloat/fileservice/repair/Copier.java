@@ -41,6 +41,15 @@ record Copier(
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           } finally {
+            String outcome = succeeded ? "made" : "failed";
+            environment
+                .metrics()
+                .counter(
+                    "refloat_repair_copies_total",
+                    "Copies that repair set out to make.",
+                    "outcome",
+                    outcome)
+                .increment();
             then.accept(succeeded);
           }
         });

@@ -53,6 +53,7 @@ final class Mender {
   private Fleet fleet;
   private Sweep sweep;
   private boolean sweepAgain;
+  private volatile int lastUnderReplicated;
 
   Mender(Namespace namespace, FleetWatch watch, Copier copier, Signal wake) {
     this.namespace = namespace;
@@ -94,6 +95,10 @@ final class Mender {
     return progress;
   }
 
+  int lastUnderReplicated() {
+    return lastUnderReplicated;
+  }
+
   void work() {
     noticeFleet();
     for (Runnable note; (note = notes.poll()) != null; ) {
@@ -110,6 +115,7 @@ final class Mender {
             examine(segment.id());
           }
         });
+    lastUnderReplicated = underReplicated.size();
     if (!watch.isQuietTime()) {
       dispatch(urgent);
       dispatch(waiting);

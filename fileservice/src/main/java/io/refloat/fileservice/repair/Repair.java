@@ -81,6 +81,11 @@ public final class Repair implements AutoCloseable {
     }
   }
 
+  /** As repair last saw it. Does not wait, as {@link #progress} does. */
+  public int underReplicated() {
+    return mender.lastUnderReplicated();
+  }
+
   public CompletableFuture<Progress> progress() {
     // In the order in which work is handed on, so that none is missed between two parts.
     boolean looking = !openSegments.areSettled() || !inventories.areUpToDate();

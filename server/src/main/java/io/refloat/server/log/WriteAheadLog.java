@@ -1,6 +1,7 @@
 package io.refloat.server.log;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.server.life.Lifetime;
 import io.refloat.shard.Edit;
@@ -37,6 +38,8 @@ public final class WriteAheadLog {
   private final Lifetime lifetime;
   private final Environment environment;
   private final Signal work;
+  private final Metrics.Timer appendTimes;
+  private final Metrics.Counter appendedBytes;
   private final Queue<Edit> unsent = new ConcurrentLinkedQueue<>();
   private final Queue<Append> inFlight = new ConcurrentLinkedQueue<>();
   private volatile Entry next = new Entry(new LogPosition(0, 0));
@@ -60,6 +63,11 @@ public final class WriteAheadLog {
     this.lifetime = lifetime;
     this.environment = lifetime.environment();
     this.work = new Signal(environment);
+    Metrics metrics = environment.metrics();
+    appendTimes =
+        metrics.timer(
+            "refloat_wal_append_seconds", "Until an append to the WAL was durable, or failed.");
+    appendedBytes = metrics.counter("refloat_wal_bytes_total", "Bytes appended to the WAL.");
     lifetime.startDedicated("log-sender", this::sendUntilOver);
   }
 
@@ -183,6 +191,7 @@ public final class WriteAheadLog {
     if (size >= FULL_ENTRY_BYTES) {
       hurried = true;
     }
+    appendedBytes.add(size);
     ByteBuffer bytes = ByteBuffer.allocate(size);
     edits.forEach(edit -> bytes.put(edit.bytes()));
 
@@ -207,6 +216,7 @@ public final class WriteAheadLog {
     }
     inFlight.remove(append);
     work.raise();
+    appendTimes.record(environment.since(append.sentNanos()));
     append.entry().acknowledged.complete(!lifetime.isOver());
   }
 

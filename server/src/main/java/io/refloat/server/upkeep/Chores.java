@@ -2,6 +2,7 @@ package io.refloat.server.upkeep;
 
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.life.Lifetime;
@@ -34,6 +35,8 @@ final class Chores {
   private final Environment environment;
   private final Signal oneEnded;
   private final LongAdder succeeded;
+  private final Metrics.Timer times;
+  private final Metrics.Counter failedRuns;
 
   // Guarded by this.
   private final Set<Epoch> running = new HashSet<>();
@@ -46,6 +49,13 @@ final class Chores {
     this.environment = lifetime.environment();
     this.oneEnded = oneEnded;
     this.succeeded = succeeded;
+    Metrics metrics = environment.metrics();
+    times =
+        metrics.timer(
+            "refloat_upkeep_seconds", "Flushes and compactions that succeeded.", "kind", kind);
+    failedRuns =
+        metrics.counter(
+            "refloat_upkeep_failures_total", "Flushes and compactions that failed.", "kind", kind);
   }
 
   synchronized int running() {
@@ -76,7 +86,9 @@ final class Chores {
   private void run(HostedShard shard, Lifetime.Work work) throws InterruptedException {
     boolean done = false;
     try {
+      long start = environment.nanos();
       work.run();
+      times.record(environment.since(start));
       done = true;
       succeeded.increment();
     } catch (CancellationException | StorageException | CorruptDataException e) {
@@ -84,6 +96,7 @@ final class Chores {
       boolean full =
           e instanceof StorageException it && it.reason() == StorageException.Reason.FULL;
       if (!full && !shard.isLeaving() && !lifetime.isOver()) {
+        failedRuns.increment();
         log.warn("A {} of {} failed, and will be tried again: {}", kind, shard.id(), e.toString());
       }
     }

@@ -1,0 +1,80 @@
+package io.refloat.drill.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RowChange;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.simulation.RecordedMetrics;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What an operator is shown is what happened. */
+class ObservabilityTest {
+  @Test
+  void aDeathShowsAsShardsOfflineAndThenAsARecovery() {
+    PlainCluster.run(
+        cluster -> {
+          RecordedMetrics coordinator = cluster.metricsOf("coordinator");
+          cluster.create("t", 3).write(RowChange.of("0").put("f", "q", "v"));
+          String owner = cluster.ownerOf("t").getName();
+          assertThat(cluster.metricsOf(owner).value("refloat_row_changes_total")).isOne();
+          assertThat(cluster.metricsOf(owner).value("refloat_wal_bytes_total")).isPositive();
+
+          cluster.liveServers().forEach(cluster::kill);
+          cluster.await("all are offline", () -> coordinator.value("refloat_shards_offline") == 3);
+          assertThat(coordinator.value("refloat_recoveries_running")).isEqualTo(3);
+          cluster.startServer(owner, cluster.storage);
+          cluster.await("all are back", () -> coordinator.value("refloat_shards_offline") == 0);
+          cluster.sleep(Duration.ofSeconds(1));
+
+          assertThat(coordinator.value("refloat_recovery_seconds")).isEqualTo(3);
+          assertThat(coordinator.value("refloat_servers", "state", "dead")).isEqualTo(2);
+          assertThat(coordinator.value("refloat_operation_seconds", "kind", "create_table"))
+              .isOne();
+          assertThat(cluster.metricsOf(owner).value("refloat_server_shards")).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void whoSubmittedAnOperationOutlastsTheCoordinatorAndCannotForgeALine() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          var hold = OperationRequest.holdTable("t");
+          cluster.client.admin().submit(hold.withSubmitter("alice"));
+          cluster.client.admin().submit(hold.withSubmitter("eve\nOperation 1 by root"));
+
+          cluster.restartAll(cluster.storage);
+
+          assertThat(cluster.client.admin().operations(false))
+              .filteredOn(operation -> operation.getKind().equals("hold_table"))
+              .extracting(Operation::getSubmitter)
+              .containsExactly("alice (unverified)", "anonymous (unverified)");
+        });
+  }
+
+  @Test
+  void aCheckPassesThroughSplitsAndARecoveryAndFindsAFileThatHasGone() {
+    PlainCluster.run(
+        cluster -> {
+          var admin = cluster.client.admin();
+          cluster.create("t", 1).write(RowChange.of("0").put("f", "q", "v"));
+          admin.submit(OperationRequest.splitShard("t", ByteString.copyFromUtf8("8")));
+          cluster.kill(cluster.ownerOf("t").getName());
+          for (int i = 0; i < 200; i++) {
+            assertThat(admin.check().getViolationsList()).isEmpty();
+            cluster.sleep(Duration.ofMillis(100));
+          }
+          StoragePath file = cluster.storage.list(StorageLayout.SORTED_FILES, "", 1).getFirst();
+
+          cluster.storage.delete(file);
+
+          assertThat(admin.check().getViolationsList())
+              .containsExactly(file.name() + " is needed, but is missing from shared storage");
+        });
+  }
+}

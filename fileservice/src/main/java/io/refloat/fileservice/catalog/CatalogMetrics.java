@@ -1,0 +1,51 @@
+package io.refloat.fileservice.catalog;
+
+import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Metrics;
+import io.refloat.fileservice.catalog.group.Member;
+import io.refloat.fileservice.catalog.state.CatalogState;
+import io.refloat.fileservice.repair.Repair;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+
+/** What a member of the catalog shows of itself, and what its leader shows of the file service. */
+final class CatalogMetrics {
+  private CatalogMetrics() {}
+
+  static void register(Metrics metrics, Member member, CatalogService service) {
+    metrics.readiness(() -> onceJoined(() -> member.leader().isPresent() ? 1 : 0) == 1);
+    metrics.gauge(
+        "refloat_catalog_leader",
+        "1 if this member leads the catalog.",
+        () -> service.isLeading() ? 1 : 0);
+    metrics.gauge(
+        "refloat_catalog_term",
+        "The Raft term, which rises with each election.",
+        () -> onceJoined(() -> (double) member.term()));
+  }
+
+  /** The caller removes these when its term ends. */
+  static List<Metrics.Gauge> ofLeader(Metrics metrics, CatalogState state, Repair repair) {
+    String nodes = "File nodes, by state.";
+    return List.of(
+        metrics.gauge("refloat_catalog_names", "Files and logs.", () -> state.namespace().size()),
+        metrics.gauge("refloat_file_nodes", nodes, () -> count(state, true), "state", "live"),
+        metrics.gauge("refloat_file_nodes", nodes, () -> count(state, false), "state", "dead"),
+        metrics.gauge(
+            "refloat_under_replicated_segments",
+            "Files and sealed segments of logs with fewer than three good, live copies.",
+            repair::underReplicated));
+  }
+
+  private static double count(CatalogState state, boolean alive) {
+    return (double) state.nodes().all().stream().filter(node -> node.alive() == alive).count();
+  }
+
+  private static double onceJoined(DoubleSupplier value) {
+    try {
+      return value.getAsDouble();
+    } catch (StatusRuntimeException e) {
+      return Double.NaN;
+    }
+  }
+}
