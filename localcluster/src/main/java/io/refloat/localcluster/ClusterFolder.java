@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ import java.util.Optional;
  * logs/NODE.log      everything that the node printed
  * logs/NODE-gc.log   on a machine, its collector's pauses
  * nodes/NODE/data/   its disk
+ * tls/               a local cluster's certificates, if it uses TLS
  * </pre>
  */
 record ClusterFolder(Path root) {
@@ -74,6 +76,16 @@ record ClusterFolder(Path root) {
 
   Path data(Node node) {
     return home(node).resolve("data");
+  }
+
+  CertificateAuthority authority() {
+    return new CertificateAuthority(root.resolve("tls"));
+  }
+
+  Optional<Path> credentials(AccessRole role) {
+    return Files.exists(authority().root())
+        ? Optional.of(authority().folderOf(role))
+        : Optional.empty();
   }
 
   Path layoutFile() {

@@ -3,6 +3,7 @@ package io.refloat.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -30,6 +31,8 @@ public final class Jvm {
             option ->
                 option.startsWith("-XX:AOTCache=") || option.startsWith("-Drefloat.hdfs.lib="))
         .forEach(command::add);
+    ProcessCredentials.folder()
+        .ifPresent(tls -> command.add("-D" + ProcessCredentials.PROPERTY + "=" + tls));
     return command;
   }
 

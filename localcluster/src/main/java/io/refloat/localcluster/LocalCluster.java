@@ -1,5 +1,6 @@
 package io.refloat.localcluster;
 
+import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,11 @@ public final class LocalCluster {
     return ClusterFolder.at(folder).hasLayout();
   }
 
+  /** Like {@link #credentials(AccessRole)}, without the cost of reading the layout. */
+  public static Optional<Path> credentials(Path folder, AccessRole role) {
+    return ClusterFolder.at(folder).credentials(role);
+  }
+
   /** The cluster in {@code folder}, whether or not it is running. */
   public static LocalCluster open(Path folder) {
     return new LocalCluster(ClusterFolder.at(folder));
@@ -39,6 +45,12 @@ public final class LocalCluster {
 
   /** The cluster in {@code path}, which gets {@code shape} if it is new. Starts nothing. */
   public static LocalCluster openOrCreate(Path path, ClusterShape shape)
+      throws IOException, InterruptedException {
+    return openOrCreate(path, shape, false);
+  }
+
+  /** The same, and if it is new and {@code tls} is set, it gets certificates of its own. */
+  public static LocalCluster openOrCreate(Path path, ClusterShape shape, boolean tls)
       throws IOException, InterruptedException {
     ClusterFolder folder = ClusterFolder.at(path);
     Files.createDirectories(folder.root());
@@ -49,8 +61,12 @@ public final class LocalCluster {
               folder.nodes() + " exists, but not " + folder.layoutFile() + "; use another folder");
         }
         killStrays(path);
+        Path certificates = folder.authority().root();
+        if (tls && Files.notExists(certificates)) {
+          CertificateAuthority.create(certificates, List.of(), CertificateAuthority.USUAL_VALIDITY);
+        }
         Ports ports = Ports.ofThisMachine();
-        folder.writeLayout(Layout.plan(shape, () -> ports.claim(folder.root())));
+        folder.writeLayout(Layout.plan(shape, () -> ports.claimForNode(folder.root())));
       }
     }
     return new LocalCluster(folder);
@@ -67,6 +83,11 @@ public final class LocalCluster {
 
   public Path folder() {
     return folder.root();
+  }
+
+  /** The folder of credentials for {@code role}, if the cluster uses TLS. */
+  public Optional<Path> credentials(AccessRole role) {
+    return folder.credentials(role);
   }
 
   /** The folder with a log for each node. */
@@ -111,7 +132,7 @@ public final class LocalCluster {
   public void up(Consumer<String> progress) throws IOException, InterruptedException {
     progress.accept("starting " + layout.nodes().size() + " nodes");
     start(layout.nodes());
-    try (var readiness = new Readiness(layout)) {
+    try (var readiness = new Readiness(layout, credentials(AccessRole.NODE))) {
       processes.await(layout.nodes(), readiness::obstacle, progress);
     }
   }
@@ -176,6 +197,12 @@ public final class LocalCluster {
    */
   void keepNodesInThisSession() {
     attached = true;
+  }
+
+  /** Has the nodes use the credentials in {@code ofNode}. */
+  void shareCredentials(Path ofNode) throws IOException {
+    Files.createDirectories(folder.authority().root());
+    Files.createSymbolicLink(folder.authority().folderOf(AccessRole.NODE), ofNode);
   }
 
   /** Kills every node, and lets no other thread start one afterwards. */

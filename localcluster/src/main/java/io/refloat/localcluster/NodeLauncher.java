@@ -1,6 +1,7 @@
 package io.refloat.localcluster;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -51,6 +52,7 @@ record NodeLauncher(ClusterFolder folder, Site site) {
           case COORDINATOR -> List.<String>of();
           case SERVER -> List.of("--coordinators=" + joined(site.coordinators()));
         });
+    folder.credentials(AccessRole.NODE).ifPresent(tls -> words.add("--tls-dir=" + tls));
     words.addAll(site.arguments(node));
     return words;
   }

@@ -71,6 +71,23 @@ record Ports(Path claims, int first, int end) {
     throw new IllegalStateException("no port from " + first + " to " + end + " is free");
   }
 
+  /** A free port for a node, claimed together with the one on which it will serve HTTP. */
+  int claimForNode(Path owner) {
+    try {
+      for (int tries = 0; tries < MOST_TRIES; tries++) {
+        int port = claim(owner);
+        int http = new Address(Node.LOOPBACK, port).http().orElseThrow().port();
+        if (http < end && tryClaim(http, owner)) {
+          return port;
+        }
+        release(port, owner);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    throw new IllegalStateException("no two ports from " + first + " to " + end + " are free");
+  }
+
   void release(int port, Path owner) throws IOException {
     try {
       if (Files.readSymbolicLink(link(port)).equals(owner)) {

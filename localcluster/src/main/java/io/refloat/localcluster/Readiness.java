@@ -1,7 +1,10 @@
 package io.refloat.localcluster;
 
+import io.refloat.environment.Metrics;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.HdfsPlugin;
+import io.refloat.protocol.security.TlsCredentials;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -13,9 +16,10 @@ final class Readiness implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Layout layout;
-  private final GrpcNetwork network = new GrpcNetwork();
+  private final GrpcNetwork network;
 
-  Readiness(Layout layout) {
+  Readiness(Layout layout, Optional<Path> credentials) {
+    this.network = new GrpcNetwork(credentials.map(TlsCredentials::read), Metrics.NONE);
     this.layout = layout;
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.localcluster;
 
+import io.refloat.protocol.security.ProcessCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * A local cluster in a new folder, whose processes and files are removed when it is closed, when
- * this JVM exits or is interrupted, and even when it is killed.
+ * this JVM exits or is interrupted, and even when it is killed. It uses TLS if this process does.
  */
 public final class ThrowawayCluster implements AutoCloseable {
   private static final String KEEP_LOGS = "keep-logs";
@@ -26,6 +27,9 @@ public final class ThrowawayCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "refloat-");
     cluster = LocalCluster.openOrCreate(folder, shape);
+    if (ProcessCredentials.folder().isPresent()) {
+      cluster.shareCredentials(ProcessCredentials.folder().get());
+    }
     cluster.keepNodesInThisSession();
     Files.createDirectories(cluster.logs());
     reaper = startReaper(cluster.folder());
@@ -79,6 +83,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     Path folder = cluster.folder();
     for (Node node : cluster.layout().nodes()) {
       Ports.ofThisMachine().release(node.port(), folder);
+      Ports.ofThisMachine().release(node.address().http().orElseThrow().port(), folder);
     }
     if (Files.notExists(folder.resolve(KEEP_LOGS))) {
       ClusterFolder.deleteTree(folder);

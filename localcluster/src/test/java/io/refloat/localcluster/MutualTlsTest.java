@@ -1,0 +1,225 @@
+package io.refloat.localcluster;
+
+import static io.refloat.protocol.security.AccessRole.ADMIN;
+import static io.refloat.protocol.security.AccessRole.MONITOR;
+import static io.refloat.protocol.security.AccessRole.NODE;
+import static io.refloat.protocol.security.AccessRole.READ_ONLY;
+import static io.refloat.protocol.security.AccessRole.READ_WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.ServiceDescriptor;
+import io.grpc.Status;
+import io.refloat.environment.Metrics;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.group.CatalogPeerGrpc;
+import io.refloat.protocol.security.AccessPolicy;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.CertificateHolder;
+import io.refloat.protocol.security.TlsCredentials;
+import io.refloat.protocol.security.TlsFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With the JDK's TLS, as a client has it. The cli module tests every port of real nodes. */
+class MutualTlsTest {
+  private static final Duration DAY = Duration.ofDays(1);
+  private static final Address ANY_PORT = new Address("127.0.0.1", 0);
+  private static final List<ServiceDescriptor> OF_NODES =
+      List.of(
+          HostingGrpc.getServiceDescriptor(),
+          MembershipGrpc.getServiceDescriptor(),
+          CatalogGrpc.getServiceDescriptor(),
+          CatalogPeerGrpc.getServiceDescriptor(),
+          CopiesGrpc.getServiceDescriptor());
+  private static final List<ServiceDescriptor> OF_CLIENTS =
+      List.of(
+          AdminGrpc.getServiceDescriptor(),
+          DataGrpc.getServiceDescriptor(),
+          CatalogAdminGrpc.getServiceDescriptor());
+
+  @TempDir Path folder;
+  private CertificateAuthority authority;
+
+  @BeforeEach
+  void makeAuthority() throws IOException {
+    authority = CertificateAuthority.create(folder.resolve("ours"), List.of(), DAY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachRoleIsAnsweredWhatItMayAskAndNothingElse(AccessRole role) {
+    List<MethodDescriptor<?, ?>> methods =
+        Stream.concat(methodsOf(OF_NODES), methodsOf(OF_CLIENTS))
+            .filter(method -> method.getType() == MethodDescriptor.MethodType.UNARY)
+            .toList();
+    var routes = new Routes();
+    methods.forEach(method -> answerEmptily(routes, method));
+    try (var node = network(authority.folderOf(NODE));
+        var port = node.listen(ANY_PORT, routes);
+        var caller = network(authority.folderOf(role))) {
+      for (var method : methods) {
+        assertThat(call(caller, port.address(), method))
+            .as(method.getFullMethodName())
+            .isEqualTo(
+                role.includes(needed(method)) ? Status.Code.OK : Status.Code.PERMISSION_DENIED);
+      }
+    }
+  }
+
+  @Test
+  void everyMethodForClientsIsInThePolicyAndAnUnknownOneIsForNodesAlone() {
+    assertThat(methodsOf(OF_CLIENTS).map(MethodDescriptor::getFullMethodName))
+        .as("add the method to AccessPolicy, and to this test's own idea of it")
+        .allMatch(name -> AccessPolicy.leastRoleFor(name) != NODE);
+    assertThat(AccessPolicy.leastRoleFor("refloat.admin.Admin/AddedLater")).isEqualTo(NODE);
+  }
+
+  @Test
+  void aCallerSendsNothingToANodeOfAnotherAuthority() throws IOException {
+    var other = CertificateAuthority.create(folder.resolve("theirs"), List.of(), DAY);
+    // The impostor would accept our caller, so only the caller's own check can end this.
+    Files.writeString(
+        other.folderOf(NODE).resolve(TlsFiles.AUTHORITIES),
+        Files.readString(authority.folderOf(NODE).resolve(TlsFiles.AUTHORITIES)));
+
+    assertThat(locate(read(other.folderOf(NODE)), authority.folderOf(ADMIN)))
+        .isEqualTo(Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aRenewedCertificateIsUsedForNewConnectionsOfAPortThatStaysOpen() throws IOException {
+    var next = CertificateAuthority.create(folder.resolve("next"), List.of(), DAY);
+    TlsCredentials ofNode = read(authority.folderOf(NODE));
+    try (var node = new GrpcNetwork(Optional.of(ofNode), Metrics.NONE);
+        var port = node.listen(ANY_PORT, locating())) {
+      assertThat(ofNode.renew()).isFalse();
+      for (String file : List.of(TlsFiles.KEY, TlsFiles.CERTIFICATE, TlsFiles.AUTHORITIES)) {
+        assertThat(locate(port.address(), authority.folderOf(ADMIN))).isEqualTo(Status.Code.OK);
+        Files.copy(
+            next.folderOf(NODE).resolve(file),
+            ofNode.folder().resolve(file),
+            StandardCopyOption.REPLACE_EXISTING);
+        if (!file.equals(TlsFiles.AUTHORITIES)) {
+          assertThatThrownBy(ofNode::renew).as("halfway").hasMessageContaining("cannot use");
+        }
+      }
+      assertThat(ofNode.renew()).isTrue();
+
+      assertThat(locate(port.address(), next.folderOf(ADMIN))).isEqualTo(Status.Code.OK);
+      assertThat(locate(port.address(), authority.folderOf(ADMIN))).isNotEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void credentialsThatCannotWorkAreRefusedWithTheReason() throws IOException {
+    Path expired =
+        authority.issue(new CertificateHolder("old", ADMIN), List.of(), Duration.ofHours(-1));
+
+    assertThatThrownBy(() -> read(expired)).hasMessageContaining("expired at");
+    assertThatThrownBy(() -> read(folder)).hasMessageContaining("ca.crt", "does not exist");
+    assertThatThrownBy(read(authority.folderOf(ADMIN))::requireFitForNode)
+        .hasMessageContaining("only a node may listen");
+  }
+
+  @Test
+  void anAuthorityIsNeverOverwrittenAndKeysAreForTheirOwnerOnly() throws IOException {
+    assertThatThrownBy(() -> CertificateAuthority.create(authority.root(), List.of(), DAY))
+        .hasMessageContaining("already");
+    for (String key : List.of("authority/ca.key", "node/tls.key")) {
+      assertThat(Files.getPosixFilePermissions(authority.root().resolve(key)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"eve,OU=refloat-node", "../eve", "authority", "", "a\nb"})
+  void aNameCanNeitherClaimARoleNorLeaveTheFolder(String name) {
+    var holder = new CertificateHolder(name, READ_ONLY);
+
+    assertThatThrownBy(() -> authority.issue(holder, List.of(), DAY))
+        .hasMessageContaining("a name has");
+  }
+
+  /** Written apart from the policy, so that a slip in either shows. */
+  private static AccessRole needed(MethodDescriptor<?, ?> method) {
+    if (methodsOf(OF_NODES).anyMatch(method::equals)) {
+      return NODE;
+    }
+    return switch (String.valueOf(method.getBareMethodName())) {
+      case "Locate", "GetStatus", "Status", "ListTables", "GetOperation", "ListOperations" ->
+          MONITOR;
+      case "WatchMap", "Read", "Scan" -> READ_ONLY;
+      case "Write" -> READ_WRITE;
+      default -> ADMIN;
+    };
+  }
+
+  private static Stream<MethodDescriptor<?, ?>> methodsOf(List<ServiceDescriptor> services) {
+    return services.stream().flatMap(service -> service.getMethods().stream());
+  }
+
+  private static <Q, R> Routes answerEmptily(Routes routes, MethodDescriptor<Q, R> method) {
+    R empty = method.parseResponse(InputStream.nullInputStream());
+    return routes.add(method, _ -> CompletableFuture.completedFuture(empty));
+  }
+
+  private static Routes locating() {
+    return answerEmptily(new Routes(), AdminGrpc.getLocateMethod());
+  }
+
+  private static Status.Code locate(TlsCredentials ofNode, Path ofCaller) {
+    try (var node = new GrpcNetwork(Optional.of(ofNode), Metrics.NONE);
+        var port = node.listen(ANY_PORT, locating())) {
+      return locate(port.address(), ofCaller);
+    }
+  }
+
+  private static Status.Code locate(Address node, Path ofCaller) {
+    try (var caller = network(ofCaller)) {
+      return call(caller, node, AdminGrpc.getLocateMethod());
+    }
+  }
+
+  private static <Q, R> Status.Code call(
+      GrpcNetwork from, Address to, MethodDescriptor<Q, R> method) {
+    Q empty = method.parseRequest(InputStream.nullInputStream());
+    return from.call(to, method, empty, Duration.ofMinutes(1))
+        .handle((_, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure))
+        .join()
+        .getCode();
+  }
+
+  private static GrpcNetwork network(Path credentials) {
+    return new GrpcNetwork(Optional.of(read(credentials)), Metrics.NONE);
+  }
+
+  private static TlsCredentials read(Path credentials) {
+    return TlsCredentials.read(credentials);
+  }
+}
