@@ -1,6 +1,8 @@
 package io.refloat.cli;
 
 import io.refloat.cli.catalog.CatalogGroupCommand;
+import io.refloat.cli.certs.CertsCommand;
+import io.refloat.cli.cluster.CheckCommand;
 import io.refloat.cli.cluster.ClusterCommand;
 import io.refloat.cli.cluster.StatusCommand;
 import io.refloat.cli.data.DeleteCommand;
@@ -15,6 +17,7 @@ import io.refloat.cli.drill.DrillCommand;
 import io.refloat.cli.frame.Commands;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
+import io.refloat.cli.frame.Version;
 import io.refloat.cli.machine.MachineCommand;
 import io.refloat.cli.operations.OpCommand;
 import io.refloat.cli.operations.ShardCommand;
@@ -22,11 +25,13 @@ import io.refloat.cli.operations.TableCommand;
 import io.refloat.cli.run.RunCommand;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The root of all commands. */
 @Command(
     name = "refloat",
     description = "A wide-column store that brings a lost rack's shards back.",
+    versionProvider = Version.class,
     footer = "refloat cluster up")
 public final class Main {
   private static final List<Class<?>> COMMANDS =
@@ -35,6 +40,7 @@ public final class Main {
           ClusterCommand.class,
           MachineCommand.class,
           StatusCommand.class,
+          CheckCommand.class,
           TableCommand.class,
           PutCommand.class,
           GetCommand.class,
@@ -45,9 +51,18 @@ public final class Main {
           ShardCommand.class,
           OpCommand.class,
           CatalogGroupCommand.class,
+          CertsCommand.class,
           DrillCommand.class,
           BenchCommand.class,
-          RunCommand.class);
+          RunCommand.class,
+          CompletionCommand.class);
+
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      order = 1004,
+      description = "Show the version and the commit.")
+  boolean version;
 
   public static void main(String[] arguments) {
     Logging.forCommand();

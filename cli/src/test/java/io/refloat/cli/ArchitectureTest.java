@@ -57,6 +57,7 @@ class ArchitectureTest {
     "client,       environment protocol",
     "coordinator,  environment storage protocol procedure",
     "server,       environment storage protocol shard",
+    "monitoring,   environment protocol",
     "localcluster, environment storage protocol",
   })
   void dependenciesPointOneWay(String module, String known) {

@@ -2,7 +2,10 @@ package io.refloat.cli.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.refloat.cli.frame.TextTable;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,14 @@ record StatusReport(
       String address,
       @Nullable Long pid,
       @Nullable String dataDir,
-      @Nullable Boolean active) {}
+      @Nullable Boolean active) {
+    /** Where it serves /metrics, /health and /ready. */
+    @JsonProperty
+    @Nullable String http() {
+      String scheme = ProcessCredentials.folder().isPresent() ? "https://" : "http://";
+      return Address.parse(address).http().map(it -> scheme + it).orElse(null);
+    }
+  }
 
   record Shards(@Nullable Integer total, @Nullable Integer offline) {}
 

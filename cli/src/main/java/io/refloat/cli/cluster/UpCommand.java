@@ -8,6 +8,7 @@ import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.security.AccessRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,11 +52,22 @@ final class UpCommand extends Subcommand {
       description = "file-service, or hdfs for a NameNode and DataNodes. Default: file-service.")
   private @Nullable StorageKind storage;
 
+  @Option(
+      names = "--tls",
+      description = "Make a new cluster use mutual TLS, with certificates in its folder tls.")
+  private boolean tls;
+
   @Override
   protected void run() throws Exception {
+    if (givenCredentials().isPresent()) {
+      throw new CommandFailure("a local cluster makes its own certificates; give --tls");
+    }
     int rackCount = requireNonNullElse(racks, 4);
     var usual = new ClusterShape(rackCount, Math.max(rackCount, 3), Math.max(rackCount, 4), 2, 5);
-    LocalCluster local = LocalCluster.openOrCreate(cluster().folder(), askedOr(usual));
+    LocalCluster local = LocalCluster.openOrCreate(cluster().folder(), askedOr(usual), tls);
+    if (tls && local.credentials(AccessRole.NODE).isEmpty()) {
+      throw new CommandFailure("a local cluster uses TLS only if --tls was given when it was new");
+    }
     ClusterShape shape = local.layout().shape();
     if (!askedOr(shape).equals(shape)) {
       throw new CommandFailure(
@@ -82,7 +94,11 @@ final class UpCommand extends Subcommand {
 
   private static String describe(LocalCluster local, List<String> addresses) {
     String up = "The cluster in %s is up: %s.".formatted(local.folder(), local.layout().shape());
-    return addresses.isEmpty() ? up : up + "\nClients connect to " + String.join(",", addresses);
+    String tls =
+        local.credentials(AccessRole.READ_WRITE).map(it -> " with REFLOAT_TLS=" + it).orElse("");
+    return addresses.isEmpty()
+        ? up
+        : up + "\nClients connect to " + String.join(",", addresses) + tls;
   }
 
   private record Serving(String folder, ClusterShape shape, List<String> coordinators) {}

@@ -13,12 +13,14 @@ import io.refloat.drill.Verdict;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What every drill's command does: picks a seed and a place, runs it, and prints the verdict. */
@@ -35,6 +37,8 @@ public abstract class DrillSubcommand extends Subcommand {
       description =
           "Where to make the throwaway cluster and keep the history. Default: $TMPDIR, or else /tmp.")
   private Path scratch = Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"));
+
+  @Mixin private final TlsOption tls = new TlsOption();
 
   /** The drill, set up as its own options say. */
   protected abstract Drill drill() throws IOException;
@@ -61,13 +65,22 @@ public abstract class DrillSubcommand extends Subcommand {
   }
 
   @Override
+  protected final Optional<Path> usualCredentials() {
+    return clusterIsOnCommandLine() ? cluster().credentials(AccessRole.NODE) : Optional.empty();
+  }
+
+  @Override
   protected final void run() throws IOException {
+    if (tls.wanted && clusterIsOnCommandLine()) {
+      throw new CommandFailure("--tls needs a cluster that the drill starts; give --tls-dir");
+    }
     Drill drill = drill();
     DrillRun.Venue venue = venue();
     output().note("Seed " + seed);
     var stop = new StopSignal(() -> output().failure("the drill was stopped, and has no verdict"));
     Verdict verdict;
-    try (stop) {
+    try (stop;
+        var _ = tls.apply(scratch)) {
       verdict =
           new DrillRun(
                   seed,

@@ -1,5 +1,6 @@
 package io.refloat.cli.frame;
 
+import io.grpc.Status;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.environment.Environment;
@@ -9,6 +10,7 @@ import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -48,7 +50,11 @@ public abstract class ClientCommand extends Subcommand {
           .call(AdminGrpc.getLocateMethod(), LocateRequest.getDefaultInstance(), patience)
           .get();
     } catch (ExecutionException e) {
-      throw new CommandFailure("found no active coordinator at " + coordinators, e);
+      String why = Status.fromThrowable(e).getDescription();
+      String hint =
+          ProcessCredentials.folder().isPresent() ? "" : "; if it uses TLS, give --tls-dir";
+      throw new CommandFailure(
+          "found no active coordinator at " + coordinators + hint + " (" + why + ")", e);
     }
   }
 }

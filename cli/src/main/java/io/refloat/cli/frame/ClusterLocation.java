@@ -2,8 +2,11 @@ package io.refloat.cli.frame;
 
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** What {@code --cluster} names. */
@@ -24,6 +27,11 @@ public sealed interface ClusterLocation {
   /** The folder, for a command that works only on a local cluster. */
   Path folder();
 
+  /** A local cluster's own credentials for {@code role}; for any other, this process's. */
+  default Optional<Path> credentials(AccessRole role) {
+    return ProcessCredentials.folder();
+  }
+
   /** Fails at once if it can be seen from here that the cluster is down. */
   default void requireRunning() {}
 
@@ -32,6 +40,13 @@ public sealed interface ClusterLocation {
     @Override
     public List<Address> coordinators() {
       return LocalCluster.open(folder).layout().coordinators();
+    }
+
+    @Override
+    public Optional<Path> credentials(AccessRole role) {
+      return LocalCluster.exists(folder)
+          ? LocalCluster.credentials(folder, role)
+          : ProcessCredentials.folder();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.refloat.cli.frame;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -19,6 +20,8 @@ public final class Logging {
   private static final String PATTERN =
       "%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level [%thread] %logger{0}: %msg%n";
 
+  private static final int MOST_WAITING_LINES = 10_000;
+
   private Logging() {}
 
   /** A command is silent unless asked, so that a failure is its only line on standard error. */
@@ -31,6 +34,23 @@ public final class Logging {
   /** A node logs to standard error. */
   public static void forNode() {
     configure(System.err, Level.INFO);
+  }
+
+  /**
+   * Has a thread of its own write what {@code source} logs, since a slow disk must not stop the
+   * thread that logs it. Lines that find no room to wait in are dropped.
+   */
+  public static void inBackground(Class<?> source) {
+    var context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    var queue = new AsyncAppender();
+    queue.setContext(context);
+    queue.setQueueSize(MOST_WAITING_LINES);
+    queue.setDiscardingThreshold(0);
+    queue.setNeverBlock(true);
+    queue.addAppender(appender(context, System.err));
+    queue.start();
+    context.getLogger(source).setAdditive(false);
+    context.getLogger(source).addAppender(queue);
   }
 
   /** A drill logs to a file, which is kept with those of its nodes. */

@@ -1,5 +1,6 @@
 package io.refloat.cli.frame;
 
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -19,6 +20,16 @@ final class SharedOptions {
           "A local cluster's folder, or coordinators as HOST:PORT,... Default: $REFLOAT_CLUSTER,"
               + " or else ./.refloat.")
   @Nullable String cluster;
+
+  @Option(
+      names = "--tls-dir",
+      paramLabel = "DIR",
+      scope = ScopeType.INHERIT,
+      order = 1001,
+      description =
+          "Use mutual TLS, with the ca.crt, tls.crt and tls.key in this folder. Default for a"
+              + " client: a local cluster's own, or else $REFLOAT_TLS.")
+  @Nullable Path tlsDir;
 
   @Option(
       names = {"-h", "--help"},

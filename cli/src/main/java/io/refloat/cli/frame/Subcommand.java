@@ -1,6 +1,10 @@
 package io.refloat.cli.frame;
 
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.ProcessCredentials;
+import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -31,9 +35,26 @@ public abstract class Subcommand implements Callable<Integer> {
     return shared().cluster != null;
   }
 
+  /** The folder that {@code --tls-dir} names. */
+  protected final Optional<Path> givenCredentials() {
+    return Optional.ofNullable(shared().tlsDir);
+  }
+
+  /** The folder to use without that option, or nothing for no TLS. */
+  protected Optional<Path> usualCredentials() {
+    return cluster().credentials(AccessRole.ADMIN);
+  }
+
   @Override
   public final Integer call() throws Exception {
-    run();
+    // Put back for a process that runs many commands.
+    Optional<Path> before = ProcessCredentials.folder();
+    ProcessCredentials.use(givenCredentials().or(this::usualCredentials));
+    try {
+      run();
+    } finally {
+      ProcessCredentials.use(before);
+    }
     output().success();
     return 0;
   }

@@ -8,6 +8,8 @@ import io.refloat.localcluster.MachinePlan.Crew;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Set;
@@ -27,9 +29,9 @@ import picocli.CommandLine.Spec;
     },
     footer = {
       "refloat machine up --dir /data/refloat --host a --rack r1 --catalog-member --coordinator"
-          + " --catalog a:7100,b:7100,c:7100",
+          + " --catalog a:7100,b:7100,c:7100 --tls-dir /etc/refloat/tls",
       "refloat machine up --dir /data/refloat --host d --rack r4 --servers 4 --file-nodes 4"
-          + " --catalog a:7100,b:7100,c:7100 --coordinators a:7300,b:7300",
+          + " --catalog a:7100,b:7100,c:7100 --coordinators a:7300,b:7300 --insecure",
       "refloat machine up --dir /data/refloat"
     })
 final class MachineUpCommand extends MachineSubcommand {
@@ -109,6 +111,17 @@ final class MachineUpCommand extends MachineSubcommand {
       description = "Default: at most 4g.")
   private @Nullable HeapSize coordinatorHeap;
 
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback without TLS, so that whoever connects may do anything.")
+  private boolean insecure;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Further settings for the nodes; see 'refloat run server --help'.")
+  private @Nullable Path config;
+
   @Mixin private final PassedOptions passed = new PassedOptions();
 
   @Override
@@ -149,6 +162,14 @@ final class MachineUpCommand extends MachineSubcommand {
 
   private Crew crew(Role role, int count, @Nullable HeapSize heap) {
     Long mib = heap == null ? null : heap.mib();
-    return new Crew(count, mib, passed.jvmOptions(role), passed.arguments(role));
+    var arguments = new ArrayList<>(passed.arguments(role));
+    givenCredentials().ifPresent(tls -> arguments.add("--tls-dir=" + tls.toAbsolutePath()));
+    if (insecure) {
+      arguments.add("--insecure");
+    }
+    if (config != null) {
+      arguments.add("--config=" + config.toAbsolutePath());
+    }
+    return new Crew(count, mib, passed.jvmOptions(role), arguments);
   }
 }

@@ -34,8 +34,10 @@ public final class OpCommand {
     protected void run(RefloatClient client) {
       List<OperationView> all =
           client.admin().operations(onlyLive).stream().map(OperationView::of).toList();
-      var text = new TextTable("ID", "STATE", "OPERATION", "STEP");
-      all.forEach(each -> text.row(each.id(), each.state(), each.description(), each.step()));
+      var text = new TextTable("ID", "STATE", "OPERATION", "STEP", "BY");
+      all.forEach(
+          each ->
+              text.row(each.id(), each.state(), each.description(), each.step(), each.submitter()));
       output().result(all, text::toString);
     }
   }
@@ -50,8 +52,8 @@ public final class OpCommand {
 
     @Override
     protected void run(RefloatClient client) {
-      OperationView view = OperationView.of(client.admin().operation(id));
-      output().result(view, view::details);
+      WaitChain chain = WaitChain.of(client.admin(), id);
+      output().result(chain, chain::text);
     }
   }
 

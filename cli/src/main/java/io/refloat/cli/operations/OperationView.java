@@ -20,6 +20,7 @@ record OperationView(
     List<Blocker> blockers,
     @Nullable Long parent,
     List<Long> children,
+    @Nullable String submitter,
     @Nullable String submitted,
     @Nullable String ended) {
 
@@ -39,6 +40,7 @@ record OperationView(
             .toList(),
         operation.getParentId() == 0 ? null : operation.getParentId(),
         operation.getChildIdsList(),
+        operation.getSubmitter().isEmpty() ? null : operation.getSubmitter(),
         time(operation.getSubmittedMicros()),
         time(operation.getEndedMicros()));
   }
@@ -62,6 +64,7 @@ record OperationView(
     add(lines, "part of", parent);
     add(lines, "children", children.isEmpty() ? null : children);
     add(lines, "submitted", submitted);
+    add(lines, "by", submitter);
     add(lines, "ended", ended);
     return String.join("\n", lines);
   }

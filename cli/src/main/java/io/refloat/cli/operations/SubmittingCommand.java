@@ -38,7 +38,10 @@ abstract class SubmittingCommand extends ClientCommand {
 
   @Override
   protected final void run(RefloatClient client) throws IOException {
-    OperationRequest request = request(table, client.admin()).withToken(token);
+    OperationRequest request =
+        request(table, client.admin())
+            .withToken(token)
+            .withSubmitter(System.getProperty("user.name", ""));
     long id = client.admin().submit(deadline == null ? request : request.withDeadline(deadline));
     if (noWait) {
       output().result(Map.of("id", id), () -> Long.toString(id));

@@ -1,8 +1,11 @@
 package io.refloat.cli.run;
 
+import io.refloat.cli.frame.Logging;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.environment.Environment;
+import io.refloat.coordinator.api.OperationLog;
+import io.refloat.fileservice.client.FileService;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.SharedStorage;
@@ -47,9 +50,10 @@ final class CoordinatorCommand extends NodeCommand {
             .withTimeouts(timeouts.get())
             .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
-    SharedStorage storage = process.own(shared.connect(Environment.system()));
+    Logging.inBackground(OperationLog.class);
+    SharedStorage storage = process.own(shared.connect(process.environment()));
     Coordinator coordinator =
-        process.own(Coordinator.start(settings, Environment.system(), network, storage));
+        process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());
   }
 }

@@ -1,5 +1,6 @@
 package io.refloat.cli.run;
 
+import io.refloat.fileservice.node.Disk;
 import io.refloat.fileservice.node.FileNode;
 import io.refloat.fileservice.node.FileNodeSettings;
 import io.refloat.protocol.GrpcNetwork;
@@ -29,6 +30,8 @@ final class FileNodeCommand extends NodeCommand {
     process.own(
         FileNode.start(
             new FileNodeSettings(name, rack, listen, dataDir, catalog.members)
-                .withAdvertised(advertised())));
+                .withAdvertised(advertised()),
+            Disk.REAL,
+            process.environment()));
   }
 }

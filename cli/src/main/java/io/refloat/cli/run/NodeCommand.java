@@ -3,19 +3,32 @@ package io.refloat.cli.run;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Subcommand;
+import io.refloat.environment.Environment;
+import io.refloat.monitoring.HttpPort;
+import io.refloat.monitoring.PrometheusMetrics;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.security.ProcessCredentials;
+import io.refloat.protocol.security.TlsCredentials;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** What running a node of any role involves: who it is, where it listens, and how it ends. */
 abstract class NodeCommand extends Subcommand {
   private static final Pattern VALID_NAME = Pattern.compile("\\w[\\w.-]*");
   private static final Set<String> EVERY_INTERFACE = Set.of("0.0.0.0", "::", "[::]");
+
+  @Spec private CommandSpec command;
 
   @Option(
       names = "--name",
@@ -44,10 +57,36 @@ abstract class NodeCommand extends Subcommand {
       description = "Where others reach it, if that is not where it listens.")
   private @Nullable Address advertise;
 
+  @Option(
+      names = ConfigOption.NAME,
+      paramLabel = "FILE",
+      description =
+          "A TOML file with the sections [all], [server] and so on, whose keys are these options"
+              + " without their dashes. The command line overrides it.")
+  @Nullable Path config;
+
+  @Option(
+      names = "--check",
+      description = "Check the options, the file and the certificate, and start nothing.")
+  private boolean checkOnly;
+
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback without TLS, so that whoever connects may do anything.")
+  private boolean insecure;
+
+  @Option(
+      names = "--no-http",
+      description = "Do not serve /metrics, /health and /ready on the port 1000 above its own.")
+  private boolean noHttp;
+
   @Mixin TimeoutOptions timeouts;
 
   /** Starts the node's parts, handing each to {@code process} to be closed, and returns. */
   abstract void start(GrpcNetwork network, NodeProcess process) throws Exception;
+
+  /** Throws if the role's own options are wrong. */
+  void check() {}
 
   /** Where others reach this node. */
   final Address advertised() {
@@ -62,10 +101,50 @@ abstract class NodeCommand extends Subcommand {
       throw new CommandFailure("others cannot reach " + advertised() + "; give --advertise");
     }
     var _ = timeouts.get();
+    Optional<Address> http = noHttp ? Optional.empty() : listen.http();
+    if (http.isEmpty() && !noHttp) {
+      throw new CommandFailure(
+          "there is no port 1000 above " + listen + "; choose a lower one, or --no-http");
+    }
+    Optional<TlsCredentials> tls = credentials();
+    check();
+    if (checkOnly) {
+      return;
+    }
     Logging.forNode();
-    var process = new NodeProcess(name);
-    start(process.own(new GrpcNetwork()), process);
+    var metrics = new PrometheusMetrics();
+    metrics.gauge(
+        "refloat_node",
+        "Always 1. Its labels say which node this is.",
+        () -> 1,
+        "name",
+        name,
+        "role",
+        command.name(),
+        "rack",
+        rack);
+    var process = new NodeProcess(name, Environment.system(metrics));
+    start(process.own(new GrpcNetwork(tls, metrics)), process);
+    http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics)));
+    tls.ifPresent(credentials -> CertificateRenewal.start(credentials, process.environment()));
     process.serveUntilSignalled();
+  }
+
+  /** A node takes no credentials that were meant for the operator's own commands. */
+  @Override
+  protected final Optional<Path> usualCredentials() {
+    return Optional.empty();
+  }
+
+  private Optional<TlsCredentials> credentials() throws UnknownHostException {
+    Optional<TlsCredentials> tls = ProcessCredentials.get();
+    tls.ifPresent(TlsCredentials::requireFitForNode);
+    if (tls.isEmpty() && !insecure && !InetAddress.getByName(listen.host()).isLoopbackAddress()) {
+      throw new CommandFailure(
+          "without TLS, whoever reaches %s could read or destroy everything; give --tls-dir (see 'refloat certs --help') or --insecure"
+              .formatted(listen));
+    }
+    return tls;
   }
 
   private static void checkName(String option, String value) {

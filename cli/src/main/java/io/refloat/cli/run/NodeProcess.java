@@ -18,11 +18,18 @@ final class NodeProcess {
   private static final Duration LONGEST_SHUTDOWN = Duration.ofSeconds(5);
 
   private final String name;
+  private final Environment environment;
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
 
-  NodeProcess(String name) {
+  NodeProcess(String name, Environment environment) {
+    this.environment = environment;
     this.name = name;
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::halt);
+  }
+
+  /** With this node's metrics. */
+  Environment environment() {
+    return environment;
   }
 
   /** Has {@code part} closed at shutdown, before those that were given earlier. */
@@ -50,7 +57,7 @@ final class NodeProcess {
 
   private void shutDown() {
     log.info("{} is stopping", name);
-    Environment.system().after(LONGEST_SHUTDOWN, () -> Runtime.getRuntime().halt(1));
+    environment.after(LONGEST_SHUTDOWN, () -> Runtime.getRuntime().halt(1));
     for (AutoCloseable part : parts) {
       try {
         part.close();

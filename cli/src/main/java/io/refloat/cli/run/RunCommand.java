@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
     name = "run",
     description = "Run one node of a cluster in the foreground, until it is signalled.",
     footer = "refloat run --help",
+    preprocessor = ConfigOption.class,
     subcommands = {
       CatalogCommand.class,
       FileNodeCommand.class,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Pace;
@@ -104,8 +105,13 @@ final class ServerCommand extends NodeCommand {
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
     ServerSettings settings = settings();
-    SharedStorage storage = process.own(shared.connect(Environment.system()));
-    process.own(StorageServer.start(settings, Environment.system(), network, storage));
+    SharedStorage storage = process.own(shared.connect(process.environment()));
+    process.own(StorageServer.start(settings, process.environment(), network, storage));
+  }
+
+  @Override
+  void check() {
+    var _ = settings();
   }
 
   private ServerSettings settings() {

@@ -54,7 +54,7 @@ class NodeProcessTest {
   static final class StandIn {
     public static void main(String[] arguments) throws InterruptedException {
       Logging.forNode();
-      var process = new NodeProcess("stand-in");
+      var process = new NodeProcess("stand-in", Environment.system());
       process.own(() -> System.out.println("closed first"));
       process.own(() -> System.out.println("closed second"));
       if (arguments.length > 0) {

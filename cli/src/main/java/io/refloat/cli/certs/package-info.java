@@ -1,0 +1,2 @@
+/** {@code refloat certs}: the certificates of a cluster that uses TLS. */
+package io.refloat.cli.certs;
