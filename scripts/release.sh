@@ -26,7 +26,8 @@ gather_release() {
   cp -R "$build/lib" "$root/LICENSE" "$into"
   cp "$root/scripts/released-refloat" "$into/bin/refloat"
   cp "$root"/scripts/{jdk.sh,launch.sh,jvm.options} "$into/scripts"
-  cp "$root/docs/deploying.md" "$into/docs"
+  cp "$root"/docs/{deploying,operations}.md "$into/docs"
+  cp -R "$root/deploy" "$into"
   git -C "$root" describe --always --dirty --abbrev=12 >"$into/COMMIT" 2>/dev/null || echo unknown >"$into/COMMIT"
   list_jars "$into/lib"
 }

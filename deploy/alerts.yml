@@ -1,0 +1,97 @@
+# Prometheus alerts for one cluster, whose nodes are scraped under the job "refloat".
+# docs/operations.md says what to do about each. A page means that clients are hurt, or that one
+# more failure would hurt them. A server that dies and is recovered wakes nobody.
+groups:
+  - name: refloat-pages
+    rules:
+      - alert: RefloatShardsOffline
+        expr: max(refloat_shards_offline) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards are served by nobody"}
+      - alert: RefloatNoActiveCoordinator
+        expr: absent(refloat_coordinator_active == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No coordinator is active, so a dead server would not be recovered"}
+      - alert: RefloatNoCatalogLeader
+        expr: absent(refloat_catalog_leader == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The catalog has no leader, so no file can be made and no log fenced"}
+      - alert: RefloatCatalogHasNoSpareMember
+        expr: >-
+          sum(refloat_ready and on (instance) refloat_node{role="catalog"})
+          <= floor(count(last_over_time(refloat_node{role="catalog"}[1d])) / 2) + 1
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "The catalog has {{ $value }} ready members, and cannot lose another"}
+      - alert: RefloatStorageFull
+        expr: max(refloat_storage_full) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Shared storage is full, and writes are refused"}
+      - alert: RefloatUnderReplicated
+        expr: max(refloat_under_replicated_segments) > 0 and max(delta(refloat_under_replicated_segments[15m])) >= 0
+        for: 30m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} segments lack a copy, and repair is not gaining"}
+      - alert: RefloatCertificateExpiresToday
+        expr: min(refloat_certificate_expiry_timestamp_seconds) - time() < 86400
+        labels: {severity: page}
+        annotations: {summary: "A node's certificate expires within a day"}
+
+  - name: refloat-tickets
+    rules:
+      - alert: RefloatNodeDown
+        expr: up{job="refloat"} == 0 or refloat_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is down, or cannot join"}
+      - alert: RefloatServersKeepDying
+        expr: sum(increase(refloat_recovery_seconds_count[10m])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Servers have been recovered again and again for half an hour"}
+      - alert: RefloatCatalogKeepsElecting
+        expr: max(delta(refloat_catalog_term[15m])) > 5
+        labels: {severity: ticket}
+        annotations: {summary: "The catalog does not keep a leader"}
+      - alert: RefloatOperationStuck
+        expr: max(refloat_operations_stuck) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} operations keep failing and cannot roll back"}
+      - alert: RefloatWalSlow
+        expr: histogram_quantile(0.99, rate(refloat_wal_append_seconds_bucket[5m])) > 0.3
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} waits long for its WAL"}
+      - alert: RefloatMemtablesFull
+        expr: refloat_memtable_bytes / refloat_memtable_limit_bytes > 0.95
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot flush as fast as it is written to"}
+      - alert: RefloatUpkeepFailing
+        expr: increase(refloat_upkeep_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps failing a {{ $labels.kind }}"}
+      - alert: RefloatDiskFilling
+        expr: refloat_disk_free_bytes / refloat_disk_size_bytes < 0.2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has less than a fifth of its disk free"}
+      - alert: RefloatDamagedCopies
+        expr: increase(refloat_damaged_copies_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has found damage on its disk"}
+      - alert: RefloatCertificateExpiresSoon
+        expr: refloat_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
+      - alert: RefloatAccessDenied
+        expr: increase(refloat_access_denied_total[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Somebody keeps asking {{ $labels.instance }} for what its role forbids"}
