@@ -2,8 +2,8 @@ package io.refloat.localcluster;
 
 import io.refloat.environment.Metrics;
 import io.refloat.protocol.GrpcNetwork;
-import io.refloat.storage.HdfsPlugin;
 import io.refloat.protocol.security.TlsCredentials;
+import io.refloat.storage.HdfsPlugin;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

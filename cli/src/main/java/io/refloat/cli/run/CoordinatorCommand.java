@@ -3,9 +3,7 @@ package io.refloat.cli.run;
 import io.refloat.cli.frame.Logging;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
-import io.refloat.environment.Environment;
 import io.refloat.coordinator.api.OperationLog;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.SharedStorage;
@@ -41,6 +39,11 @@ final class CoordinatorCommand extends NodeCommand {
           "Each heir reads this much of a dead server's log itself. Other survivors split a longer"
               + " one for it (${DEFAULT-VALUE}).")
   private int shortTailKib = (int) (CoordinatorSettings.USUAL_SHORT_TAIL_BYTES >> 10);
+
+  @Override
+  void check() {
+shared.check();
+}
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) {

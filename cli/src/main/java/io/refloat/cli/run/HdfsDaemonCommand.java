@@ -1,5 +1,6 @@
 package io.refloat.cli.run;
 
+import io.refloat.cli.frame.CommandFailure;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.storage.HdfsPlugin;
 import java.io.IOException;
@@ -22,6 +23,13 @@ abstract class HdfsDaemonCommand extends NodeCommand {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "One of Hadoop's settings.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Override
+  final void check() {
+    if (givenCredentials().isPresent()) {
+      throw new CommandFailure("HDFS has its own security, and its ports would stay open to all");
+    }
+  }
+
   final HdfsPlugin.Daemon daemon() {
     var address = InetSocketAddress.createUnresolved(listen.host(), listen.port());
     return new HdfsPlugin.Daemon(name, rack, address, dataDir, settings);
@@ -38,6 +46,7 @@ abstract class HdfsDaemonCommand extends NodeCommand {
     @Override
     void start(GrpcNetwork network, NodeProcess process) throws IOException {
       process.own(HdfsPlugin.load().startNameNode(daemon()));
+process.environment().metrics().readiness(() -> true);
     }
   }
 
@@ -52,6 +61,7 @@ abstract class HdfsDaemonCommand extends NodeCommand {
     @Override
     void start(GrpcNetwork network, NodeProcess process) throws IOException {
       process.own(HdfsPlugin.load().startDataNode(daemon(), nameNode));
+process.environment().metrics().readiness(() -> true);
     }
   }
 }

@@ -3,8 +3,6 @@ package io.refloat.cli.run;
 import static java.util.Objects.requireNonNullElse;
 
 import io.refloat.cli.frame.CommandFailure;
-import io.refloat.environment.Environment;
-import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Pace;
@@ -111,6 +109,7 @@ final class ServerCommand extends NodeCommand {
 
   @Override
   void check() {
+    shared.check();
     var _ = settings();
   }
 

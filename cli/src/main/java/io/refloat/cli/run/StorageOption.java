@@ -26,12 +26,16 @@ final class StorageOption {
       description = "A folder in HDFS instead, such as hdfs://namenode:8020/refloat.")
   private @Nullable URI hdfs;
 
-  SharedStorage connect(Environment environment) {
+  void check() {
     if (catalog.isEmpty() == (hdfs == null)) {
       throw new CommandFailure("give either --catalog or --storage");
     }
+  }
+
+  /** Only after {@link #check}. */
+  SharedStorage connect(Environment environment) {
     return hdfs == null
-        ? FileService.connect(catalog)
+        ? FileService.connect(catalog, environment)
         : HdfsPlugin.load().connect(hdfs, environment);
   }
 }

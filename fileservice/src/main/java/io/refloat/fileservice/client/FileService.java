@@ -67,8 +67,18 @@ public final class FileService implements SharedStorage {
    * failure is final, holds out for twice as long.
    */
   public static FileService connect(List<Address> catalogMembers, Duration patience) {
+    return onOwnNetwork(catalogMembers, patience, Environment.system());
+  }
+
+  /** For a node, whose metrics are in {@code environment}. */
+  public static FileService connect(List<Address> catalogMembers, Environment environment) {
+    return onOwnNetwork(catalogMembers, DEFAULT_PATIENCE, environment);
+  }
+
+  private static FileService onOwnNetwork(
+      List<Address> catalogMembers, Duration patience, Environment environment) {
     var network = new GrpcNetwork();
-    FileService service = connect(catalogMembers, patience, network, Environment.system());
+    FileService service = connect(catalogMembers, patience, network, environment);
     service.closed().thenRun(network::close);
     return service;
   }
