@@ -18,6 +18,9 @@ launch() {
 # The cache holds no machine code, so that it may be copied to other kinds of processor.
 record_startup_cache() {
   local folder=$1 class_path=${2:-$1/lib/*} status=0
+  # In a JVM of their own, so that the library which makes them stays out of the cache.
+  "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -cp "$class_path" io.refloat.cli.Main \
+    certs init --dir "$folder/rehearsal/certs" >/dev/null 2>&1 || true
   "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -Xmx1g -XX:+UseG1GC \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching -XX:AOTCacheOutput="$folder/refloat.aot" \
     -cp "$class_path" io.refloat.cli.Rehearsal "$folder/rehearsal" >"$folder/rehearsal.log" 2>&1 || status=$?

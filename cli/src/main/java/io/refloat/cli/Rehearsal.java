@@ -1,15 +1,27 @@
 package io.refloat.cli;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A short life of a whole cluster inside one JVM. Each build runs it once, so that the JVM can
@@ -33,7 +45,7 @@ final class Rehearsal {
 
   private Rehearsal() {}
 
-  /** Takes a folder, which the caller deletes afterwards. */
+  /** Takes a folder with certificates in {@code certs}, which the caller deletes afterwards. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Environment environment = Environment.system();
     environment.after(LONGEST, () -> Runtime.getRuntime().halt(1));
@@ -49,7 +61,27 @@ final class Rehearsal {
     COMMANDS.forEach(command -> execute((command + where).split(" ", -1)));
     execute("status", "--json", "--cluster=" + cluster.folder());
     RecoveryRehearsal.play(cluster.layout());
+    shakeHands(TlsCredentials.read(Path.of(arguments[0], "certs", AccessRole.NODE.label())));
     Runtime.getRuntime().halt(0);
+  }
+
+  private static void shakeHands(TlsCredentials credentials) {
+    credentials.requireFitForNode();
+    var routes =
+        new Routes()
+            .add(
+                AdminGrpc.getLocateMethod(),
+                _ -> completedFuture(LocateReply.getDefaultInstance()));
+    try (var network = new GrpcNetwork(Optional.of(credentials), Metrics.NONE);
+        var port = network.listen(new Address("127.0.0.1", 0), routes)) {
+      network
+          .call(
+              port.address(),
+              AdminGrpc.getLocateMethod(),
+              LocateRequest.getDefaultInstance(),
+              LONGEST)
+          .join();
+    }
   }
 
   private static void execute(String... arguments) {

@@ -42,8 +42,8 @@ final class CoordinatorCommand extends NodeCommand {
 
   @Override
   void check() {
-shared.check();
-}
+    shared.check();
+  }
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) {

@@ -46,7 +46,7 @@ abstract class HdfsDaemonCommand extends NodeCommand {
     @Override
     void start(GrpcNetwork network, NodeProcess process) throws IOException {
       process.own(HdfsPlugin.load().startNameNode(daemon()));
-process.environment().metrics().readiness(() -> true);
+      process.environment().metrics().readiness(() -> true);
     }
   }
 
@@ -61,7 +61,7 @@ process.environment().metrics().readiness(() -> true);
     @Override
     void start(GrpcNetwork network, NodeProcess process) throws IOException {
       process.own(HdfsPlugin.load().startDataNode(daemon(), nameNode));
-process.environment().metrics().readiness(() -> true);
+      process.environment().metrics().readiness(() -> true);
     }
   }
 }
