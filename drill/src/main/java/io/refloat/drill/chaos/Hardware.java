@@ -65,6 +65,11 @@ public final class Hardware implements AutoCloseable {
         });
   }
 
+  /** See {@link Controls#limitDisk}. It holds for every node, whatever else they suffer. */
+  void limitDisks(long bytes, long freeBytes) {
+    controls.values().forEach(node -> node.limitDisk(bytes, freeBytes));
+  }
+
   /** See {@link Controls#recordAfresh}. */
   void writeBack() throws IOException {
     for (Controls node : controls.values()) {
@@ -85,6 +90,7 @@ public final class Hardware implements AutoCloseable {
   @Override
   public void close() {
     suffer(List.of());
+    limitDisks(0, 0);
     controls.values().forEach(Controls::stopRecording);
   }
 

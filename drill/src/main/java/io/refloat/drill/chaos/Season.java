@@ -2,15 +2,20 @@ package io.refloat.drill.chaos;
 
 import static io.refloat.drill.stage.Units.seconds;
 
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.chaos.ServerWatch.Work;
 import io.refloat.drill.history.TableCall;
+import io.refloat.drill.load.FullDiskSpell;
 import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CatalogWatch;
 import io.refloat.drill.storage.CorruptDisks;
+import io.refloat.environment.Environment;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
 import io.refloat.protocol.admin.Recovery;
@@ -27,6 +32,10 @@ final class Season {
   private static final Duration SHORTEST_STORM = Duration.ofSeconds(10);
   private static final Duration LONGEST_STORM = Duration.ofSeconds(50);
   private static final Duration BETWEEN_OPERATIONS = Duration.ofMillis(200);
+
+  private static final Duration SHORTEST_WITH_FULL_DISKS = Duration.ofMinutes(2);
+  private static final int FULL_DISK_SHARDS = 8;
+  private static final int FULL_DISK_WRITES_PER_SECOND = 200;
 
   private final DrillRun run;
   private final Stage stage;
@@ -74,8 +83,31 @@ final class Season {
       run.violations().add("the cluster did not become whole", e);
     }
     LoadReport report = stage.verify();
+    if (length.compareTo(SHORTEST_WITH_FULL_DISKS) >= 0
+        && run.violations().isEmpty()
+        && hardware.obstacleTo(Harm.FULL_DISK).isEmpty()) {
+      fillEveryDisk();
+    }
     troubles.checkForExits();
     return new Drill.Findings(report.acknowledgedWrites(), figures(report));
+  }
+
+  /** Comes last and has a record of its own, so that it excuses nothing in the storms'. */
+  private void fillEveryDisk() throws IOException, InterruptedException {
+    run.step("filling every disk");
+    LoadPlan plan =
+        LoadPlan.of(run.seed(), FULL_DISK_SHARDS, FULL_DISK_WRITES_PER_SECOND)
+            .withWritesPerRead(2)
+            .withTable(stage.table() + "-full");
+    try (var client = RefloatClient.connect(layout.coordinators(), ClientOptions.DEFAULT)) {
+      var disks = new FullCluster(layout, hardware, troubles, corrupt, dice);
+      new FullDiskSpell(Environment.system(), client, disks)
+          .run(plan)
+          .violations()
+          .forEach(violation -> run.violations().add(violation.toString()));
+    } catch (IllegalStateException | CompletionException e) {
+      run.violations().add("the cluster did not become whole on full disks", e);
+    }
   }
 
   private void startLoad() {

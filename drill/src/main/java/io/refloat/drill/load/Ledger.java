@@ -31,6 +31,9 @@ final class Ledger {
   /** Is shown each call as it is recorded, for figures that cannot wait for the history. */
   volatile Consumer<Call> onlooker = _ -> {};
 
+  /** Otherwise a write that is refused for lack of room breaks a promise. */
+  volatile boolean disksMayBeFull;
+
   private final Team team;
   private final AtomicLong serials = new AtomicLong();
   private final AtomicLong unanswered = new AtomicLong();
@@ -105,7 +108,8 @@ final class Ledger {
   }
 
   void reportIfInexcusable(RefloatException failure) {
-    if (!isPassing(failure)) {
+    boolean noRoom = disksMayBeFull && failure.code() == RefloatException.Code.STORAGE_FULL;
+    if (!isPassing(failure) && !noRoom) {
       String summary = "a valid request failed at " + now() / 1e9 + " s as " + failure.code();
       violations.add(Violation.of(Promise.VALID_REQUEST, summary, List.of(failure)));
     }

@@ -287,6 +287,10 @@ public final class Load implements AutoCloseable {
     excused.add(window);
   }
 
+  Ledger ledger() {
+    return ledger;
+  }
+
   /** Stops all that was started, and waits for its requests and operations. Heal faults first. */
   public void stop() throws InterruptedException {
     if (crew.isStopping()) {

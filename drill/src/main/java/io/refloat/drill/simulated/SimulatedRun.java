@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One seed: load, operations and faults; healing, after which everything must come to rest by
  * itself; a full scan; a restart of everything; another scan; and the check of the whole record.
- * Some seeds then go on to a {@link CatalogCut}.
+ * Some seeds then go on to a {@link CatalogCut}, and some to {@link FullStorage}.
  */
 public final class SimulatedRun {
   private static final Logger log = LoggerFactory.getLogger(SimulatedRun.class);
@@ -42,6 +42,8 @@ public final class SimulatedRun {
 
   /** So does a cut that outlasts the limit on an outage. */
   private static final int SEEDS_PER_CATALOG_CUT = 4;
+
+  private static final int SEEDS_PER_FULL_STORAGE = 4;
 
   private static final Duration SWEPT_WITHIN = Duration.ofMinutes(11);
 
@@ -116,6 +118,10 @@ public final class SimulatedRun {
       requireNoViolation(report);
       if (seed % SEEDS_PER_CATALOG_CUT == 1) {
         requireNoViolation(new CatalogCut(store, knobs).run());
+        comeToRest();
+      }
+      if (seed % SEEDS_PER_FULL_STORAGE == 2) {
+        requireNoViolation(new FullStorage(store, knobs).run());
         comeToRest();
       }
       watching.interrupt();

@@ -12,9 +12,15 @@ import io.refloat.storage.StorageSpace.Level;
 final class Capacity {
   private long total = Long.MAX_VALUE;
   private long used;
+  private long takenByOthers;
 
   synchronized void set(long bytes) {
     total = bytes;
+    takenByOthers = 0;
+  }
+
+  synchronized void leaveFree(long bytes) {
+    takenByOthers = total - used - bytes;
   }
 
   synchronized long used() {
@@ -26,13 +32,13 @@ final class Capacity {
   }
 
   synchronized void requireRoomForFile(StoragePath path, long bytes) {
-    if (total - used - bytes < (bytes <= StorageSpace.SMALL_FILE_BYTES ? 0 : reserve() / 2)) {
+    if (free() - bytes < (bytes <= StorageSpace.SMALL_FILE_BYTES ? 0 : reserve() / 2)) {
       throw new StorageException(StorageException.Reason.FULL, "there is no room for " + path);
     }
   }
 
   synchronized StorageSpace space() {
-    long free = total - used;
+    long free = free();
     if (free > 2 * reserve()) {
       return StorageSpace.AMPLE;
     }
@@ -40,7 +46,11 @@ final class Capacity {
       return new StorageSpace(Level.AVAILABLE, reserve() / 8, "");
     }
     Level level = free > reserve() / 2 ? Level.FULL : Level.EXHAUSTED;
-    return new StorageSpace(level, reserve() / 8, used + " of " + total + " bytes are used");
+    return new StorageSpace(level, reserve() / 8, free + " of " + total + " bytes are free");
+  }
+
+  private long free() {
+    return total - used - takenByOthers;
   }
 
   private long reserve() {

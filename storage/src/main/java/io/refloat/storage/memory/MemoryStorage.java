@@ -81,6 +81,11 @@ public final class MemoryStorage implements SharedStorage {
     contents.capacity().set(bytes);
   }
 
+  /** Has somebody else take all but {@code bytes} of the capacity, until that is set again. */
+  public void leaveFree(long bytes) {
+    contents.capacity().leaveFree(bytes);
+  }
+
   /** The size of all its files and logs. */
   public long usedBytes() {
     return contents.capacity().used();

@@ -32,7 +32,9 @@ public final class Controls {
   private static final int LINKS_WANTED = 40;
   private static final int LINKS_APPLIED = 48;
   private static final int LINKS_ERROR = 56;
-  private static final int LOSS_PERCENT = 64;
+  private static final int DISK_BYTES = 64;
+  private static final int DISK_FREE_BYTES = 72;
+  private static final int LOSS_PERCENT = 80;
   private static final int BYTES = LOSS_PERCENT + (1 << 16);
 
   private final Path home;
@@ -60,6 +62,14 @@ public final class Controls {
   /** While the disk is full, a write that would make a file longer fails. */
   public void fillDisk(boolean full) {
     shared.putLong(DISK_FULL, full ? 1 : 0);
+  }
+
+  /**
+   * Gives the disk a size, or with 0 its real one again. Unlike {@link #fillDisk} it reports how
+   * much is free, and what is deleted can be used again.
+   */
+  public void limitDisk(long bytes, long freeBytes) {
+    shared.putLong(DISK_FREE_BYTES, freeBytes).putLong(DISK_BYTES, bytes);
   }
 
   /** Loses, from now or very soon, a percentage of the packets from the node on each port. */

@@ -13,6 +13,8 @@ struct control {
   int64_t links_wanted;  /* raised after each change to loss_percent */
   int64_t links_applied; /* written by the shim: the links_wanted that is now in force */
   int64_t links_error;   /* written by the shim: why the kernel refused a filter */
+  int64_t disk_bytes;      /* if not 0, the disk has this size */
+  int64_t disk_free_bytes; /* and this much of it is free, which the shim keeps count of */
   uint8_t loss_percent[PORTS]; /* of the packets from the node that listens on each port */
 };
 

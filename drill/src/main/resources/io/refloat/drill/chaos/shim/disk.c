@@ -4,6 +4,7 @@
  */
 #include "control.h"
 
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -11,6 +12,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -75,10 +77,19 @@ static void record_change(int64_t generation, int file, struct entry change, int
   free(old);
 }
 
+/* Takes bytes from a disk of limited size, or gives them back. False if it has too few. */
+static int take_room(int64_t bytes) {
+  if (!shim_control->disk_bytes) return 1;
+  int64_t left = __atomic_sub_fetch(&shim_control->disk_free_bytes, bytes, __ATOMIC_SEQ_CST);
+  if (left >= 0 || bytes <= 0) return 1;
+  __atomic_add_fetch(&shim_control->disk_free_bytes, bytes, __ATOMIC_SEQ_CST);
+  return 0;
+}
+
 /* Says whether there is room for the change, and records it if so. */
 static int admit(int file, int64_t offset, int64_t length) {
   int64_t generation = shim_control->undo_generation;
-  if (!generation && !shim_control->disk_full) return 1;
+  if (!generation && !shim_control->disk_full && !shim_control->disk_bytes) return 1;
   /* Before the size is read, so that the size includes all that an earlier sync has promised. */
   int64_t began = shim_monotonic_nanos();
   struct stat status;
@@ -86,7 +97,10 @@ static int admit(int file, int64_t offset, int64_t length) {
   if (offset == AT_POSITION) {
     offset = fcntl(file, F_GETFL) & O_APPEND ? status.st_size : lseek(file, 0, SEEK_CUR);
   }
-  if (shim_control->disk_full && length != TO_THE_END && offset + length > status.st_size) {
+  int64_t growth = (length == TO_THE_END ? offset : offset + length) - status.st_size;
+  if (length == TO_THE_END) {
+    take_room(growth < 0 ? growth : 0);
+  } else if (growth > 0 && (shim_control->disk_full || !take_room(growth))) {
     errno = ENOSPC;
     return 0;
   }
@@ -141,4 +155,28 @@ ssize_t writev(int file, const struct iovec *parts, int count) {
 
 int ftruncate64(int file, off64_t length) {
   return admit(file, length, TO_THE_END) ? syscall(SYS_ftruncate, file, length) : -1;
+}
+
+static int is_data_path(const char *name) {
+  char path[PATH_MAX + 1];
+  return realpath(name, path) && strncmp(strcat(path, "/"), data_folder, strlen(data_folder)) == 0;
+}
+
+int unlink(const char *name) {
+  struct stat status;
+  int counts = shim_control->disk_bytes && is_data_path(name) && stat(name, &status) == 0;
+  int result = syscall(SYS_unlinkat, AT_FDCWD, name, 0);
+  if (result == 0 && counts) take_room(-status.st_size);
+  return result;
+}
+
+int statvfs64(const char *name, struct statvfs64 *status) {
+  int (*real)(const char *, struct statvfs64 *) = dlsym(RTLD_NEXT, "statvfs64");
+  int result = real(name, status);
+  int64_t bytes = shim_control->disk_bytes, free_bytes = shim_control->disk_free_bytes;
+  if (result == 0 && bytes && is_data_path(name)) {
+    status->f_blocks = bytes / status->f_frsize;
+    status->f_bfree = status->f_bavail = free_bytes < 0 ? 0 : free_bytes / status->f_frsize;
+  }
+  return result;
 }
