@@ -53,6 +53,7 @@ Two things were untested and proved right: the refusal of operation 100,001, wit
   checkpoint in the shard's files (`ReplayTest`). That misses a lost first piece if a compaction has since written a
   later checkpoint. A lost last piece, or only piece, is never noticed: nothing records where an epoch ended, and that
   takes new formats. No path that loses a piece was found: this is a missing second line of defence.
+  (Since then, heartbeats say [how far a log must reach](storage-cluster-identity.md#a-log-that-is-missing-or-short).)
 - A client's request is now [screened before it is parsed](protocol-screening-requests.md), but a node's is not. There is no
   authentication: a hostile peer can exhaust a node's heap, or fill the coordinator's 100,000 waiting requests.
 - Reads of very large cells are bounded one by one, but not all together in bytes. Nor are queued creations of tables.

@@ -7,6 +7,7 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -29,6 +30,7 @@ final class ClusterGuard implements ServerInterceptor {
 
   private final ClusterBinding binding = new ClusterBinding();
   private volatile boolean closedUntilBound;
+  private volatile long lastRefused = ClusterBinding.UNKNOWN;
 
   void bindTo(long clusterId) {
     binding.bindTo(clusterId);
@@ -47,6 +49,14 @@ final class ClusterGuard implements ServerInterceptor {
         || callers == own
         || (own == ClusterBinding.UNKNOWN && !closedUntilBound)) {
       return next.startCall(call, headers);
+    }
+    if (own != ClusterBinding.UNKNOWN && callers != lastRefused) {
+      lastRefused = callers;
+      log.warn(
+          "This process of cluster {} refuses {}, which is of cluster {}",
+          own,
+          call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+          callers);
     }
     var trailers = new Metadata();
     trailers.put(CLUSTER, Long.toString(own));

@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
             + " --catalog a:7100,b:7100,c:7100")
 final class CoordinatorCommand extends NodeCommand {
   @Mixin private StorageOption shared;
+  @Mixin private ClusterIdOption clusterId;
 
   @Option(
       names = "--snapshot-every",
@@ -46,7 +47,7 @@ final class CoordinatorCommand extends NodeCommand {
   }
 
   @Override
-  void start(GrpcNetwork network, NodeProcess process) {
+  void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
     var settings =
         CoordinatorSettings.of(name, rack, listen)
             .withAdvertised(advertised())
@@ -54,7 +55,7 @@ final class CoordinatorCommand extends NodeCommand {
             .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     Logging.inBackground(OperationLog.class);
-    SharedStorage storage = process.own(shared.connect(process.environment()));
+    SharedStorage storage = clusterId.check(process.own(shared.connect(process.environment())));
     Coordinator coordinator =
         process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());

@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
             + " --catalog c1:7100,c2:7100,c3:7100 --coordinators c1:7300,c2:7300")
 final class ServerCommand extends NodeCommand {
   @Mixin private StorageOption shared;
+  @Mixin private ClusterIdOption clusterId;
 
   @Option(
       names = "--coordinators",
@@ -101,9 +102,9 @@ final class ServerCommand extends NodeCommand {
   private long splitAheadMillis = AheadPace.DEFAULT.interval().toMillis();
 
   @Override
-  void start(GrpcNetwork network, NodeProcess process) {
+  void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
     ServerSettings settings = settings();
-    SharedStorage storage = process.own(shared.connect(process.environment()));
+    SharedStorage storage = clusterId.check(process.own(shared.connect(process.environment())));
     process.own(StorageServer.start(settings, process.environment(), network, storage));
   }
 
