@@ -12,6 +12,7 @@ import io.refloat.drill.DrillRun;
 import io.refloat.drill.fleet.FleetDrill.Cost;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.standin.Churn;
+import io.refloat.drill.standin.StandIn;
 import io.refloat.drill.standin.StandIns;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
@@ -21,8 +22,10 @@ import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -222,6 +225,10 @@ final class Voyage implements AutoCloseable {
 
   /** All start afresh at one instant, so that every shard is an orphan. */
   private void restartServers(Gauges coordinator) throws Exception {
+    // A server that dies with shards must leave a log, and stand-ins write none.
+    for (StandIn server : servers.all()) {
+      storage.fenceLog(new StoragePath(StorageLayout.serverLog(server.holdings().incarnation())));
+    }
     Logbook.Work restart =
         () -> {
           servers.join();
