@@ -72,7 +72,11 @@ final class Incarnation {
             settings.shardSettings());
     memory =
         new MemoryGauge(
-            shards, log, settings.flush().memoryBytes(), settings.flush().memoryLimit());
+            process.environment(),
+            shards,
+            log,
+            settings.flush().memoryBytes(),
+            settings.flush().memoryLimit());
     upkeep =
         new Upkeep(
             settings.flush(),

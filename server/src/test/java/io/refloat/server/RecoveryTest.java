@@ -192,6 +192,29 @@ class RecoveryTest {
         });
   }
 
+  @Test
+  void aSmallHeirOfManyShardsReadsTheLogOnceForAsManyAsFitAndNotOnceForEach() {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(AheadPace.OFF));
+          TestServer heir = bed.server("heir", settings -> settings.withHeap(4 << 20));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(120).toList();
+          writeRows(bed, server, shards, 0, 600);
+          long logBytes = server.inspect().getUnflushedBytes();
+          server.node().kill();
+
+          bed.orphan(server.incarnation());
+          var request = heir.request().setWaitMillis(60_000);
+          shards.forEach(shard -> request.addCommands(bed.assign(shard, heir).open()));
+
+          assertThat(heir.command(request)).containsOnly(State.DONE);
+          assertThat(heir.inspect().getLogBytesSplit()).isBetween(2 * logBytes, 15 * logBytes);
+          shards.forEach(shard -> assertThat(heir.rowsOf(shard)).isEqualTo(rows(600)));
+        });
+  }
+
   private static State open(TestServer heir, ShardRecord shard, DeadLog log) {
     return heir.command(heir.request(heir.bed().assign(shard, heir).open()).addDeadLogs(log))
         .getFirst();

@@ -1,8 +1,11 @@
 package io.refloat.server.hosting;
 
+import io.refloat.environment.Environment;
 import io.refloat.server.inheritance.Heir;
 import io.refloat.server.log.WriteAheadLog;
 import io.refloat.shard.Shard;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -18,16 +21,27 @@ public final class MemoryGauge implements Heir.Memory {
 
   private static final int HEAP_PER_REPLAY = 256 << 10;
 
+  /** For those who wait for memory. Flushes free it without a word. */
+  static final Duration LOOK_EVERY = Duration.ofMillis(20);
+
+  private final Environment environment;
   private final HostedShards shards;
   private final WriteAheadLog log;
   private final long flushedDownTo;
   private final long limit;
   private final AtomicLong promised = new AtomicLong();
   private final AtomicLong held = new AtomicLong();
+  private final AtomicInteger replays = new AtomicInteger();
   private volatile Measurement last = new Measurement(0, 0);
 
   /** Memory tables are flushed while they take over {@code flushBytes}. */
-  public MemoryGauge(HostedShards shards, WriteAheadLog log, long flushBytes, long limitBytes) {
+  public MemoryGauge(
+      Environment environment,
+      HostedShards shards,
+      WriteAheadLog log,
+      long flushBytes,
+      long limitBytes) {
+    this.environment = environment;
     this.shards = shards;
     this.log = log;
     this.flushedDownTo = flushBytes;
@@ -82,10 +96,10 @@ public final class MemoryGauge implements Heir.Memory {
     return promise;
   }
 
-  /** Half of what is free; but with next to nothing, each shard would fetch each stretch alone. */
+  /** Half of what is free; but with next to nothing, the log would be read too often. */
   @Override
   public synchronized long hold(long wanted) {
-    long least = held.get() < limit / 8 ? limit / 32 : 0;
+    long least = held.get() <= passBytes() ? passBytes() : 0;
     long most = Math.max(limit / 2 - held.get(), 0);
     long bytes = Math.min(Math.min(wanted, most), Math.max(freeBytes() / 2, least));
     held.addAndGet(bytes);
@@ -95,6 +109,28 @@ public final class MemoryGauge implements Heir.Memory {
   @Override
   public void release(long bytes) {
     held.addAndGet(-bytes);
+  }
+
+  @Override
+  public long passBytes() {
+    return limit / 8;
+  }
+
+  /** Edits that wait for another log are not waited for, as that log might wait for this one. */
+  @Override
+  public void awaitReplays() throws InterruptedException {
+    do {
+      environment.sleep(LOOK_EVERY);
+    } while (held.get() > passBytes() && replays.get() > 0);
+  }
+
+  /** Counts a shard that has its edits, until {@link #replayEnded}. */
+  void replayQueued() {
+    replays.incrementAndGet();
+  }
+
+  void replayEnded() {
+    replays.decrementAndGet();
   }
 
   /**

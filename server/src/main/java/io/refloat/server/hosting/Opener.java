@@ -28,7 +28,6 @@ public final class Opener {
   private static final long BRIEF_REPLAY_BYTES = 128 << 10;
 
   private static final long LONG_REPLAY_BYTES = 2 << 20;
-  private static final Duration LOOK_FOR_MEMORY_EVERY = Duration.ofMillis(20);
 
   private final ShardContext context;
   private final MemoryGauge memory;
@@ -74,6 +73,7 @@ public final class Opener {
     }
     shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
     Semaphore turns = shard.ledger().replayBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
+    memory.replayQueued();
     turns.acquire();
     Lifetime.Work load =
         () -> {
@@ -81,6 +81,7 @@ public final class Opener {
             loadWhenThereIsRoom(shard, share);
           } finally {
             gathered.letGo(bequests);
+            memory.replayEnded();
             turns.release();
           }
         };
@@ -107,7 +108,7 @@ public final class Opener {
         memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
         return;
       }
-      environment.sleep(LOOK_FOR_MEMORY_EVERY);
+      environment.sleep(MemoryGauge.LOOK_EVERY);
     }
   }
 

@@ -3,25 +3,33 @@ package io.refloat.server.inheritance;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.server.ahead.InheritedManifest;
+import io.refloat.server.life.Lifetime;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InheritedRun;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One heir's pass over the tail of one dead log, for all the shards of one command. It asks for
- * each stretch once. Every heir goes in the same order, so a splitter need not keep a stretch long.
+ * One heir's work on the tail of one dead log, for all the shards of one command. It asks for each
+ * stretch once. Every heir goes in the same order, so a splitter need not keep a stretch long.
+ *
+ * <p>If the edits do not all fit in memory, more passes follow, each for as many whole shards as
+ * do. Were each shard to fetch its own, the log would be read once for every one of them. Only a
+ * shard that is too heavy for a pass does that, as its replay goes along.
  */
 final class Gathering {
   private static final int LEAST_AT_ONCE = 3;
@@ -41,14 +49,9 @@ final class Gathering {
   private final EditSource source;
   private final Optional<InheritedManifest> manifest;
   private final SortedMap<Long, Long> flushedThrough = new TreeMap<>();
-  private final Map<Long, Tail> tails = new HashMap<>();
+  private final SortedMap<Long, Tail> tails = new TreeMap<>();
   private final long allowance;
   private final int lanes;
-  private final AtomicInteger nextStretch = new AtomicInteger();
-  private final AtomicInteger lanesEnded = new AtomicInteger();
-  private final AtomicLong gathered = new AtomicLong();
-  private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private volatile @Nullable RuntimeException failure;
 
   /** Takes memory, which {@link #letGo} must give back for each of the bequests, all of one log. */
   Gathering(List<Bequest> bequests, Heir heir, BooleanSupplier cancelled) {
@@ -77,9 +80,7 @@ final class Gathering {
   }
 
   void start() {
-    for (int i = 0; i < lanes; i++) {
-      heir.lifetime().start("gather-edits", this::fetchUntilNoneIsLeft);
-    }
+    heir.lifetime().start("gather-edits", this::gather);
   }
 
   /**
@@ -99,57 +100,138 @@ final class Gathering {
     return runs.stream().map(InheritedRun::prefetched).toList();
   }
 
-  /** Waits until every stretch has been seen, and throws if one could not be. */
+  /** Waits until the epoch's replay can begin, and throws if a stretch could not be read. */
   Tail await(Epoch epoch) throws InterruptedException {
+    Tail tail = tailOf(epoch.value());
     try {
-      ended.get();
+      tail.ready.get();
+      return tail;
     } catch (ExecutionException e) {
       throw new IllegalStateException(
           "cannot read the log of incarnation " + log.incarnation() + ": " + e.getMessage(), e);
     }
-    return tailOf(epoch.value());
   }
 
   /** One bequest of this epoch has been replayed, or never will be. */
   void letGo(Epoch epoch) {
-    ended.whenComplete((_, _) -> tailOf(epoch.value()).letGo());
+    Tail tail = tailOf(epoch.value());
+    tail.ready.whenComplete((_, _) -> tail.letGo());
   }
 
-  private void fetchUntilNoneIsLeft() throws InterruptedException {
+  private void gather() throws InterruptedException {
     try {
-      for (int i = nextStretch.getAndIncrement();
-          i < log.tail().size() && failure == null;
-          i = nextStretch.getAndIncrement()) {
-        fetch(i);
+      gatherWhatFits();
+      var incomplete = new ArrayDeque<Tail>();
+      for (Tail tail : tails.values()) {
+        long missing = tail.missingBytes();
+        if (missing == 0 || missing > heir.memory().passBytes()) {
+          tail.ready.complete(null);
+        } else {
+          incomplete.add(tail);
+        }
+      }
+      while (!incomplete.isEmpty()) {
+        heir.memory().awaitReplays();
+        complete(takeNextPass(incomplete));
       }
     } catch (RuntimeException e) {
-      failure = e;
-    }
-    if (lanesEnded.incrementAndGet() == lanes) {
-      end();
+      tails.values().forEach(tail -> tail.ready.completeExceptionally(e));
     }
   }
 
-  private void end() {
-    heir.memory().release(allowance - gathered.get());
-    heir.counters().tailsReadMicros().set(heir.lifetime().environment().wallMicros());
-    RuntimeException failed = failure;
-    if (failed == null) {
-      ended.complete(null);
-    } else {
-      ended.completeExceptionally(failed);
+  private void gatherWhatFits() throws InterruptedException {
+    var gathered = new AtomicLong();
+    try {
+      forEachStretch(
+          stretch -> {
+            long bytes = log.tail().get(stretch).bytes();
+            long share = (long) ((double) allowance * bytes / Math.max(log.tailBytes(), 1));
+            for (EditGroup group : source.fetch(stretch, flushedThrough, share)) {
+              gathered.addAndGet(tailOf(group.epoch()).add(stretch, group));
+            }
+            heir.counters().recoveryBytes().add(bytes);
+          });
+    } finally {
+      heir.memory().release(allowance - gathered.get());
+      heir.counters().tailsReadMicros().set(heir.lifetime().environment().wallMicros());
     }
   }
 
-  private void fetch(int stretch) throws InterruptedException {
-    if (cancelled.getAsBoolean()) {
-      throw new CancellationException("no shard waits for these edits any more");
+  /** The first few, with memory for all that they lack. The last give up theirs for that. */
+  private List<Tail> takeNextPass(Deque<Tail> incomplete) {
+    long room = heir.memory().hold(incomplete.stream().mapToLong(Tail::missingBytes).sum());
+    var donors = new ArrayDeque<>(incomplete);
+    var pass = new ArrayList<Tail>();
+    for (Tail next : incomplete) {
+      donors.remove(next);
+      while (next.missingBytes() > room && !donors.isEmpty()) {
+        room += donors.removeLast().dropEdits();
+      }
+      if (next.missingBytes() > room) {
+        break;
+      }
+      room -= next.missingBytes();
+      next.alsoHold(next.missingBytes());
+      pass.add(next);
     }
-    double share = (double) log.tail().get(stretch).bytes() / Math.max(log.tailBytes(), 1);
-    for (EditGroup group : source.fetch(stretch, flushedThrough, (long) (allowance * share))) {
-      gathered.addAndGet(tailOf(group.epoch()).add(stretch, group));
+    heir.memory().release(room);
+    if (pass.isEmpty()) {
+      incomplete.removeFirst().ready.complete(null); // it will fetch its own
     }
-    heir.counters().recoveryBytes().add(log.tail().get(stretch).bytes());
+    pass.forEach(_ -> incomplete.removeFirst());
+    return pass;
+  }
+
+  private void complete(List<Tail> pass) throws InterruptedException {
+    forEachStretch(
+        stretch -> {
+          var wanted = new TreeMap<Long, Long>();
+          pass.stream()
+              .filter(tail -> tail.lacks(stretch))
+              .forEach(tail -> wanted.put(tail.epoch, tail.flushedThrough));
+          if (!wanted.isEmpty()) {
+            source
+                .fetch(stretch, wanted, Long.MAX_VALUE)
+                .forEach(group -> tailOf(group.epoch()).fill(stretch, group));
+          }
+        });
+    pass.forEach(tail -> tail.ready.complete(null));
+  }
+
+  private interface StretchWork {
+    void run(int stretch) throws InterruptedException;
+  }
+
+  /** Several at a time, in order. Returns or throws only when none is under way. */
+  private void forEachStretch(StretchWork work) throws InterruptedException {
+    var next = new AtomicInteger();
+    var failure = new AtomicReference<@Nullable RuntimeException>();
+    var ended = new CountDownLatch(lanes);
+    Lifetime.Work lane =
+        () -> {
+          try {
+            for (int i = next.getAndIncrement();
+                i < log.tail().size() && failure.get() == null;
+                i = next.getAndIncrement()) {
+              if (cancelled.getAsBoolean()) {
+                throw new CancellationException("no shard waits for these edits any more");
+              }
+              work.run(i);
+            }
+          } catch (RuntimeException e) {
+            failure.set(e);
+          }
+          ended.countDown();
+        };
+    for (int i = 1; i < lanes; i++) {
+      heir.lifetime().start("gather-edits", lane);
+    }
+    lane.run();
+    ended.await();
+    RuntimeException failed = failure.get();
+    if (failed != null) {
+      throw failed;
+    }
   }
 
   private Tail tailOf(long epoch) {

@@ -35,6 +35,12 @@ public record Heir(
     long hold(long wanted);
 
     void release(long bytes);
+
+    /** What {@link #hold} grants even when memory is full, unless others hold as much. */
+    long passBytes();
+
+    /** Waits for the replays that will give back much of what is held, if any have been queued. */
+    void awaitReplays() throws InterruptedException;
   }
 
   /**

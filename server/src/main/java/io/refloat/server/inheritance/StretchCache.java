@@ -39,8 +39,8 @@ public final class StretchCache {
 
   private static final int MOST_QUEUED = 4_096;
 
-  /** While memory is short, a quick heir waits this long for a slow one, to save a second read. */
-  private static final Duration KEPT_AT_LEAST = Duration.ofMillis(500);
+  /** While memory is short, a quick heir waits for a slow one, to save a second read. */
+  private static final Duration LONGEST_WAIT_FOR_HEIRS = Duration.ofMillis(500);
 
   private static final Duration KEPT_USUALLY = Duration.ofSeconds(15);
   private static final Duration LOOK_FOR_ROOM_EVERY = Duration.ofMillis(10);
@@ -63,6 +63,7 @@ public final class StretchCache {
     @Nullable SplitStretch ready;
     boolean hasRoom;
     long askedNanos;
+    long keptNanos;
 
     Slot(Key key) {
       this.key = key;
@@ -155,6 +156,7 @@ public final class StretchCache {
   private void split(Slot slot) throws InterruptedException {
     var path = new StoragePath(StorageLayout.serverLog(slot.key.dead()));
     var entries = new SplitStretch.Builder();
+    long start = environment.nanos();
     try {
       new LogStretch(path, slot.key.stretch(), storage, environment)
           .forEach(
@@ -163,7 +165,7 @@ public final class StretchCache {
                 entries.add(entry);
               });
       SplitStretch split = entries.build();
-      keep(slot, split);
+      keep(slot, split, environment.nanos() - start);
       slot.split.complete(split);
     } catch (RuntimeException e) {
       // A split shares no memory with the shards, so even a bug in it is no reason to give up.
@@ -176,7 +178,11 @@ public final class StretchCache {
     }
   }
 
-  private synchronized void keep(Slot slot, SplitStretch split) {
+  /** Keeping it longer than it takes to read as many as fit would cost more than it could save. */
+  private synchronized void keep(Slot slot, SplitStretch split, long readNanos) {
+    double fitting = Math.max((double) memoryBytes.getAsLong() / (split.bytes() + 1), 1);
+    slot.keptNanos =
+        (long) Math.min(readNanos * fitting, (double) LONGEST_WAIT_FOR_HEIRS.toNanos());
     slot.ready = split;
     slot.askedNanos = environment.nanos();
     Key key = slot.key; // The alarm must not keep a dropped stretch in memory.
@@ -199,6 +205,6 @@ public final class StretchCache {
   }
 
   private boolean isIdle(Slot slot) {
-    return environment.since(slot.askedNanos).compareTo(KEPT_AT_LEAST) >= 0;
+    return environment.nanos() - slot.askedNanos >= slot.keptNanos;
   }
 }

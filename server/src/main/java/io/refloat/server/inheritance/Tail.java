@@ -14,8 +14,12 @@ import java.util.concurrent.CompletableFuture;
  * little memory and holds up no other.
  */
 final class Tail {
-  private final long epoch;
-  private final long flushedThrough;
+  final long epoch;
+  final long flushedThrough;
+
+  /** Completes when the gathering has done all that it will for this epoch. */
+  final CompletableFuture<Void> ready = new CompletableFuture<>();
+
   private final int readers;
   private final EditSource source;
   private final Heir heir;
@@ -26,6 +30,7 @@ final class Tail {
   private final SortedMap<Integer, Long> leftOutBytes = new TreeMap<>();
   private int readersGone;
   private long heldBytes;
+  private long missingBytes;
   private long bytes;
   private long edits;
 
@@ -53,12 +58,41 @@ final class Tail {
     bytes += group.bytes();
     edits += group.edits();
     if (group.isLeftOut()) {
-      leftOutBytes.put(stretch, group.bytes());
+      leaveOut(stretch, group.bytes());
       return 0;
     }
     held.put(stretch, new Held(group.content().getFirst()));
     heldBytes += group.bytes();
     return group.bytes();
+  }
+
+  /** Of the groups that have been left out. */
+  synchronized long missingBytes() {
+    return missingBytes;
+  }
+
+  synchronized boolean lacks(int stretch) {
+    return leftOutBytes.containsKey(stretch);
+  }
+
+  /** Adds a group that was left out. Its memory has been {@linkplain #alsoHold taken over}. */
+  synchronized void fill(int stretch, EditGroup group) {
+    missingBytes -= requireNonNull(leftOutBytes.remove(stretch));
+    held.put(stretch, new Held(group.content().getFirst()));
+  }
+
+  /** Leaves every group out, and passes their memory to the caller. Only before it is ready. */
+  synchronized long dropEdits() {
+    long missedBefore = missingBytes;
+    held.forEach((stretch, group) -> leaveOut(stretch, group.content.remaining()));
+    held.clear();
+    heldBytes -= missingBytes - missedBefore;
+    return missingBytes - missedBefore;
+  }
+
+  private void leaveOut(int stretch, long groupBytes) {
+    leftOutBytes.put(stretch, groupBytes);
+    missingBytes += groupBytes;
   }
 
   /** Takes over more of the heir's memory, which is given back when the last reader has gone. */
