@@ -13,7 +13,6 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,64 +108,6 @@ class RecoveryTest {
           heir.node.resume();
           cluster.sleep(Duration.ofSeconds(10));
         });
-  }
-
-  @Test
-  void aSlowRecoveryInWhichAllGetOnIsNotBegunAgain() {
-    SimulatedCluster.run(
-        1,
-        1,
-        4,
-        cluster -> {
-          List<SimulatedServer> heirs = cluster.servers.subList(1, 4);
-          heirs.forEach(heir -> holdOpens(cluster, heir, Duration.ofSeconds(45), true));
-          long lastEpoch = cluster.image().counters().epoch();
-          cluster.servers.get(0).node.kill();
-
-          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(46));
-          assertThat(cluster.image().counters().epoch()).isEqualTo(lastEpoch + 6);
-        });
-  }
-
-  @Test
-  void opensThatStandStillEverywhereAreBegunAgain() {
-    SimulatedCluster.run(
-        1,
-        1,
-        4,
-        cluster -> {
-          List<SimulatedServer> heirs = cluster.servers.subList(1, 4);
-          heirs.forEach(heir -> holdOpens(cluster, heir, Duration.ofSeconds(45), false));
-          long lastEpoch = cluster.image().counters().epoch();
-          cluster.servers.get(0).node.kill();
-
-          cluster.sleep(Duration.ofSeconds(32));
-          assertThat(cluster.image().counters().epoch()).isEqualTo(lastEpoch + 12);
-        });
-  }
-
-  @Test
-  void anHeirThatCrawlsOnAloneLosesItsOrphansAndIsSentTheirLogOnlyOnce() {
-    SimulatedCluster.run(
-        1,
-        1,
-        4,
-        cluster -> {
-          SimulatedServer slow = cluster.servers.get(1);
-          holdOpens(cluster, slow, Duration.ofSeconds(50), true);
-          cluster.servers.get(0).node.kill();
-          cluster.sleep(Duration.ofSeconds(2));
-          int told = slow.standIn().deadLogs.size();
-
-          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(30));
-          assertThat(slow.standIn().deadLogs).hasSize(told).isNotEmpty();
-        });
-  }
-
-  private static void holdOpens(
-      SimulatedCluster cluster, SimulatedServer server, Duration time, boolean showsProgress) {
-    server.standIn().opensHeldUntil = cluster.simulation.elapsed().plus(time);
-    server.standIn().showsProgress = showsProgress;
   }
 
   @Test

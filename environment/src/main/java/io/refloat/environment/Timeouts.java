@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param takeover how long a standby hears nothing from the active coordinator before it takes over
  * @param stall how long a node that still answers may fail at work that its peers manage
  * @param call how long one try at a call between nodes may take
- * @param open how long the first server that is given a shard has to open it
+ * @param open how long the first server that is given a shard may show no progress in opening it
  */
 public record Timeouts(
     Duration silence, Duration takeover, Duration stall, Duration call, Duration open) {
@@ -72,6 +72,14 @@ public record Timeouts(
   /** For how long most clocks must keep to a time before it is believed. */
   public Duration clockSettling() {
     return silence.multipliedBy(30);
+  }
+
+  /**
+   * What an heir may take beyond its peers' time. It must be able to wait out a splitter that has
+   * stalled, and then read the log itself.
+   */
+  public Duration openGrace() {
+    return stall.plus(silence);
   }
 
   private static void check(String name, Duration limit, long leastMillis) {

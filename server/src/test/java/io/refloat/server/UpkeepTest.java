@@ -32,6 +32,28 @@ class UpkeepTest {
 
   /** Hazard 2: a flush that starts with appends in flight claims no edit that it lacks. */
   @Test
+  void aClosingShardIsFlushedWhileOtherFlushesTakeEveryTurn() {
+    Testbed.runWithShard(
+        2,
+        (bed, server, closing) -> {
+          var slow = new Gate(Call.COMMIT_FILE, "");
+          server.put(closing, "r", "v");
+          String own = StorageLayout.sortedFile(closing.epoch, 0).replaceAll("\\d+$", "");
+          server
+              .storage()
+              .inject((call, name) -> name.startsWith(own) ? Fate.PROMPT : slow.fateOf(call, name));
+          for (int i = 0; i < 20; i++) {
+            ShardRecord other = bed.newShardOn(server);
+            server.put(other, "r", "v");
+            server.begin(other.flush(1));
+          }
+
+          server.obey(closing.close());
+          assertThat(slow.isHolding()).isTrue();
+        });
+  }
+
+  @Test
   void flushesAmidWritesLoseNothing() {
     Testbed.run(
         bed -> {

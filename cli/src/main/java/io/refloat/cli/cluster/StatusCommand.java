@@ -2,10 +2,12 @@ package io.refloat.cli.cluster;
 
 import io.refloat.cli.cluster.StatusReport.NodeStatus;
 import io.refloat.cli.cluster.StatusReport.Operations;
+import io.refloat.cli.cluster.StatusReport.Quarantined;
 import io.refloat.cli.cluster.StatusReport.Shards;
 import io.refloat.cli.cluster.StatusReport.Storage;
 import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Escapes;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.localcluster.CatalogView;
 import io.refloat.localcluster.CoordinatorView;
@@ -18,6 +20,7 @@ import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,6 +152,11 @@ public final class StatusCommand extends Subcommand {
     return view.active().equals(Optional.of(coordinator));
   }
 
+  private static Quarantined quarantined(QuarantinedShard shard) {
+    return new Quarantined(
+        shard.getTable(), Escapes.escape(shard.getStart()), shard.getId(), shard.getDeaths());
+  }
+
   private static StatusReport report(
       Stream<NodeStatus> nodes, CoordinatorView view, List<String> waiting) {
     Optional<ClusterStatus> status = view.status();
@@ -156,7 +164,12 @@ public final class StatusCommand extends Subcommand {
         nodes.toList(),
         new Shards(
             status.map(ClusterStatus::getShards).orElse(null),
-            status.map(ClusterStatus::getOfflineShards).orElse(null)),
+            status.map(ClusterStatus::getOfflineShards).orElse(null),
+            status.map(ClusterStatus::getQuarantinedShards).orElse(null),
+            status.stream()
+                .flatMap(it -> it.getQuarantinedList().stream())
+                .map(StatusCommand::quarantined)
+                .toList()),
         new Operations(
             status.map(ClusterStatus::getRunningOperations).orElse(null),
             status.map(ClusterStatus::getQueuedOperations).orElse(null)),

@@ -35,7 +35,13 @@ record StatusReport(
     }
   }
 
-  record Shards(@Nullable Integer total, @Nullable Integer offline) {}
+  record Shards(
+      @Nullable Integer total,
+      @Nullable Integer offline,
+      @Nullable Integer quarantined,
+      List<Quarantined> firstQuarantined) {}
+
+  record Quarantined(String table, String start, long id, int deaths) {}
 
   record Operations(@Nullable Integer running, @Nullable Integer queued) {}
 
@@ -45,7 +51,9 @@ record StatusReport(
   record Storage(@Nullable Boolean full, @Nullable String detail) {}
 
   String text() {
-    return summary() + waiting.stream().map(why -> "\n" + why + ".").collect(joining());
+    return summary()
+        + waiting.stream().map(why -> "\n" + why + ".").collect(joining())
+        + quarantineText();
   }
 
   private String summary() {
@@ -66,6 +74,24 @@ record StatusReport(
             operations.queued(),
             clusterId,
             storageText());
+  }
+
+  private String quarantineText() {
+    if (shards.firstQuarantined().isEmpty()) {
+      return "";
+    }
+    var table = new TextTable("TABLE", "START", "SERVERS LOST");
+    shards.firstQuarantined().forEach(it -> table.row(it.table(), it.start(), it.deaths()));
+    return """
+
+
+        Quarantined shards: %d. Servers kept dying while they opened these, so each is tried only
+        on a server that has no other shards. Look at the logs of those that died, and start a
+        server, perhaps with a larger heap.
+
+        %s\
+        """
+        .formatted(shards.quarantined(), table);
   }
 
   private String storageText() {

@@ -9,8 +9,11 @@ import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
+import io.refloat.protocol.admin.QuarantinedShard;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -36,23 +39,42 @@ public final class ShardCommand {
     private String table;
 
     private record Listed(
-        String start, String end, @Nullable String server, String state, long id, long epoch) {
-      static Listed of(ShardInfo shard) {
+        String start,
+        String end,
+        @Nullable String server,
+        String state,
+        long id,
+        long epoch,
+        boolean quarantined) {
+      static Listed of(ShardInfo shard, boolean quarantined) {
         return new Listed(
             escape(shard.start()),
             escape(shard.end()),
             shard.server() == null ? null : shard.server().getName(),
             shard.state().name().toLowerCase(Locale.ROOT),
             shard.id(),
-            shard.epoch());
+            shard.epoch(),
+            quarantined);
+      }
+
+      String stateText() {
+        return quarantined ? state + ", quarantined" : state;
       }
     }
 
     @Override
     protected void run(RefloatClient client) {
-      List<Listed> shards = client.admin().shards(table).stream().map(Listed::of).toList();
+      Set<Long> quarantined =
+          client.admin().status().getQuarantinedList().stream()
+              .map(QuarantinedShard::getId)
+              .collect(Collectors.toSet());
+      List<Listed> shards =
+          client.admin().shards(table).stream()
+              .map(shard -> Listed.of(shard, quarantined.contains(shard.id())))
+              .toList();
       var text = new TextTable("START", "END", "SERVER", "STATE");
-      shards.forEach(shard -> text.row(shard.start(), shard.end(), shard.server(), shard.state()));
+      shards.forEach(
+          shard -> text.row(shard.start(), shard.end(), shard.server(), shard.stateText()));
       output().result(shards, text::toString);
     }
   }

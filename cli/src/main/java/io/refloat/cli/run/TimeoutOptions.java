@@ -43,7 +43,7 @@ final class TimeoutOptions {
       names = "--open-ms",
       paramLabel = "N",
       description =
-          "How long a server has to open a shard before another is given it (${DEFAULT-VALUE}).")
+          "How long an open may stand still before another server is given the shard (${DEFAULT-VALUE}).")
   private long open = Timeouts.DEFAULT.open().toMillis();
 
   Timeouts get() {

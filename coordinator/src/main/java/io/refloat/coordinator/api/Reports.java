@@ -1,9 +1,11 @@
 package io.refloat.coordinator.api;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.Table;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
@@ -11,13 +13,16 @@ import io.refloat.procedure.View;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageSpace;
 import java.util.List;
 
-/** What operators are shown. None of it looks at single shards. */
+/** What operators are shown. None of it looks at more than a few single shards. */
 final class Reports {
+  private static final int MOST_QUARANTINED_LISTED = 100;
+
   private Reports() {}
 
   static ListTablesReply tables(ClusterState state) {
@@ -46,9 +51,13 @@ final class Reports {
             .setGeneration(generation)
             .setShards(serving.stream().mapToInt(table -> table.shards().size()).sum())
             .setOfflineShards(serving.stream().mapToInt(Table::offlineShards).sum())
+            .setQuarantinedShards(state.quarantined().size())
             .setRunningOperations(view.running())
             .setQueuedOperations(view.queued());
     state.servers().latest().forEach(server -> status.addServers(server(state, server)));
+    state.quarantined().stream()
+        .limit(MOST_QUARANTINED_LISTED)
+        .forEach(id -> status.addQuarantined(quarantined(state, state.shard(id))));
     for (Recovery recovery : state.servers().recoveries()) {
       status
           .addRecoveriesBuilder()
@@ -87,6 +96,15 @@ final class Reports {
           .setHolds(blocker.holds());
     }
     return operation.build();
+  }
+
+  private static QuarantinedShard quarantined(ClusterState state, Shard shard) {
+    return QuarantinedShard.newBuilder()
+        .setId(shard.id().value())
+        .setTable(state.table(shard.table()).name())
+        .setStart(ByteString.copyFrom(shard.range().start().bytes()))
+        .setDeaths(shard.assignment().deathsWhileOpening())
+        .build();
   }
 
   private static ServerStatus server(ClusterState state, Server server) {

@@ -5,14 +5,12 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.placement.Muster;
-import io.refloat.coordinator.placement.Placement;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.Change.Advance;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
-import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Backoff;
@@ -36,16 +34,15 @@ public final class Assignments {
 
   private final Term term;
   private final FailureDetector detector;
-  private final Muster muster;
-  private final Loads loads;
   private final Leases leases;
   private final OrderBook book;
   private final Patience patience;
   private final Commands commands;
+  private final OperationAdmission admission;
+  private final Quarantine quarantine;
+  private final PlacementQueue unplaced;
   private final Set<ShardId> resting = new HashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
-  private Set<ShardId> unplaced = new LinkedHashSet<>();
-  private boolean placedThisTurn;
 
   public Assignments(
       Term term,
@@ -56,12 +53,13 @@ public final class Assignments {
       TailPlans tails) {
     this.term = term;
     this.detector = detector;
-    this.muster = muster;
-    this.loads = loads;
     this.leases = leases;
     this.book = new OrderBook(loads);
-    this.patience = new Patience(term.environment(), book, detector);
+    this.patience = new Patience(term, book, detector);
     this.commands = new Commands(term, book, leases, patience, tails);
+    this.admission = new OperationAdmission(term);
+    this.quarantine = new Quarantine(term.environment());
+    this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */
@@ -90,15 +88,20 @@ public final class Assignments {
         transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, toClose));
       }
       if (toPlace) {
-        placeNowOrNextTurn(transaction);
+        unplaced.placeNowOrNextTurn(transaction);
       }
     }
+    ClusterState state = transaction.state();
+    admission
+        .admit(state.shards().size())
+        .forEach(id -> book.follow(state.shard(id), term.nanos()));
     commands.sendDue(transaction);
   }
 
-  /** Places the shards that have been waiting for a server, if there is one now. */
+  /** Does what was waiting for a server, or for time to pass. */
   public void tick(Transaction<ClusterState, Change, Effect> transaction) {
-    place(transaction, muster.candidates(transaction.state(), term.nanos()));
+    unplaced.place(transaction);
+    settle(transaction);
   }
 
   private static boolean mustClose(Shard shard) {
@@ -108,9 +111,14 @@ public final class Assignments {
 
   /** Returns whether the shard now waits to be placed. */
   private boolean follow(Transaction<ClusterState, Change, Effect> transaction, Shard shard) {
-    book.follow(shard, term.nanos());
     detector.setClosing(
         shard.id(), shard.phase() == Phase.CLOSING ? shard.server() : Incarnation.NONE);
+    if (admission.holdsBack(shard)) {
+      book.withdraw(shard.id());
+    } else {
+      book.follow(shard, term.nanos());
+    }
+    quarantine.follow(shard);
     unplaced.remove(shard.id());
     if (shard.phase() == Phase.OPEN) {
       patience.forget(shard.id());
@@ -126,20 +134,31 @@ public final class Assignments {
       outwaitLease(transaction, shard);
       return false;
     }
+    return findServer(transaction, shard);
+  }
+
+  private boolean findServer(Transaction<ClusterState, Change, Effect> transaction, Shard shard) {
     int abandoned = patience.abandonedOpens(shard.id());
     if (abandoned > 0 && resting.add(shard.id())) {
       lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
+      return false;
+    }
+    if (shard.isQuarantined()) {
+      quarantine.enqueue(shard);
       return false;
     }
     if (shard.goal() instanceof Goal.OpenOn(var server) && isFit(transaction.state(), server)) {
       transaction.change(new Change.ShardsAssigned(server, List.of(shard.id())));
       return false;
     }
-    return unplaced.add(shard.id());
+    unplaced.add(shard.id());
+    return true;
   }
 
   private boolean isFit(ClusterState state, Incarnation server) {
-    return state.servers().isLiving(server) && !detector.isSuspect(server);
+    return state.servers().isLiving(server)
+        && !detector.isSuspect(server)
+        && !quarantine.isHost(server);
   }
 
   /**
@@ -168,38 +187,11 @@ public final class Assignments {
         });
   }
 
-  /** A placement looks at every server, so a rack's dead servers must not have one each. */
-  private void placeNowOrNextTurn(Transaction<ClusterState, Change, Effect> transaction) {
-    if (placedThisTurn || unplaced.isEmpty()) {
-      return;
-    }
-    place(transaction, muster.candidates(transaction.state(), term.nanos()));
-    if (unplaced.isEmpty()) {
-      placedThisTurn = true;
-      transaction.after(
-          Duration.ZERO,
-          later -> {
-            placedThisTurn = false;
-            placeNowOrNextTurn(later);
-          });
-    }
-  }
-
-  private void place(Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {
-    if (servers.isEmpty() || unplaced.isEmpty()) {
-      return;
-    }
-    ClusterState state = transaction.state();
-    List<Shard> shards = unplaced.stream().map(state::shard).toList();
-    unplaced = new LinkedHashSet<>();
-    new Placement(state, loads, servers)
-        .place(shards, shard -> patience.abandonedOpens(shard.id()) > 0)
-        .forEach((server, ids) -> transaction.change(new Change.ShardsAssigned(server, ids)));
-  }
-
   private void forget(ShardId shard) {
     book.withdraw(shard);
     detector.setClosing(shard, Incarnation.NONE);
+    admission.forget(shard);
+    quarantine.forget(shard);
     patience.forget(shard);
     leases.forget(shard);
     resting.remove(shard);

@@ -148,11 +148,11 @@ final class Commands {
         failed.add(order);
         continue;
       }
+      patience.heard(order, reply.getProgress());
       switch (results.get(i).getState()) {
         case DONE -> done.add(order.need.shard());
         case WORKING -> {
           order.begun = true;
-          patience.stillWorking(order, reply.getProgress());
           working.add(order);
         }
         case FAILED, UNRECOGNIZED -> {
@@ -194,12 +194,16 @@ final class Commands {
         again.add(order);
       } else {
         abandoned.add(order.need.shard());
-        patience.abandonOpen(order.need.shard());
+        patience.abandon(order);
       }
     }
     book.sendAgain(again);
     sendDue(transaction);
     if (!abandoned.isEmpty()) {
+      log.warn(
+          "Taking {} shards from {}, which fails or is far slower than its peers to open them",
+          abandoned.size(),
+          transaction.state().servers().get(orders.getFirst().need.server()));
       transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, abandoned));
     }
   }

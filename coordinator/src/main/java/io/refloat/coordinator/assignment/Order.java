@@ -47,16 +47,22 @@ final class Order {
   final Need need;
   final long bytesToReplay;
 
+  /** An open may have to wait this long for a former owner's lease. */
+  final long leaseNanos;
+
   /** Roughly the size of its command. */
   final long bytes;
 
   /** Since when the server has been to blame for not having finished. */
   long sinceNanos;
 
-  /** When the server last had a good reason to take long, and the progress that it last told. */
-  long excusedNanos;
+  /** When the server was last seen to get on. */
+  long advancedNanos;
 
-  long progress;
+  /** What the server has said of its progress, first and last. Negative until it has answered. */
+  private long firstProgress = -1;
+
+  private long progress = -1;
 
   /** Whether the server's last word was that it is working on it. */
   boolean begun;
@@ -69,7 +75,19 @@ final class Order {
     this.bytesToReplay = shard.contents().bytesToReplay();
     this.bytes = need.kind() == Kind.OPEN ? bytesOfOpen(shard) : 0;
     this.sinceNanos = nowNanos;
-    this.excusedNanos = nowNanos;
+    this.advancedNanos = nowNanos;
+    this.leaseNanos = shard.assignment().formerLease().toNanos();
+  }
+
+  void advanceTo(long told, long nowNanos) {
+    advancedNanos = progress >= 0 && told > progress ? nowNanos : advancedNanos;
+    firstProgress = firstProgress < 0 ? told : firstProgress;
+    progress = Math.max(progress, told);
+  }
+
+  /** The work that its server has done since it first answered. */
+  long bytesDone() {
+    return progress - firstProgress;
   }
 
   /** Whether the server must be sent all that it takes to open the shard. */

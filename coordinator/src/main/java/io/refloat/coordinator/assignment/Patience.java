@@ -1,25 +1,54 @@
 package io.refloat.coordinator.assignment;
 
+import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Environment;
-import java.time.Duration;
+import io.refloat.environment.Stragglers;
+import io.refloat.environment.Timeouts;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 
-/** Says when to stop waiting for a server to carry out an order. */
+/**
+ * Says when to take a shard from a server that is opening it: when that server is a {@link
+ * Stragglers straggler}, stands still, or keeps failing.
+ */
 final class Patience {
   private static final int OPEN_FAILURES = 3;
-  private static final Duration OPEN_LIMIT = Duration.ofSeconds(30);
-  private static final Duration EXCUSE_LASTS = Duration.ofSeconds(10);
+
+  /** Peers with little to do show nothing of how fast a server can be. Any is faster than this. */
+  private static final long LEAST_USUAL_BYTES_PER_SECOND = 3 << 20;
+
+  private static final int MOST_DOUBLINGS = 10;
 
   private final Environment environment;
+  private final Timeouts timeouts;
   private final OrderBook book;
   private final FailureDetector detector;
   private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
+  private final Set<Incarnation> gaveUpOn = new HashSet<>();
+  private final Map<Incarnation, Effort> efforts = new HashMap<>();
 
-  Patience(Environment environment, OrderBook book, FailureDetector detector) {
-    this.environment = environment;
+  /** A server's longest open of late, ended or not, and all that the server did meanwhile. */
+  private record Effort(long nanos, long bytes, long atNanos) {
+    /** A slow open is remembered for as long again as it took. */
+    boolean reaches(long thenNanos) {
+      return atNanos + nanos - thenNanos >= 0;
+    }
+
+    long bytesPerSecond() {
+      return (long) (bytes * 1e9 / Math.max(nanos, 1));
+    }
+  }
+
+  Patience(Term term, OrderBook book, FailureDetector detector) {
+    this.environment = term.environment();
+    this.timeouts = term.timeouts();
     this.book = book;
     this.detector = detector;
   }
@@ -29,42 +58,85 @@ final class Patience {
     return abandonedOpens.getOrDefault(shard, 0);
   }
 
-  void abandonOpen(ShardId shard) {
-    abandonedOpens.merge(shard, 1, Integer::sum);
+  /** Whether a shard has been taken from this server, and some such shard has yet to open. */
+  boolean hasGivenUpOn(Incarnation server) {
+    return gaveUpOn.contains(server);
+  }
+
+  void abandon(Order open) {
+    abandonedOpens.merge(open.need.shard(), 1, Integer::sum);
+    gaveUpOn.add(open.need.server());
   }
 
   void forget(ShardId shard) {
     abandonedOpens.remove(shard);
+    if (abandonedOpens.isEmpty()) {
+      gaveUpOn.clear();
+    }
+    if (book.serversOpening() == 0) {
+      efforts.clear();
+    }
   }
 
   /**
-   * Notes that the server is still at work on an order. It is excused if it is getting on while
-   * many others have opens too: then the recovery is slow and not the server, and to begin again
-   * elsewhere would only make it slower.
+   * Notes an answer to an order. {@code progress} is the whole server's, since an open that waits
+   * for its turn stands still through no fault of its own.
    */
-  void stillWorking(Order order, long progress) {
-    if (progress != order.progress && 3 * book.serversOpening() > detector.liveServers()) {
-      order.excusedNanos = environment.nanos();
+  void heard(Order order, long progress) {
+    if (order.need.kind() != Order.Kind.OPEN) {
+      return;
     }
-    order.progress = progress;
+    long now = environment.nanos();
+    order.advanceTo(progress, now);
+    efforts.merge(
+        order.need.server(),
+        new Effort(now - order.sinceNanos, order.bytesDone(), now),
+        (old, latest) -> old.nanos() > latest.nanos() && old.reaches(now) ? old : latest);
   }
 
+  /** A flush only holds up its own operation, and the detector judges a close. */
   boolean isHopeless(Order order) {
     if (!detector.canBlameServers()) {
       order.sinceNanos = environment.nanos();
+      order.advancedNanos = order.sinceNanos;
       return false;
     }
-    Duration waited = environment.since(order.sinceNanos);
-    return switch (order.need.kind()) {
-      case OPEN -> order.failures >= OPEN_FAILURES || isOverdue(order, waited);
-      // The detector evicts a server that does not close.
-      case FLUSH, CLOSE, DISCARD -> false;
-    };
+    return order.need.kind() == Order.Kind.OPEN
+        && (order.failures >= OPEN_FAILURES || isOverdue(order));
   }
 
-  /** Each server gets longer than the last, in case the shard simply takes that long. */
-  private boolean isOverdue(Order open, Duration waited) {
-    return waited.compareTo(OPEN_LIMIT.multipliedBy(abandonedOpens(open.need.shard()) + 1L)) > 0
-        && environment.since(open.excusedNanos).compareTo(EXCUSE_LASTS) > 0;
+  /** Each server gets twice as long as the last, in case the shard simply takes that long. */
+  private boolean isOverdue(Order open) {
+    int doublings = Math.min(abandonedOpens(open.need.shard()), MOST_DOUBLINGS);
+    long now = environment.nanos();
+    long taken = (now - open.sinceNanos) >> doublings;
+    long still = (now - open.advancedNanos) >> doublings;
+    var stragglers = new Stragglers(timeouts.openGrace());
+    return still > timeouts.open().toNanos()
+        || (stragglers.isLate(taken, 0)
+            && taken > 2 * open.leaseNanos
+            && detector.liveServers() > 1
+            && stragglers.isLate(taken, usualNanos(open)));
+  }
+
+  /**
+   * The time that the median server has spent on opening, or would need for as much work as this
+   * one has done. An idle server has spent none: it could take the shard at no cost to the others.
+   */
+  private long usualNanos(Order open) {
+    List<Effort> peers =
+        efforts.entrySet().stream()
+            .filter(it -> !it.getKey().equals(open.need.server()))
+            .map(Map.Entry::getValue)
+            .filter(effort -> effort.reaches(open.sinceNanos))
+            .toList();
+    int idle = Math.max(detector.liveServers() - 1 - peers.size(), 0);
+    long spent =
+        Stragglers.median(
+            LongStream.concat(
+                LongStream.of(new long[idle]), peers.stream().mapToLong(Effort::nanos)));
+    long speed = Stragglers.median(peers.stream().mapToLong(Effort::bytesPerSecond));
+    double needed = open.bytesDone() * 1e9 / Math.max(speed, LEAST_USUAL_BYTES_PER_SECOND);
+    return Math.max(spent, (long) needed);
   }
 }

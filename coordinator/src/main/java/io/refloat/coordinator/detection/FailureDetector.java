@@ -126,7 +126,7 @@ public final class FailureDetector {
     Incarnation before =
         server.equals(Incarnation.NONE) ? closers.remove(shard) : closers.put(shard, server);
     if (before != null && !before.equals(server)) {
-      update(before, health -> health.closed(shard));
+      update(before, health -> health.closed(shard, clock));
     }
     update(server, health -> health.closing(shard, clock));
   }

@@ -17,6 +17,7 @@ final class ServerHealth {
   private final SequencedMap<ShardId, Long> closingSince = new LinkedHashMap<>();
   private long lastHeard;
   private long lastHeartbeat;
+  private long lastClosedInOrder;
   private long stalledSince = NEVER;
   private long withoutCatalogSince = NEVER;
   private boolean everHeard;
@@ -54,8 +55,16 @@ final class ServerHealth {
     closingSince.putIfAbsent(shard, now);
   }
 
-  void closed(ShardId shard) {
-    closingSince.remove(shard);
+  /**
+   * A server that works off its closes in order is not to blame for how many it was given. One that
+   * passes over a close is, however many later ones it ends.
+   */
+  void closed(ShardId shard, long now) {
+    Long since = closingSince.remove(shard);
+    if (since != null
+        && (closingSince.isEmpty() || since <= closingSince.firstEntry().getValue())) {
+      lastClosedInOrder = now;
+    }
   }
 
   boolean isJoining() {
@@ -91,7 +100,9 @@ final class ServerHealth {
       case NO_HEARTBEATS -> lastHeartbeat + silence;
       case NO_CATALOG -> withoutCatalogSince;
       case CANNOT_CLOSE ->
-          closingSince.isEmpty() ? NEVER : closingSince.firstEntry().getValue() + late;
+          closingSince.isEmpty()
+              ? NEVER
+              : Math.max(closingSince.firstEntry().getValue(), lastClosedInOrder) + late;
       case NOT_JOINED -> joining ? lastHeartbeat : NEVER;
       case PROCESS_GONE, RESIGNED, REPLACED -> NEVER;
     };

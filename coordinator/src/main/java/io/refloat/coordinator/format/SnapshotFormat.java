@@ -163,6 +163,7 @@ final class SnapshotFormat {
         .number(assignment.changesRecorded())
         .number(assignment.flushedThrough())
         .millis(assignment.formerLease())
+        .number(assignment.deathsWhileOpening())
         .goal(shard.goal())
         .number(shard.version());
   }
@@ -176,7 +177,13 @@ final class SnapshotFormat {
     List<Bequest> bequests = in.list(_ -> readBequest(in, range));
     var assignment =
         new Assignment(
-            in.choice(PHASES), in.server(), in.epoch(), in.number(), in.number(), in.millis());
+            in.choice(PHASES),
+            in.server(),
+            in.epoch(),
+            in.number(),
+            in.number(),
+            in.millis(),
+            in.integer());
     return new Shard(
         id, table, range, new Contents(files, bequests), assignment, in.goal(), in.number());
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
  * @param flushedThrough the files hold every edit of this epoch up to this counter
  * @param formerLease how long after its fence a dead owner may have gone on answering reads; zero
  *     once that time is known to be over
+ * @param deathsWhileOpening how many servers have died while they opened it, since it last served
  */
 public record Assignment(
     Phase phase,
@@ -26,9 +27,10 @@ public record Assignment(
     Epoch epoch,
     long changesRecorded,
     long flushedThrough,
-    Duration formerLease) {
+    Duration formerLease,
+    int deathsWhileOpening) {
   static final Assignment NEW =
-      new Assignment(Phase.CLOSED, Incarnation.NONE, Epoch.NONE, 0, 0, Duration.ZERO);
+      new Assignment(Phase.CLOSED, Incarnation.NONE, Epoch.NONE, 0, 0, Duration.ZERO, 0);
 
   /** Where the machine stands. */
   public enum Phase {
@@ -46,13 +48,13 @@ public record Assignment(
 
   Assignment opening(Incarnation owner, Epoch next) {
     require(phase == Phase.CLOSED, "be opened");
-    return new Assignment(Phase.OPENING, owner, next, 0, 0, formerLease);
+    return new Assignment(Phase.OPENING, owner, next, 0, 0, formerLease, deathsWhileOpening);
   }
 
   /** The server has waited out the former lease, or it would not have said that it serves. */
   Assignment opened() {
     require(phase == Phase.OPENING, "have opened");
-    return in(Phase.OPEN, Duration.ZERO);
+    return in(Phase.OPEN, Duration.ZERO, 0);
   }
 
   Assignment closing() {
@@ -67,7 +69,8 @@ public record Assignment(
 
   Assignment orphaned(Duration lease) {
     require(hasLivingOwner(), "lose its owner");
-    return in(Phase.RECOVERING, lease.compareTo(formerLease) > 0 ? lease : formerLease);
+    int deaths = deathsWhileOpening + (phase == Phase.OPENING ? 1 : 0);
+    return in(Phase.RECOVERING, lease.compareTo(formerLease) > 0 ? lease : formerLease, deaths);
   }
 
   Assignment recovered() {
@@ -83,11 +86,16 @@ public record Assignment(
   Assignment recorded(long flushedCounter) {
     require(hasLivingOwner(), "change its files");
     long flushed = Math.max(flushedThrough, flushedCounter);
-    return new Assignment(phase, server, epoch, changesRecorded + 1, flushed, formerLease);
+    return new Assignment(
+        phase, server, epoch, changesRecorded + 1, flushed, formerLease, deathsWhileOpening);
   }
 
   private Assignment in(Phase next, Duration lease) {
-    return new Assignment(next, server, epoch, changesRecorded, flushedThrough, lease);
+    return in(next, lease, deathsWhileOpening);
+  }
+
+  private Assignment in(Phase next, Duration lease, int deaths) {
+    return new Assignment(next, server, epoch, changesRecorded, flushedThrough, lease, deaths);
   }
 
   private void require(boolean allowed, String what) {

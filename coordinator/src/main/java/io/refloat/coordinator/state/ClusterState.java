@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The durable state of the cluster. Only {@link #apply} changes it, at a cost that depends on the
@@ -24,6 +25,7 @@ public final class ClusterState {
   private final Map<String, Table> tablesByName = new TreeMap<>();
   private final Map<ShardId, Shard> shards = new HashMap<>();
   private final Map<Incarnation, Set<ShardId>> shardsByServer = new HashMap<>();
+  private final Set<ShardId> quarantined = new TreeSet<>();
   private final Servers servers = new Servers();
   private final Files files = new Files();
   private final Manifests manifests = new Manifests(files);
@@ -142,6 +144,11 @@ public final class ClusterState {
     return Collections.unmodifiableSet(shardsByServer.getOrDefault(server, Set.of()));
   }
 
+  /** The shards that are {@linkplain Shard#isQuarantined quarantined}, in order of id. */
+  public Set<ShardId> quarantined() {
+    return Collections.unmodifiableSet(quarantined);
+  }
+
   TableId nextTableId() {
     return new TableId(++lastTable);
   }
@@ -188,6 +195,11 @@ public final class ClusterState {
     Shard after = shard.phase() == before.phase() ? shard : shard.atVersion(table.nextMapVersion());
     shards.put(after.id(), after);
     table.replace(before, after);
+    if (after.isQuarantined()) {
+      quarantined.add(after.id());
+    } else if (before.isQuarantined()) {
+      quarantined.remove(after.id());
+    }
     if (before.phase() == Phase.CLOSED) {
       indexByServer(after);
     } else if (after.phase() == Phase.CLOSED) {
@@ -240,6 +252,9 @@ public final class ClusterState {
   private void index(Shard shard) {
     shards.put(shard.id(), shard);
     table(shard.table()).add(shard);
+    if (shard.isQuarantined()) {
+      quarantined.add(shard.id());
+    }
     indexByServer(shard);
   }
 

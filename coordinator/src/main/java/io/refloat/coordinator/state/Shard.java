@@ -16,6 +16,9 @@ public record Shard(
     Goal goal,
     long version) {
 
+  /** An open takes a moment, so even two deaths within one are rare. But racks do fail in turn. */
+  public static final int DEATHS_FOR_QUARANTINE = 3;
+
   static Shard closed(ShardId id, TableId table, KeyRange range, Contents contents, Goal goal) {
     return new Shard(id, table, range, contents, Assignment.NEW, goal, 0);
   }
@@ -36,6 +39,11 @@ public record Shard(
   /** Whether it serves, and nothing more is wanted of it. */
   public boolean isSettled() {
     return phase() == Phase.OPEN && goal instanceof Goal.Open;
+  }
+
+  /** Whether it seems to kill the servers that open it, and so must be tried apart from others. */
+  public boolean isQuarantined() {
+    return assignment.deathsWhileOpening() >= DEATHS_FOR_QUARANTINE && goal.isServing();
   }
 
   /** Whether its contents are complete and no server, even a dead one, still answers for it. */

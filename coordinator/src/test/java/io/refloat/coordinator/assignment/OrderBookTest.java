@@ -34,7 +34,7 @@ class OrderBookTest {
     var contents = new Contents(Collections.nCopies(60, new SortedFile("f", 1, range)), List.of());
     var opening =
         new Assignment(
-            Assignment.Phase.OPENING, new Incarnation(1), new Epoch(1), 0, 0, Duration.ZERO);
+            Assignment.Phase.OPENING, new Incarnation(1), new Epoch(1), 0, 0, Duration.ZERO, 0);
     LongFunction<Shard> shard =
         id ->
             new Shard(

@@ -38,8 +38,8 @@ public final class StandIn {
   /** Until when, on the world's clock, its opens are held up. */
   public Duration opensHeldUntil = Duration.ZERO;
 
-  /** Whether it says that it is getting on meanwhile. */
-  public boolean showsProgress;
+  /** How fast it says that it is getting on meanwhile. */
+  public long bytesPerSecond;
 
   /** Every dead log that it has been told of. */
   public final List<DeadLog> deadLogs = new ArrayList<>();
@@ -78,7 +78,8 @@ public final class StandIn {
         .forEach(schema -> schemaVersions.merge(schema.getId(), schema.getVersion(), Math::max));
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     deadLogs.addAll(request.getDeadLogsList());
-    var reply = CommandReply.newBuilder().setProgress(showsProgress ? world.now() : 0);
+    var reply =
+        CommandReply.newBuilder().setProgress(world.now() / 1_000_000 * bytesPerSecond / 1_000);
     request
         .getCommandsList()
         .forEach(each -> reply.addResultsBuilder().setState(obey(each, request)));
@@ -134,6 +135,9 @@ public final class StandIn {
     if (refusedOpen || unknown || failing.test(command) || !canLog()) {
       return CommandResult.State.FAILED;
     }
+    if (world.stalling.test(command) && !command.hasOpen()) {
+      return CommandResult.State.WORKING;
+    }
     boolean done =
         switch (command.getKindCase()) {
           case OPEN, INQUIRY -> open(command, request.getDeadLogsList());
@@ -148,7 +152,8 @@ public final class StandIn {
     HostedShard shard =
         byEpoch.computeIfAbsent(
             command.getEpoch(), _ -> new HostedShard(world, this, command, logs));
-    boolean serves = world.now() >= opensHeldUntil.toNanos() && shard.serve();
+    boolean serves =
+        world.now() >= opensHeldUntil.toNanos() && !world.stalling.test(command) && shard.serve();
     IntStream.range(0, 4).forEach(_ -> shard.write());
     return serves;
   }

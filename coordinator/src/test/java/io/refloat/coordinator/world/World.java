@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.protocol.control.ShardCommand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,10 +18,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** All that is outside the coordinator, and what has gone wrong there. For one thread at a time. */
 public final class World {
+  /** Commands at which every server says that it is working, and does nothing. */
+  public Predicate<ShardCommand> stalling = _ -> false;
+
   /** One acknowledged write. */
   record Edit(long table, RowKey row, long epoch, long counter) {
     boolean isIn(long otherTable, KeyRange range) {

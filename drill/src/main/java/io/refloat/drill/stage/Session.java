@@ -2,7 +2,6 @@ package io.refloat.drill.stage;
 
 import io.refloat.client.Admin;
 import io.refloat.client.ClientOptions;
-import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.drill.DrillRun;
@@ -35,7 +34,6 @@ public sealed class Session implements AutoCloseable permits Stage {
   private static final ClientOptions CLIENT =
       ClientOptions.DEFAULT.withMaxOutstandingBytes(Runtime.getRuntime().maxMemory() / 4);
 
-  private static final int TABLES_TO_TRY = 3;
   private static final Comparator<ServerStatus> BY_NAME =
       Comparator.comparingInt((ServerStatus server) -> server.getName().length())
           .thenComparing(ServerStatus::getName);
@@ -72,23 +70,10 @@ public sealed class Session implements AutoCloseable permits Stage {
     inspector = new Inspector(network, load::now);
   }
 
-  /** A server that is slow just then gets no shards, and nothing would give it any later. */
   private String createTable(LoadPlan plan) {
-    for (int tries = 1; ; tries++) {
-      LoadPlan named = plan.withNewTableName();
-      Load.createTable(admin(), named);
-      List<ServerStatus> servers = liveServers();
-      int fair = plan.shards() / Math.max(servers.size(), 1);
-      long slighted = servers.stream().filter(server -> server.getShards() < fair / 2).count();
-      if (slighted == 0) {
-        return named.table();
-      }
-      run.step(slighted + " servers have less than half their share of the shards");
-      if (tries == TABLES_TO_TRY) {
-        return named.table();
-      }
-      admin().run(OperationRequest.dropTable(named.table()));
-    }
+    LoadPlan named = plan.withNewTableName();
+    Load.createTable(admin(), named);
+    return named.table();
   }
 
   public Team team() {

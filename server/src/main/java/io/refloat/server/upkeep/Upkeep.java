@@ -2,6 +2,8 @@ package io.refloat.server.upkeep;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import io.refloat.environment.Backoff;
 import io.refloat.server.hosting.Backlog;
@@ -32,6 +34,8 @@ public final class Upkeep {
 
   /** More than {@link #FLUSHES}, so that a move never waits for routine flushes to end. */
   private static final int FLUSHES_WITH_AWAITED = 8;
+
+  private static final int FLUSHES_WITH_CLOSING = 16;
 
   private static final int COMPACTIONS = 2;
   private static final int MAX_FILES_PER_SHARD = 64;
@@ -182,10 +186,14 @@ public final class Upkeep {
     return byTable.keySet();
   }
 
+  /** A closing shard takes no writes meanwhile, so it goes first and has turns of its own. */
   private void flushAwaited(List<Sight> sights) {
-    sights.stream()
-        .filter(sight -> sight.hosted().ledger().isFlushAwaited())
-        .forEach(sight -> flush(sight, FLUSHES_WITH_AWAITED));
+    Map<Boolean, List<Sight>> byClosing =
+        sights.stream()
+            .filter(sight -> sight.hosted().ledger().isFlushAwaited())
+            .collect(partitioningBy(sight -> sight.hosted().isLeaving()));
+    requireNonNull(byClosing.get(true)).forEach(sight -> flush(sight, FLUSHES_WITH_CLOSING));
+    requireNonNull(byClosing.get(false)).forEach(sight -> flush(sight, FLUSHES_WITH_AWAITED));
   }
 
   /**

@@ -1,0 +1,155 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.placement.Loads;
+import io.refloat.coordinator.placement.Muster;
+import io.refloat.coordinator.placement.Placement;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.Table;
+import io.refloat.procedure.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The closed shards that want a server, and the choice of the servers that each may go to. */
+final class PlacementQueue {
+  private final Term term;
+  private final Muster muster;
+  private final Loads loads;
+  private final Patience patience;
+  private final Quarantine quarantine;
+
+  /** With the time since which each has waited. */
+  private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
+
+  private boolean placedThisTurn;
+
+  PlacementQueue(Term term, Muster muster, Loads loads, Patience patience, Quarantine quarantine) {
+    this.term = term;
+    this.muster = muster;
+    this.loads = loads;
+    this.patience = patience;
+    this.quarantine = quarantine;
+  }
+
+  void add(ShardId shard) {
+    unplaced.put(shard, term.nanos());
+  }
+
+  void remove(ShardId shard) {
+    unplaced.remove(shard);
+  }
+
+  /** A placement looks at every server, so a rack's dead servers must not have one each. */
+  void placeNowOrNextTurn(Transaction<ClusterState, Change, Effect> transaction) {
+    if (placedThisTurn || unplaced.isEmpty()) {
+      return;
+    }
+    int before = unplaced.size();
+    place(transaction);
+    if (unplaced.size() < before) {
+      placedThisTurn = true;
+      transaction.after(
+          Duration.ZERO,
+          later -> {
+            placedThisTurn = false;
+            placeNowOrNextTurn(later);
+          });
+    }
+  }
+
+  /** Places the shards that have been waiting for a server, if there is one now. */
+  void place(Transaction<ClusterState, Change, Effect> transaction) {
+    ClusterState state = transaction.state();
+    List<Server> present = muster.candidates(state, term.nanos());
+    List<Server> servers = quarantine.reserveAmong(state, present);
+    quarantine.advance(transaction, present);
+    if (servers.isEmpty() || unplaced.isEmpty()) {
+      return;
+    }
+
+    var urgent = new ArrayList<Shard>();
+    var retried = new ArrayList<Shard>();
+    var ofNewTables = new ArrayList<Shard>();
+    Map<ShardId, Long> waited = unplaced;
+    unplaced = new LinkedHashMap<>();
+    waited.forEach(
+        (id, since) -> {
+          Shard shard = state.shard(id);
+          if (patience.abandonedOpens(id) > 0) {
+            retried.add(shard);
+          } else {
+            (canWait(state, shard, since) ? ofNewTables : urgent).add(shard);
+          }
+        });
+    assign(transaction, plan(state, urgent, servers));
+    assign(transaction, plan(state, retried, withoutStragglers(servers)));
+    placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
+  }
+
+  /** Nobody can use a table that is being created. By this time a late server is back, or dead. */
+  private boolean canWait(ClusterState state, Shard shard, long sinceNanos) {
+    return state.table(shard.table()).stage() == Table.Stage.CREATING
+        && term.environment().since(sinceNanos).compareTo(term.timeouts().openGrace()) < 0;
+  }
+
+  /** Having lost their shards they are the lightest, and would get each other's. */
+  private List<Server> withoutStragglers(List<Server> servers) {
+    List<Server> others =
+        servers.stream().filter(server -> !patience.hasGivenUpOn(server.incarnation())).toList();
+    return others.isEmpty() ? servers : others;
+  }
+
+  /**
+   * Shares the shards among all live servers, and returns the share of those that are late just
+   * now, which waits for them. Nothing would give them any afterwards.
+   */
+  private List<ShardId> placeEvenly(
+      Transaction<ClusterState, Change, Effect> transaction,
+      List<Shard> shards,
+      List<Server> servers) {
+    if (shards.isEmpty()) {
+      return List.of();
+    }
+    Set<Incarnation> ready = servers.stream().map(Server::incarnation).collect(Collectors.toSet());
+    List<Server> live =
+        transaction.state().servers().latest().stream()
+            .filter(server -> server.stage() == Server.Stage.LIVE)
+            .filter(it -> ready.contains(it.incarnation()) || !quarantine.isHost(it.incarnation()))
+            .toList();
+    var kept = new ArrayList<ShardId>();
+    plan(transaction.state(), shards, live)
+        .forEach(
+            (server, ids) -> {
+              if (ready.contains(server)) {
+                transaction.change(new Change.ShardsAssigned(server, ids));
+              } else {
+                kept.addAll(ids);
+              }
+            });
+    return kept;
+  }
+
+  private Map<Incarnation, List<ShardId>> plan(
+      ClusterState state, List<Shard> shards, List<Server> servers) {
+    return shards.isEmpty()
+        ? Map.of()
+        : new Placement(state, loads, servers)
+            .place(shards, shard -> patience.abandonedOpens(shard.id()) > 0);
+  }
+
+  private static void assign(
+      Transaction<ClusterState, Change, Effect> transaction, Map<Incarnation, List<ShardId>> plan) {
+    plan.forEach((server, ids) -> transaction.change(new Change.ShardsAssigned(server, ids)));
+  }
+}

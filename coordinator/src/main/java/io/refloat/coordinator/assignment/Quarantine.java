@@ -1,0 +1,226 @@
+package io.refloat.coordinator.assignment;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.Change.Advance;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Server;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.procedure.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds servers for the shards that seem to kill whoever opens them. Such a shard is tried only on
+ * a <em>host</em>: a server that has been set aside, and emptied of other shards if need be.
+ *
+ * <p>Most suspects are innocent, and were only being opened beside the culprit, or through three
+ * power cuts. So they get their share of the servers and are tried many at a time. Each further
+ * death makes the groups smaller, until the culprit is alone, and then its tries ever rarer.
+ */
+final class Quarantine {
+  private static final Logger log = LoggerFactory.getLogger(Quarantine.class);
+
+  /** How many are tried together, by their deaths in quarantine. After these, one at a time. */
+  private static final List<Integer> GROUP_SIZES = List.of(64, 8);
+
+  /** Each try leaves a dead log, which is kept until the shard has opened. */
+  private static final Backoff BETWEEN_TRIES =
+      new Backoff(Duration.ofMillis(50), Duration.ofMinutes(10));
+
+  private final Environment environment;
+  private final Map<ShardId, Suspect> waiting = new HashMap<>();
+  private final NavigableSet<Suspect> inTurn =
+      new TreeSet<>(Comparator.comparingInt(Suspect::deaths).thenComparing(Suspect::shard));
+  private final Map<ShardId, Incarnation> onTrial = new HashMap<>();
+  private final Set<Incarnation> hosts = new TreeSet<>();
+
+  /** The hosts that have been empty. Suspects that have opened there since then stay. */
+  private final Set<Incarnation> emptied = new HashSet<>();
+
+  private final List<Suspect> unannounced = new ArrayList<>();
+  private volatile int count;
+
+  /** {@code deaths} are those since it was quarantined. */
+  private record Suspect(ShardId shard, int deaths, long dueNanos) {}
+
+  Quarantine(Environment environment) {
+    this.environment = environment;
+    environment
+        .metrics()
+        .gauge(
+            "refloat_shards_quarantined",
+            "Shards that are tried apart from others, since servers die while they open them.",
+            () -> count);
+  }
+
+  /** Takes note of any shard that has changed. A successor finds the hosts in this way. */
+  void follow(Shard shard) {
+    if (shard.phase() != Phase.CLOSED || !shard.isQuarantined()) {
+      forget(shard.id());
+    }
+    if (shard.phase() == Phase.OPENING && shard.isQuarantined()) {
+      onTrial.put(shard.id(), shard.server());
+      hosts.add(shard.server());
+    } else if (shard.phase() == Phase.OPENING) {
+      release(shard.server()); // no other server was left for it
+    }
+  }
+
+  /** A quarantined shard is closed, and wants a server. */
+  void enqueue(Shard shard) {
+    int deaths = shard.assignment().deathsWhileOpening() - Shard.DEATHS_FOR_QUARANTINE;
+    long due = environment.nanos() + BETWEEN_TRIES.after(deaths).toNanos();
+    var suspect = new Suspect(shard.id(), deaths, due);
+    if (waiting.putIfAbsent(shard.id(), suspect) == null) {
+      inTurn.add(suspect);
+      unannounced.add(suspect);
+    }
+  }
+
+  void forget(ShardId shard) {
+    onTrial.remove(shard);
+    Suspect suspect = waiting.remove(shard);
+    if (suspect != null) {
+      inTurn.remove(suspect);
+    }
+  }
+
+  boolean isHost(Incarnation server) {
+    return hosts.contains(server);
+  }
+
+  /** Sets hosts aside, and returns the servers that are left for other shards. Those come first. */
+  List<Server> reserveAmong(ClusterState state, List<Server> servers) {
+    count = state.quarantined().size();
+    for (Incarnation host : List.copyOf(hosts)) {
+      if (!state.servers().isLiving(host)
+          || (hosts.size() > count && !onTrial.containsValue(host))) {
+        release(host);
+      }
+    }
+    if (count == 0) {
+      return servers;
+    }
+
+    var others = new ArrayList<>(servers.stream().filter(it -> !isHost(it.incarnation())).toList());
+    others.sort(Comparator.comparingInt(server -> state.shardsOn(server.incarnation()).size()));
+    long wanted = Math.ceilDiv((long) servers.size() * count, state.shards().size());
+    int needed = count < state.shards().size() ? 1 : 0;
+    while (hosts.size() < wanted && others.size() > needed && mayHost(state, others.getFirst())) {
+      hosts.add(others.removeFirst().incarnation());
+    }
+    return others.isEmpty() ? servers : others;
+  }
+
+  /** If nothing restarts the dead, a culprit must not use up the servers one after another. */
+  private boolean mayHost(ClusterState state, Server server) {
+    return state.shardsOn(server.incarnation()).isEmpty()
+        || (!inTurn.isEmpty()
+            && (inTurn.getFirst().deaths() < GROUP_SIZES.size()
+                || state.servers().latest().stream().noneMatch(Server::isDead)));
+  }
+
+  /** Takes the next step on each host among {@code servers}. */
+  void advance(Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {
+    announce(transaction);
+    if (waiting.isEmpty()) {
+      return;
+    }
+    Set<Incarnation> trying = new HashSet<>(onTrial.values());
+    // A cluster of one server has no other place, ever.
+    boolean isAlone = transaction.state().servers().latest().size() == 1;
+    for (Server server : servers) {
+      Incarnation id = server.incarnation();
+      if (!trying.contains(id) && (isAlone || (isHost(id) && empty(transaction, id)))) {
+        tryNextGroup(transaction, server);
+      }
+    }
+  }
+
+  /**
+   * Closes a few more of a host's shards, which then open elsewhere, and says whether none is left.
+   * These are no procedures, since a recovery must not wait for a lock.
+   */
+  private boolean empty(Transaction<ClusterState, Change, Effect> transaction, Incarnation host) {
+    ClusterState state = transaction.state();
+    if (emptied.contains(host) || state.shardsOn(host).isEmpty()) {
+      emptied.add(host);
+      return true;
+    }
+    List<Shard> shards = state.shardsOn(host).stream().sorted().map(state::shard).toList();
+    long closing = shards.stream().filter(shard -> shard.phase() == Phase.CLOSING).count();
+    List<ShardId> next =
+        shards.stream()
+            .filter(shard -> shard.phase() == Phase.OPEN)
+            .limit(Math.max(OperationAdmission.MOST_PER_SERVER - closing, 0))
+            .map(Shard::id)
+            .toList();
+    if (!next.isEmpty()) {
+      transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, next));
+    }
+    return false;
+  }
+
+  private void tryNextGroup(Transaction<ClusterState, Change, Effect> transaction, Server host) {
+    long now = environment.nanos();
+    Predicate<Suspect> isDue = suspect -> now - suspect.dueNanos() >= 0;
+    Optional<Integer> fewest = inTurn.stream().filter(isDue).findFirst().map(Suspect::deaths);
+    if (fewest.isEmpty()) {
+      return;
+    }
+    int deaths = fewest.get();
+    int size = deaths < GROUP_SIZES.size() ? GROUP_SIZES.get(deaths) : 1;
+    List<ShardId> group =
+        inTurn.stream()
+            .filter(isDue)
+            .takeWhile(suspect -> suspect.deaths() == deaths)
+            .limit(Math.min(size, Math.ceilDiv(count, Math.max(hosts.size(), 1))))
+            .map(Suspect::shard)
+            .toList();
+    group.forEach(this::forget);
+    transaction.change(new Change.ShardsAssigned(host.incarnation(), group));
+    transaction.send(
+        new Effect.Start(() -> log.warn("Trying the quarantined {} on {}", group, host)));
+  }
+
+  /** One line for all, since after a few power cuts every shard may be a suspect. */
+  private void announce(Transaction<ClusterState, Change, Effect> transaction) {
+    unannounced.removeIf(suspect -> !waiting.containsKey(suspect.shard()));
+    if (!unannounced.isEmpty()) {
+      Shard first = transaction.state().shard(unannounced.getFirst().shard());
+      String line =
+          "Quarantined %s of table %s at %s, and %d more: %d servers have died while they opened it"
+              .formatted(
+                  first.id(),
+                  transaction.state().table(first.table()).name(),
+                  first.range().start(),
+                  unannounced.size() - 1,
+                  first.assignment().deathsWhileOpening());
+      transaction.send(new Effect.Start(() -> log.warn("{}", line)));
+      unannounced.clear();
+    }
+  }
+
+  private void release(Incarnation host) {
+    hosts.remove(host);
+    emptied.remove(host);
+  }
+}

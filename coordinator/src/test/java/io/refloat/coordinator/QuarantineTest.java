@@ -1,0 +1,147 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.state.Assignment.Phase;
+import io.refloat.coordinator.state.Image;
+import io.refloat.coordinator.state.Shard;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard that kills the servers which open it is set apart, and innocent ones are not held up. */
+class QuarantineTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardThatKillsEveryHeirSoonKillsOnlyServersThatHaveNothingElse(boolean coordinatorsDie) {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          long poison = poison(cluster);
+          var othersLost = new ArrayList<Long>();
+          while (othersLost.size() < 8) {
+            int victim = awaitHeir(cluster, poison);
+            othersLost.add(cluster.servers.get(victim).standIn().shardsServed());
+            cluster.restartServer(victim);
+            if (coordinatorsDie) {
+              cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.active()));
+            }
+          }
+
+          assertThat(othersLost.subList(Shard.DEATHS_FOR_QUARANTINE, 8)).containsOnly(0L);
+          cluster.await("only it is offline", () -> cluster.status().getOfflineShards() == 1);
+          var shown = cluster.status().getQuarantinedList();
+          assertThat(shown).hasSize(1).allMatch(it -> it.getId() == poison && it.getDeaths() >= 7);
+          assertThat(shown.getFirst().getStart().toStringUtf8()).isEqualTo("m");
+
+          cluster.world.stalling = _ -> false;
+          cluster.await("it opens", () -> cluster.status().getOfflineShards() == 0);
+          assertThat(cluster.status().getQuarantinedShards()).isZero();
+        });
+  }
+
+  @Test
+  void ifNothingRestartsServersItStopsUsingThemUpAndWaitsForANewOne() {
+    SimulatedCluster.run(
+        1,
+        1,
+        10,
+        cluster -> {
+          long poison = poison(cluster);
+          int victim = 0;
+          for (int deaths = 0; deaths < 5; deaths++) {
+            victim = awaitHeir(cluster, poison);
+            cluster.servers.get(victim).node.kill();
+          }
+          cluster.sleep(Duration.ofMinutes(2));
+          assertThat(shard(cluster.image(), poison).phase()).isEqualTo(Phase.CLOSED);
+          assertThat(cluster.status().getOfflineShards()).isEqualTo(1);
+
+          cluster.world.stalling = _ -> false;
+          cluster.restartServer(victim);
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(2));
+        });
+  }
+
+  @Test
+  void theTableOfAQuarantinedShardCanBeDropped() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          long poison = poison(cluster);
+          for (int deaths = 0; deaths < 4; deaths++) {
+            cluster.restartServer(awaitHeir(cluster, poison));
+          }
+          cluster.world.stalling = it -> it.getShardId() == poison && !it.hasClose();
+          cluster.complete(Ask.drop("t"));
+          assertThat(cluster.status().getQuarantinedShards()).isZero();
+        });
+  }
+
+  @Test
+  void heirsThatDieAfterTheyHaveOpenedTheirShardsMakeNoSuspect() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          for (int deaths = 1; deaths <= 6; deaths++) {
+            cluster.restartServer(cluster.servers.indexOf(cluster.ownerOf("m")));
+            assertThat(cluster.awaitRecovered(deaths)).isLessThan(Duration.ofSeconds(1));
+            assertThat(
+                    shard(cluster.image(), cluster.shardAt("m").getShardId())
+                        .assignment()
+                        .deathsWhileOpening())
+                .isZero();
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 7", "2, 4", "4, 3", "4, 5", "4, 7"})
+  void afterPowerCutsInARowAllShardsAreSuspectsAndBackWithinSeconds(int servers, int cuts) {
+    SimulatedCluster.run(
+        1,
+        1,
+        servers,
+        cluster -> {
+          cluster.world.stalling = _ -> true;
+          for (int cut = 0; cut <= cuts; cut++) {
+            IntStream.range(0, servers).forEach(cluster::restartServer);
+            cluster.sleep(Duration.ofSeconds(2));
+          }
+          assertThat(cluster.status().getQuarantinedShards()).isEqualTo(24);
+
+          cluster.world.stalling = _ -> false;
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(10));
+        });
+  }
+
+  /** Kills the owner of a shard whose opens never end from now on. */
+  private static long poison(SimulatedCluster cluster) {
+    long id = cluster.shardAt("m").getShardId();
+    cluster.world.stalling = command -> command.getShardId() == id;
+    cluster.restartServer(cluster.servers.indexOf(cluster.ownerOf("m")));
+    return id;
+  }
+
+  /** Returns the index of the next server to be given the shard, once it has had it for a while. */
+  private static int awaitHeir(SimulatedCluster cluster, long id) throws InterruptedException {
+    cluster.sleep(Duration.ofMillis(500));
+    cluster.await("it is tried", () -> shard(cluster.image(), id).phase() == Phase.OPENING);
+    cluster.sleep(Duration.ofSeconds(1));
+    return cluster.servers.indexOf(cluster.ownerOf("m"));
+  }
+
+  private static Shard shard(Image image, long id) {
+    return image.shards().stream().filter(it -> it.id().value() == id).findAny().orElseThrow();
+  }
+}
