@@ -15,7 +15,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No coordinator is active, so a dead server would not be recovered"}
       - alert: RefloatNoCatalogLeader
-        expr: absent(refloat_catalog_leader == 1)
+        # Not absent(), since a cluster on HDFS has no catalog.
+        expr: count(last_over_time(refloat_catalog_leader[1d])) unless on () (refloat_catalog_leader == 1)
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The catalog has no leader, so no file can be made and no log fenced"}
@@ -62,6 +63,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} operations keep failing and cannot roll back"}
+      - alert: RefloatClockSkew
+        expr: abs(refloat_clock_skew_seconds) > 5
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value }} s from the cluster's"}
       - alert: RefloatWalSlow
         expr: histogram_quantile(0.99, rate(refloat_wal_append_seconds_bucket[5m])) > 0.3
         for: 15m

@@ -17,7 +17,11 @@ final class ServerMetrics {
 
   static void register(Surroundings process, Incarnations incarnations) {
     Metrics metrics = process.environment().metrics();
-    metrics.readiness(() -> incarnations.current() != null);
+    metrics.readiness(
+        () -> {
+          Incarnation current = incarnations.current();
+          return current != null && current.desk() != null;
+        });
     long limit = process.settings().flush().memoryLimit();
     metrics.gauge(
         "refloat_memtable_limit_bytes", "Where writes are refused until a flush.", () -> limit);

@@ -22,6 +22,8 @@ import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.NodeInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code refloat status}. */
 @Command(
@@ -40,6 +43,13 @@ import picocli.CommandLine.Command;
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
 public final class StatusCommand extends Subcommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--catalog",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "With a cluster's addresses: its catalog, to list members and file nodes too.")
+  private List<Address> members = List.of();
 
   @Override
   protected void run() {
@@ -115,17 +125,37 @@ public final class StatusCommand extends Subcommand {
     return joined.map(yes -> yes ? "live" : "joining").orElse("running");
   }
 
-  private static StatusReport ofRemote(List<Address> coordinators, Network network) {
+  private StatusReport ofRemote(List<Address> coordinators, Network network) {
     var view = CoordinatorView.ask(network, coordinators, TIMEOUT);
     if (view.answers().isEmpty()) {
-      throw new CommandFailure("no coordinator answers at " + coordinators);
+      throw new CommandFailure("no coordinator answers at " + coordinators + tlsHint());
     }
+    Optional<CatalogView> catalog = CatalogView.ask(network, members, TIMEOUT);
+    var nodes = new ArrayList<NodeStatus>();
+    catalog.ifPresent(leader -> nodes.addAll(remoteStorage(leader.status())));
+    coordinators.forEach(address -> nodes.add(remoteCoordinator(address, view)));
+    view.servers().forEach(server -> nodes.add(remoteServer(server)));
+    boolean leaderless = catalog.isEmpty() && !members.isEmpty();
     return report(
-        Stream.concat(
-            coordinators.stream().map(address -> remoteCoordinator(address, view)),
-            view.servers().stream().map(StatusCommand::remoteServer)),
-        view,
-        List.of());
+        nodes.stream(), view, leaderless ? List.of("No leader of the catalog answers") : List.of());
+  }
+
+  private static List<NodeStatus> remoteStorage(CatalogStatus catalog) {
+    var nodes = new ArrayList<NodeStatus>();
+    for (CatalogStatus.Member member : catalog.getMembersList()) {
+      String address = member.getAddress();
+      String state = member.getAlive() ? "live" : "unreachable";
+      nodes.add(
+          new NodeStatus(address, Role.CATALOG.label(), null, state, address, null, null, null));
+    }
+    for (NodeInfo node : catalog.getFileNodesList()) {
+      String state = node.getAlive() ? "live" : "dead";
+      String role = Role.FILE_NODE.label();
+      nodes.add(
+          new NodeStatus(
+              node.getName(), role, node.getRack(), state, node.getAddress(), null, null, null));
+    }
+    return nodes;
   }
 
   private static NodeStatus remoteCoordinator(Address address, CoordinatorView view) {

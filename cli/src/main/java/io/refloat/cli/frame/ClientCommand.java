@@ -10,7 +10,6 @@ import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateRequest;
-import io.refloat.protocol.security.ProcessCredentials;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -50,11 +49,7 @@ public abstract class ClientCommand extends Subcommand {
           .call(AdminGrpc.getLocateMethod(), LocateRequest.getDefaultInstance(), patience)
           .get();
     } catch (ExecutionException e) {
-      String why = Status.fromThrowable(e).getDescription();
-      String hint =
-          ProcessCredentials.folder().isPresent() ? "" : "; if it uses TLS, give --tls-dir";
-      throw new CommandFailure(
-          "found no active coordinator at " + coordinators + hint + " (" + why + ")", e);
+      throw new CommandFailure(Status.fromThrowable(e).getDescription() + tlsHint(), e);
     }
   }
 }

@@ -45,6 +45,13 @@ public abstract class Subcommand implements Callable<Integer> {
     return cluster().credentials(AccessRole.ADMIN);
   }
 
+  /** To end the news that nobody answers, which is all that a node tells a stranger. */
+  protected static String tlsHint() {
+    return ProcessCredentials.folder()
+        .map(folder -> "; is the certificate in " + folder + " of that cluster?")
+        .orElse("; if the cluster uses TLS, give --tls-dir");
+  }
+
   @Override
   public final Integer call() throws Exception {
     // Put back for a process that runs many commands.

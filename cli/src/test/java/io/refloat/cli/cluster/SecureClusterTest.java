@@ -1,6 +1,7 @@
 package io.refloat.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -138,6 +139,22 @@ class SecureClusterTest {
 
     assertThat(Invocation.inProcess("op", "list", where, "--timeout=300ms").err())
         .contains("--tls-dir");
+  }
+
+  @Test
+  void aMonitorElsewhereLearnsEveryNodesHttpAddress() throws IOException {
+    var layout = cluster().layout();
+    Invocation status =
+        Invocation.inProcess(
+            "status",
+            "--json",
+            "--cluster=" + layout.coordinators().getFirst(),
+            "--catalog=" + layout.catalog().stream().map(Address::toString).collect(joining(",")),
+            "--tls-dir=" + of(AccessRole.MONITOR));
+
+    assertThat(status.json().findValuesAsText("http"))
+        .hasSameElementsAs(
+            layout.nodes().stream().map(node -> "https://" + Protocol.HTTP.portOf(node)).toList());
   }
 
   @Test
