@@ -5,7 +5,6 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
-import io.grpc.ConnectivityState;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.InsecureChannelCredentials;
@@ -27,6 +26,8 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.paths.PeerPaths;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.ProcessCredentials;
 import io.refloat.protocol.security.TlsCredentials;
@@ -53,14 +54,11 @@ public final class GrpcNetwork implements Network {
   private static final int MAX_CALLS_PER_CONNECTION = 16_384;
   private static final Duration KEEP_ALIVE = Duration.ofSeconds(10);
 
-  /** gRPC's own back-off grows to two minutes, which would hide a node that has come back. */
-  private static final Duration RECONNECT_EVERY = Duration.ofMillis(50);
-
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private final Optional<TlsCredentials> tls;
   private final Metrics metrics;
   private final ClusterGuard guard = new ClusterGuard();
-  private volatile boolean closed;
+  private final PeerPaths paths;
 
   /** With the {@link ProcessCredentials}, and no metrics. */
   public GrpcNetwork() {
@@ -71,9 +69,10 @@ public final class GrpcNetwork implements Network {
   public GrpcNetwork(Optional<TlsCredentials> tls, Metrics metrics) {
     this.tls = tls;
     this.metrics = metrics;
+    paths = new PeerPaths(this::openChannel, Timeouts.DEFAULT, metrics);
   }
 
-  /** The channel to a peer, for streams. Ask for it anew for each call: that is what reconnects. */
+  /** The channel to a peer, for streams. */
   public Channel channel(Address to) {
     return peer(to).channel;
   }
@@ -84,12 +83,7 @@ public final class GrpcNetwork implements Network {
   }
 
   private Peer peer(Address address) {
-    Peer peer = peers.computeIfAbsent(address, it -> new Peer(it, tls, guard));
-    if (closed) {
-      peer.channel.shutdownNow();
-    }
-    peer.reconnectIfDue();
-    return peer;
+    return peers.computeIfAbsent(address, it -> new Peer(paths.to(it)));
   }
 
   @Override
@@ -137,6 +131,7 @@ public final class GrpcNetwork implements Network {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .intercept(guard)
             .addStreamTracerFactory(StreamGuard.factoryFor(routes))
+            .addService(paths.service())
             .addServices(streaming)
             .fallbackHandlerRegistry(registryOf(routes))
             .build();
@@ -158,6 +153,22 @@ public final class GrpcNetwork implements Network {
     return NettyServerBuilder.forAddress(address, credentials)
         .addTransportFilter(control)
         .intercept(control);
+  }
+
+  private ManagedChannel openChannel(Address socket, Address peer) {
+    return channelFor(socket, tls)
+        .directExecutor()
+        .disableRetry()
+        .intercept(guard.callsTo(peer))
+        .disableServiceConfigLookUp()
+        .proxyDetector(target -> null)
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+        // The handshake has no time limit of its own, and no call exists until it has ended.
+        .keepAliveWithoutCalls(true)
+        .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
+        .build();
   }
 
   private static NettyChannelBuilder channelFor(Address address, Optional<TlsCredentials> tls) {
@@ -183,8 +194,7 @@ public final class GrpcNetwork implements Network {
 
   @Override
   public void close() {
-    closed = true;
-    peers.values().forEach(peer -> peer.channel.shutdownNow());
+    paths.close();
   }
 
   /** A connection that closes under a write is UNKNOWN to gRPC, and as broken as any to us. */
@@ -242,25 +252,11 @@ public final class GrpcNetwork implements Network {
   }
 
   private static final class Peer {
-    final ManagedChannel channel;
+    final Channel channel;
     private final Map<String, AskingStream> streamsByMethod = new ConcurrentHashMap<>();
-    private volatile long lastReconnectNanos = System.nanoTime();
 
-    Peer(Address address, Optional<TlsCredentials> tls, ClusterGuard guard) {
-      channel =
-          channelFor(address, tls)
-              .directExecutor()
-              .disableRetry()
-              .intercept(guard.callsTo(address))
-              .disableServiceConfigLookUp()
-              .proxyDetector(target -> null)
-              .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-              .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-              .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
-              // The handshake has no time limit of its own, and no call exists until it has ended.
-              .keepAliveWithoutCalls(true)
-              .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
-              .build();
+    Peer(Channel channel) {
+      this.channel = channel;
     }
 
     <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
@@ -292,14 +288,6 @@ public final class GrpcNetwork implements Network {
         replaced.retire();
       }
       return reply;
-    }
-
-    void reconnectIfDue() {
-      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE
-          && System.nanoTime() - lastReconnectNanos > RECONNECT_EVERY.toNanos()) {
-        lastReconnectNanos = System.nanoTime();
-        channel.resetConnectBackoff();
-      }
     }
   }
 

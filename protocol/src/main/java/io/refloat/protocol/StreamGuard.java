@@ -4,6 +4,7 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.refloat.protocol.relay.RelayGrpc;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,11 @@ final class StreamGuard extends ServerStreamTracer {
         byMethod.put(CallStreams.twinOf(route.method()).getFullMethodName(), arriving);
       }
     }
+    // A relay's messages are all small, so no honest stream is ever reset for this.
+    var relayed = new Arriving(new AtomicLong(), 0);
+    RelayGrpc.getServiceDescriptor()
+        .getMethods()
+        .forEach(it -> byMethod.put(it.getFullMethodName(), relayed));
     var unguarded = new ServerStreamTracer() {};
     return new ServerStreamTracer.Factory() {
       @Override

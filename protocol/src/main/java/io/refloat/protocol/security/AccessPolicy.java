@@ -27,6 +27,8 @@ public final class AccessPolicy {
           entry("refloat.data.Data/ScanStream", READ_ONLY),
           entry("refloat.data.Data/Write", READ_WRITE),
           entry("refloat.data.Data/WriteStream", READ_WRITE),
+          entry("refloat.relay.Relay/Ping", MONITOR),
+          entry("refloat.relay.Relay/Tunnel", MONITOR),
           entry("refloat.files.CatalogAdmin/Locate", MONITOR),
           entry("refloat.files.CatalogAdmin/LocateRelayed", MONITOR),
           entry("refloat.files.CatalogAdmin/Status", MONITOR),

@@ -1,0 +1,167 @@
+package io.refloat.protocol.paths;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.relay.PingMessage;
+import io.refloat.protocol.relay.RelayGrpc;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a peer, direct or tunnelled, which notes whether anything comes back. */
+final class PeerChannel implements AutoCloseable {
+  /** What became of a ping. */
+  enum Echo {
+    /** From a member of this cluster. */
+    ANSWERED,
+    /** The way is open, but nobody listens there, or a stranger. */
+    REFUSED,
+    NONE
+  }
+
+  /** gRPC's own back-off grows to two minutes, which would hide a node that has come back. */
+  private static final Duration RECONNECT_EVERY = Duration.ofMillis(50);
+
+  private final ManagedChannel channel;
+  private final @Nullable TunnelEnd tunnel;
+  private final AtomicInteger openCalls = new AtomicInteger();
+  private volatile boolean called;
+  private volatile boolean heard;
+  private volatile long lastReconnectNanos = System.nanoTime();
+
+  PeerChannel(ManagedChannel channel, @Nullable TunnelEnd tunnel) {
+    this.channel = channel;
+    this.tunnel = tunnel;
+    if (tunnel != null) {
+      tunnel.ended().thenRun(channel::shutdownNow);
+    }
+  }
+
+  boolean isRelayed() {
+    return tunnel != null;
+  }
+
+  boolean cannotConnect() {
+    return channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE;
+  }
+
+  boolean isClosed() {
+    return channel.isShutdown();
+  }
+
+  /** Whether anything has come from the peer since this was last asked. */
+  boolean takeHeard() {
+    boolean was = heard;
+    if (was) {
+      heard = false;
+    }
+    return was;
+  }
+
+  /** Whether any call has been open since this was last asked. */
+  boolean takeWanted() {
+    boolean was = called;
+    called = false;
+    return was || openCalls.get() > 0;
+  }
+
+  <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    reconnectIfDue();
+    return new SimpleForwardingClientCall<>(channel.newCall(method, options)) {
+      @Override
+      public void start(Listener<R> listener, Metadata headers) {
+        called = true;
+        openCalls.incrementAndGet();
+        super.start(new Noting<>(listener), headers);
+      }
+    };
+  }
+
+  /** A ping is no call: it does not make the peer wanted. */
+  CompletableFuture<Echo> ping(Duration timeout) {
+    reconnectIfDue();
+    var echo = new CompletableFuture<Echo>();
+    ClientCall<PingMessage, PingMessage> call =
+        channel.newCall(RelayGrpc.getPingMethod(), CallOptions.DEFAULT.withDeadlineAfter(timeout));
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            Echo result = echoOf(explained(status));
+            if (result != Echo.NONE) {
+              heard = true;
+            }
+            echo.complete(result);
+          }
+        },
+        new Metadata());
+    call.request(1);
+    call.sendMessage(PingMessage.getDefaultInstance());
+    call.halfClose();
+    return echo;
+  }
+
+  private static Echo echoOf(Status status) {
+    if (status.isOk()) {
+      return Echo.ANSWERED;
+    }
+    boolean refused =
+        status.getCode() == Status.Code.PERMISSION_DENIED
+            || status.getCode() == Status.Code.UNIMPLEMENTED
+            || Network.refused(status.asException());
+    return refused ? Echo.REFUSED : Echo.NONE;
+  }
+
+  /** A tunnel that fails must never look like a refusal by the peer, which proves it dead. */
+  private Status explained(Status status) {
+    return isRelayed() && status.getCause() != null && Network.neverSent(status.getCause())
+        ? Status.UNAVAILABLE.withDescription("the tunnel has closed")
+        : status;
+  }
+
+  private void reconnectIfDue() {
+    if (cannotConnect() && System.nanoTime() - lastReconnectNanos > RECONNECT_EVERY.toNanos()) {
+      lastReconnectNanos = System.nanoTime();
+      channel.resetConnectBackoff();
+    }
+  }
+
+  /** Fails every open call with {@code UNAVAILABLE}. */
+  @Override
+  public void close() {
+    channel.shutdownNow();
+    if (tunnel != null) {
+      tunnel.close();
+    }
+  }
+
+  private final class Noting<R> extends SimpleForwardingClientCallListener<R> {
+    Noting(ClientCall.Listener<R> listener) {
+      super(listener);
+    }
+
+    @Override
+    public void onMessage(R message) {
+      // Reading first spares a busy connection a write that other threads would have to see.
+      if (!heard) {
+        heard = true;
+      }
+      super.onMessage(message);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      openCalls.decrementAndGet();
+      super.onClose(explained(status), trailers);
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.refloat.protocol.paths;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.paths.PeerChannel.Echo;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The channel to one peer, whichever connection carries it.
+ *
+ * <p>Silence is counted in ticks during which a call was open and nothing came back, so this
+ * process's own pauses do not count. A little of it brings a ping, and more a search for another
+ * way. The connection is replaced only when another has answered twice while it stayed silent. A
+ * peer that is dead, paused or busy is silent on all ways alike, so nothing changes for it.
+ */
+final class PeerPath extends Channel {
+  private static final Logger log = LoggerFactory.getLogger(PeerPath.class);
+
+  private static final int TICKS_UNTIL_PING = 2;
+  private static final int TICKS_UNTIL_SEARCH = 4;
+  private static final int MOST_TICKS_BETWEEN_SEARCHES = 32;
+
+  /** A change of way breaks every open call, so a link that comes and goes is left alone. */
+  private static final int TICKS_UNTIL_TRUSTED = 40;
+
+  private interface Way {
+    PeerChannel open() throws IOException, InterruptedException;
+  }
+
+  final Address address;
+  private final PeerPaths paths;
+  private volatile PeerChannel current;
+
+  // Guarded by this.
+  private CompletableFuture<Echo> ping = CompletableFuture.completedFuture(Echo.NONE);
+  private int silentTicks;
+  private long signsOfLife;
+  private boolean closed;
+
+  PeerPath(Address address, PeerPaths paths) {
+    this.address = address;
+    this.paths = paths;
+    current = paths.direct(address);
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    return channel().newCall(method, options);
+  }
+
+  @Override
+  public String authority() {
+    return address.toString();
+  }
+
+  PeerChannel channel() {
+    PeerChannel channel = current;
+    return channel.isClosed() ? afterTunnel() : channel;
+  }
+
+  private synchronized PeerChannel afterTunnel() {
+    if (current.isClosed() && !closed) {
+      current = paths.direct(address);
+      silentTicks = TICKS_UNTIL_SEARCH - 1;
+    }
+    return current;
+  }
+
+  boolean isRelayed() {
+    return current.isRelayed() && !current.isClosed();
+  }
+
+  /** Whether it is worth asking this peer to relay. Tunnels do not go through tunnels. */
+  synchronized boolean mayRelay() {
+    return signsOfLife > 0
+        && silentTicks < TICKS_UNTIL_SEARCH
+        && !current.isRelayed()
+        && !current.cannotConnect();
+  }
+
+  void tick() {
+    PeerChannel channel = channel();
+    boolean wanted = channel.takeWanted();
+    boolean pingDue;
+    int ticks;
+    long signs;
+    synchronized (this) {
+      if (hasHeard(channel) || !wanted) {
+        return;
+      }
+      ticks = ++silentTicks;
+      signs = signsOfLife;
+      pingDue = ticks >= TICKS_UNTIL_PING && ping.isDone();
+    }
+    if (pingDue) {
+      CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
+      synchronized (this) {
+        ping = sent;
+      }
+    }
+    if (ticks >= TICKS_UNTIL_SEARCH
+        && (Integer.bitCount(ticks) == 1 || ticks % MOST_TICKS_BETWEEN_SEARCHES == 0)) {
+      search(channel, signs);
+    }
+  }
+
+  private synchronized boolean hasHeard(PeerChannel channel) {
+    boolean heard = channel.takeHeard();
+    if (heard) {
+      signsOfLife++;
+      silentTicks = 0;
+    }
+    return heard;
+  }
+
+  /** A new direct connection is tried too: TCP may be backing off from a loss that is over. */
+  private void search(PeerChannel silent, long signs) {
+    attempt("a new connection", () -> paths.direct(address), silent, signs);
+    for (PeerPath relay : paths.chooseRelays()) {
+      attempt(relay.address.toString(), () -> Tunnel.open(paths, relay, address), silent, signs);
+    }
+  }
+
+  private void attempt(String name, Way way, PeerChannel silent, long signs) {
+    paths.environment.start(
+        "find-path",
+        () -> {
+          try {
+            PeerChannel found = way.open();
+            if (works(found, 2, silent) && replaceIfStillSilent(silent, signs, found)) {
+              log.warn("{} was silent, and is now reached through {}", address, name);
+              if (found.isRelayed()) {
+                goBackOnceDirectWorks(found);
+              }
+            } else {
+              found.close();
+            }
+          } catch (IOException | InterruptedException e) {
+            // Another way may work, or the next search.
+          }
+        });
+  }
+
+  /** Whether pings come back on so many ticks in a row, while {@code present} is still in use. */
+  private boolean works(PeerChannel candidate, int ticks, PeerChannel present)
+      throws InterruptedException {
+    for (int tick = 0; tick < ticks; tick++) {
+      if (tick > 0) {
+        paths.environment.sleep(paths.tick());
+      }
+      if (!isInUse(present) || candidate.ping(paths.timeouts.call()).join() == Echo.NONE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void goBackOnceDirectWorks(PeerChannel tunnel) throws InterruptedException {
+    while (isInUse(tunnel)) {
+      PeerChannel direct = paths.direct(address);
+      if (works(direct, TICKS_UNTIL_TRUSTED, tunnel) && replace(tunnel, direct)) {
+        log.info("{} is reached directly again", address);
+        tunnel.close();
+        return;
+      }
+      direct.close();
+      paths.environment.sleep(paths.timeouts.late());
+    }
+  }
+
+  private boolean replaceIfStillSilent(PeerChannel silent, long signs, PeerChannel found) {
+    synchronized (this) {
+      if (hasHeard(silent) || signsOfLife != signs || !replace(silent, found)) {
+        return false;
+      }
+    }
+    silent.close();
+    return true;
+  }
+
+  private synchronized boolean replace(PeerChannel old, PeerChannel found) {
+    if (!isInUse(old)) {
+      return false;
+    }
+    current = found;
+    silentTicks = 0;
+    paths.changes.increment();
+    return true;
+  }
+
+  private synchronized boolean isInUse(PeerChannel channel) {
+    return !closed && channel.equals(current) && !channel.isClosed();
+  }
+
+  void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    current.close();
+  }
+}

@@ -1,0 +1,130 @@
+package io.refloat.protocol.paths;
+
+import io.grpc.Channel;
+import io.grpc.ManagedChannel;
+import io.grpc.ServerServiceDefinition;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.paths.PeerChannel.Echo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A process's channels to its peers, each of which finds its own way. Safe for any thread. */
+public final class PeerPaths implements AutoCloseable {
+  private static final int RELAYS_TRIED_AT_ONCE = 3;
+
+  /** The first peers that a process calls are coordinators or catalog members. */
+  private static final int FIRST_PEERS = 5;
+
+  /** Builds a channel that connects to {@code socket} and expects {@code peer} there. */
+  public interface ChannelFactory {
+    ManagedChannel open(Address socket, Address peer);
+  }
+
+  final ChannelFactory channels;
+  final Timeouts timeouts;
+  final Environment environment = Environment.system();
+  final Metrics.Counter changes;
+
+  private final Map<Address, PeerPath> byAddress = new ConcurrentHashMap<>();
+  private final Queue<PeerPath> oldestFirst = new ConcurrentLinkedQueue<>();
+  private final RelayService relay = new RelayService(this);
+  private final AtomicBoolean ticking = new AtomicBoolean();
+  private volatile boolean closed;
+
+  public PeerPaths(ChannelFactory channels, Timeouts timeouts, Metrics metrics) {
+    this.channels = channels;
+    this.timeouts = timeouts;
+    changes =
+        metrics.counter(
+            "refloat_path_changes_total", "Connections replaced by another way to the same peer.");
+    metrics.gauge(
+        "refloat_peers_relayed",
+        "Peers that this node reaches only through another.",
+        () -> oldestFirst.stream().filter(PeerPath::isRelayed).count());
+    metrics.gauge(
+        "refloat_relay_tunnels", "Tunnels that this node carries for others.", relay::tunnels);
+  }
+
+  /** The channel to a peer, which stays valid until this is closed. */
+  public Channel to(Address peer) {
+    PeerPath path = byAddress.computeIfAbsent(peer, this::add);
+    if (closed) {
+      path.close();
+    } else if (!ticking.get() && !ticking.getAndSet(true)) {
+      environment.start("watch-paths", this::tickUntilClosed);
+    }
+    return path;
+  }
+
+  /** For every port that this process serves. */
+  public ServerServiceDefinition service() {
+    return relay.definition();
+  }
+
+  private PeerPath add(Address peer) {
+    var path = new PeerPath(peer, this);
+    oldestFirst.add(path);
+    return path;
+  }
+
+  Duration tick() {
+    return timeouts.heartbeat();
+  }
+
+  private void tickUntilClosed() {
+    try {
+      while (!closed) {
+        environment.sleep(tick());
+        oldestFirst.forEach(PeerPath::tick);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  PeerChannel direct(Address peer) {
+    return new PeerChannel(channels.open(peer, peer), null);
+  }
+
+  /**
+   * A few at random. Most peers have one role, and a cut that parts us from a node may part that
+   * whole role from it too, so one is taken from the first peers, which have another.
+   */
+  List<PeerPath> chooseRelays() {
+    List<PeerPath> able = new ArrayList<>(oldestFirst.stream().filter(PeerPath::mayRelay).toList());
+    List<PeerPath> chosen = new ArrayList<>();
+    while (!able.isEmpty() && chosen.size() < RELAYS_TRIED_AT_ONCE) {
+      int among = chosen.isEmpty() ? Math.min(able.size(), FIRST_PEERS) : able.size();
+      chosen.add(able.remove(environment.random().nextInt(among)));
+    }
+    return chosen;
+  }
+
+  /**
+   * Blocks. Whatever else listens at an address gets a ping from us, and none of a caller's bytes.
+   */
+  boolean reachesMemberAt(Address target) {
+    PeerPath known = byAddress.get(target);
+    if (known != null && !known.isRelayed()) {
+      return known.channel().ping(timeouts.call()).join() == Echo.ANSWERED;
+    }
+    try (PeerChannel channel = direct(target)) {
+      return channel.ping(timeouts.call()).join() == Echo.ANSWERED;
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    oldestFirst.forEach(PeerPath::close);
+  }
+}

@@ -1,0 +1,157 @@
+package io.refloat.protocol.paths;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.control.FetchEditsReply;
+import io.refloat.protocol.control.FetchEditsRequest;
+import io.refloat.protocol.control.HostingGrpc;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The caller is cut off from a node by having its connections go to a port that never answers. */
+class PeerPathsTest {
+  private final List<AutoCloseable> toClose = new ArrayList<>();
+  private final Set<Address> cut = ConcurrentHashMap.newKeySet();
+  private final ServerSocket silence = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+  private final Address nowhere = new Address("127.0.0.1", silence.getLocalPort());
+  private final PeerPaths caller =
+      new PeerPaths(
+          this::channel, Timeouts.DEFAULT.withSilence(Duration.ofSeconds(1)), Metrics.NONE);
+
+  PeerPathsTest() throws IOException {}
+
+  @AfterEach
+  void close() throws Exception {
+    caller.close();
+    silence.close();
+    for (AutoCloseable each : toClose) {
+      each.close();
+    }
+  }
+
+  @Test
+  void aPeerIsReachedThroughAnotherWhileItIsCutOffAndDirectlyAfterwards() {
+    Address target = node().address();
+    meet(node());
+    cut.add(target);
+    var large = new byte[20 << 20];
+    new Random(1).nextBytes(large);
+
+    soon().until(() -> echo(target, ByteString.copyFrom(large)).equals(ByteString.copyFrom(large)));
+    assertThat(path(target).isRelayed()).isTrue();
+
+    cut.clear();
+    soon().until(() -> !path(target).isRelayed());
+    assertThat(echo(target, ByteString.EMPTY)).isEmpty();
+  }
+
+  @Test
+  void theLossOfARelayIsNoRefusalByThePeerAndAnotherIsFound() {
+    Address target = node().address();
+    Network.Listener first = node();
+    meet(first);
+    cut.add(target);
+    soon().until(() -> echo(target, ByteString.EMPTY).isEmpty());
+
+    meet(node());
+    first.close();
+    List<Throwable> failures = new ArrayList<>();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInSameThread()
+        .ignoreExceptionsMatching(failures::add)
+        .until(() -> echo(target, ByteString.EMPTY).isEmpty());
+    assertThat(failures).noneMatch(Network::neverSent);
+  }
+
+  @Test
+  void aRelayCarriesNothingToWhatIsNotAMemberOfItsCluster() {
+    var network = new GrpcNetwork();
+    var stranger = new GrpcNetwork();
+    network.bindTo(1);
+    stranger.bindTo(2);
+    Address relay = listen(network).address();
+
+    for (Address target : List.of(listen(stranger).address(), nowhere)) {
+      assertThatThrownBy(() -> Tunnel.open(caller, caller.to(relay), target))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  private static ConditionFactory soon() {
+    return await().atMost(Duration.ofMinutes(1)).ignoreException(StatusRuntimeException.class);
+  }
+
+  private void meet(Network.Listener node) {
+    echo(node.address(), ByteString.EMPTY);
+  }
+
+  private PeerPath path(Address peer) {
+    return (PeerPath) caller.to(peer);
+  }
+
+  private ByteString echo(Address to, ByteString bytes) {
+    var request = FetchEditsRequest.newBuilder();
+    request.getStretchBuilder().setLocator(bytes);
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(30));
+    return ClientCalls.blockingUnaryCall(
+            caller.to(to),
+            HostingGrpc.getFetchEditsMethod(),
+            options.withMaxInboundMessageSize(64 << 20),
+            request.build())
+        .getGroups(0)
+        .getContent();
+  }
+
+  private Network.Listener node() {
+    return listen(new GrpcNetwork());
+  }
+
+  private Network.Listener listen(GrpcNetwork network) {
+    var routes = new Routes();
+    routes.add(
+        HostingGrpc.getFetchEditsMethod(),
+        request -> {
+          var reply = FetchEditsReply.newBuilder();
+          reply.addGroupsBuilder().setContent(request.getStretch().getLocator());
+          return CompletableFuture.completedFuture(reply.build());
+        });
+    Network.Listener listener = network.listen(new Address("127.0.0.1", 0), routes);
+    toClose.add(listener);
+    toClose.add(network);
+    return listener;
+  }
+
+  private ManagedChannel channel(Address socket, Address peer) {
+    Address to = cut.contains(socket) ? nowhere : socket;
+    return Grpc.newChannelBuilderForAddress(
+            to.host(), to.port(), InsecureChannelCredentials.create())
+        .build();
+  }
+}
