@@ -55,7 +55,8 @@ final class CoordinatorCommand extends NodeCommand {
             .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     Logging.inBackground(OperationLog.class);
-    SharedStorage storage = clusterId.check(process.own(shared.connect(process.environment())));
+    SharedStorage storage =
+        clusterId.check(process.own(shared.connect(network, process.environment())));
     Coordinator coordinator =
         process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());

@@ -104,7 +104,8 @@ final class ServerCommand extends NodeCommand {
   @Override
   void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
     ServerSettings settings = settings();
-    SharedStorage storage = clusterId.check(process.own(shared.connect(process.environment())));
+    SharedStorage storage =
+        clusterId.check(process.own(shared.connect(network, process.environment())));
     process.own(StorageServer.start(settings, process.environment(), network, storage));
   }
 

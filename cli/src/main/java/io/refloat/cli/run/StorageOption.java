@@ -4,6 +4,7 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
 import io.refloat.storage.HdfsPlugin;
 import io.refloat.storage.SharedStorage;
 import java.net.URI;
@@ -32,10 +33,10 @@ final class StorageOption {
     }
   }
 
-  /** Only after {@link #check}. */
-  SharedStorage connect(Environment environment) {
+  /** Only after {@link #check}. With the node's one network, any peer can relay to any other. */
+  SharedStorage connect(Network network, Environment environment) {
     return hdfs == null
-        ? FileService.connect(catalog, environment)
+        ? FileService.connect(catalog, network, environment)
         : HdfsPlugin.load().connect(hdfs, environment);
   }
 }

@@ -71,8 +71,9 @@ public final class FileService implements SharedStorage {
   }
 
   /** For a node, whose metrics are in {@code environment}. */
-  public static FileService connect(List<Address> catalogMembers, Environment environment) {
-    return onOwnNetwork(catalogMembers, DEFAULT_PATIENCE, environment);
+  public static FileService connect(
+      List<Address> catalogMembers, Network network, Environment environment) {
+    return connect(catalogMembers, DEFAULT_PATIENCE, network, environment);
   }
 
   private static FileService onOwnNetwork(
