@@ -58,6 +58,10 @@ groups:
         expr: max(delta(refloat_catalog_term[15m])) > 5
         labels: {severity: ticket}
         annotations: {summary: "The catalog does not keep a leader"}
+      - alert: RefloatShardsQuarantined
+        expr: max(refloat_shards_quarantined) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Servers keep dying while they open {{ $value }} shards"}
       - alert: RefloatOperationStuck
         expr: max(refloat_operations_stuck) > 0
         for: 10m

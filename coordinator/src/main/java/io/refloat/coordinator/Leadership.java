@@ -55,7 +55,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
     this.term = term;
     this.onEnd = onEnd;
-    metrics = new ClusterMetrics(term.environment().metrics(), term.storage());
+    metrics = new ClusterMetrics(term.metrics(), term.storage());
     operationLog = new OperationLog(term.environment().metrics());
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     var evictions = new Evictions(term.environment().metrics());
@@ -125,7 +125,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
 
   @Override
   public void end() {
-    metrics.remove();
+    term.metrics().end();
     onEnd.run();
   }
 

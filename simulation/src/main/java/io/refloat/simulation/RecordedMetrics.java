@@ -61,6 +61,11 @@ public final class RecordedMetrics implements Metrics {
     return sum;
   }
 
+  /** Of all that is read from the node's own objects, and so keeps them in memory. */
+  public List<String> gaugeNames() {
+    return levels.keySet().stream().map(Series::name).distinct().sorted().toList();
+  }
+
   private Series series(String name, String... labels) {
     check(NAME.matcher(name).matches(), name, "a name is refloat_ and words in lower case");
     check(labels.length % 2 == 0, name, "labels are pairs of a key and a value");

@@ -58,7 +58,7 @@ public final class Assignments {
     this.patience = new Patience(term, book, detector);
     this.commands = new Commands(term, book, leases, patience, tails);
     this.admission = new OperationAdmission(term);
-    this.quarantine = new Quarantine(term.environment());
+    this.quarantine = new Quarantine(term);
     this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine);
   }
 

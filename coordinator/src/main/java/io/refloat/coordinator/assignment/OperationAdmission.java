@@ -70,14 +70,12 @@ final class OperationAdmission {
   OperationAdmission(Term term) {
     environment = term.environment();
     stuckAfter = term.timeouts().openGrace();
-    environment
-        .metrics()
+    term.metrics()
         .gauge(
             "refloat_operation_shards_busy",
             "Shards that are being flushed, closed or reopened for a split, merge or move.",
             () -> busyCount);
-    environment
-        .metrics()
+    term.metrics()
         .gauge(
             "refloat_operations_awaiting_admission",
             "Splits, merges and moves that have their locks, and wait for room on a server.",

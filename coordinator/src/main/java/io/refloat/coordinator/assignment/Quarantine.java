@@ -1,6 +1,7 @@
 package io.refloat.coordinator.assignment;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.Change.Advance;
@@ -61,10 +62,9 @@ final class Quarantine {
   /** {@code deaths} are those since it was quarantined. */
   private record Suspect(ShardId shard, int deaths, long dueNanos) {}
 
-  Quarantine(Environment environment) {
-    this.environment = environment;
-    environment
-        .metrics()
+  Quarantine(Term term) {
+    this.environment = term.environment();
+    term.metrics()
         .gauge(
             "refloat_shards_quarantined",
             "Shards that are tried apart from others, since servers die while they open them.",

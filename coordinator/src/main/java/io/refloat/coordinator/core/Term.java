@@ -23,7 +23,17 @@ public record Term(
     Environment environment,
     Network network,
     SharedStorage storage,
-    Timeouts timeouts) {
+    Timeouts timeouts,
+    TermMetrics metrics) {
+
+  public Term(
+      Engine<ClusterState, Change, Effect> engine,
+      Environment environment,
+      Network network,
+      SharedStorage storage,
+      Timeouts timeouts) {
+    this(engine, environment, network, storage, timeouts, new TermMetrics(environment.metrics()));
+  }
 
   /** The monotonic clock. */
   public long nanos() {

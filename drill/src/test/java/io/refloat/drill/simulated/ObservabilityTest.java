@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RowChange;
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.simulation.RecordedMetrics;
+import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,31 @@ class ObservabilityTest {
           assertThat(coordinator.value("refloat_operation_seconds", "kind", "create_table"))
               .isOne();
           assertThat(cluster.metricsOf(owner).value("refloat_server_shards")).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void aCoordinatorThatIsNoLongerActiveSaysNothingOfTheCluster() {
+    PlainCluster.run(
+        cluster -> {
+          RecordedMetrics first = cluster.metricsOf("coordinator");
+          assertThat(first.gaugeNames()).contains("refloat_shards", "refloat_shards_quarantined");
+          SimulatedNode node = cluster.simulation.node("successor");
+          var settings = CoordinatorSettings.of(node.host(), "rack", new Address(node.host(), 1));
+          Coordinator successor =
+              node.call(
+                  () ->
+                      Coordinator.start(
+                          settings, node, node.network(), cluster.storage.connect(node)));
+          cluster.sleep(Duration.ofSeconds(1));
+          var ofStandby = node.metrics().gaugeNames();
+
+          cluster.node("coordinator").pause();
+          cluster.await("it takes over", () -> successor.status().active());
+          cluster.node("coordinator").resume();
+          cluster.await("the first knows", () -> first.value("refloat_coordinator_active") == 0);
+
+          assertThat(first.gaugeNames()).isEqualTo(ofStandby).doesNotContain("refloat_shards");
         });
   }
 

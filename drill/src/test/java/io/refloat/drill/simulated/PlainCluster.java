@@ -87,8 +87,12 @@ final class PlainCluster {
     requireNonNull(nodes.get(name)).kill();
   }
 
+  SimulatedNode node(String name) {
+    return requireNonNull(nodes.get(name));
+  }
+
   RecordedMetrics metricsOf(String name) {
-    return requireNonNull(nodes.get(name)).metrics();
+    return node(name).metrics();
   }
 
   Table create(String name, int shards) {
