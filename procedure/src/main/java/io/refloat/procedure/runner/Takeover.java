@@ -22,10 +22,14 @@ final class Takeover<S, C, E> {
   private final Archive<S, C, E> archive;
   private final Duration pause;
 
+  /** Making a log can take most of a second just after storage has lost a rack. */
+  private final Duration rivalsTurn;
+
   Takeover(Context<S, C, E> context) {
     this.context = context;
     this.archive = context.archive();
     this.pause = context.settings().heartbeat();
+    this.rivalsTurn = context.settings().timeouts().takeover().dividedBy(2);
   }
 
   /** Succeeds generation {@code latest}, unless another process does. */
@@ -37,7 +41,7 @@ final class Takeover<S, C, E> {
         return claim(generation, created.get(), replica);
       }
       // A rival made that log. If it does not raise the counter soon, we step over its generation.
-      context.environment().sleep(pause);
+      context.environment().sleep(rivalsTurn);
       if (!raiseCounterTo(generation)) {
         return Optional.empty();
       }
