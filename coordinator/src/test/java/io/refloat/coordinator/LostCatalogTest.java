@@ -31,7 +31,7 @@ class LostCatalogTest {
           Duration took =
               cluster.await("they are evicted", () -> cluster.recoveries().size() >= cut);
           report(cluster.servers, Duration.ZERO);
-          assertThat(took).isBetween(Duration.ofSeconds(3), Duration.ofSeconds(4));
+          assertThat(took).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(12));
           assertThat(cluster.recoveries())
               .extracting(Recovery::getCause)
               .containsOnly("cannot reach the catalog");

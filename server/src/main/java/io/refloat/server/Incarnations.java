@@ -82,7 +82,7 @@ final class Incarnations {
   /** Whatever ended the last incarnation may end the next, for as long as the trouble lasts. */
   private void awaitStorage() throws InterruptedException {
     for (int attempt = 1; !stopped; attempt++) {
-      Optional<String> failure = StorageTrial.run(process.storage(), lastEnded, attempt);
+      Optional<String> failure = StorageTrial.run(process, lastEnded, attempt);
       if (failure.isEmpty()) {
         return;
       }

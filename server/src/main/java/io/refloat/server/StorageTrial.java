@@ -18,18 +18,26 @@ final class StorageTrial {
    * Gives what went wrong, if anything. The log lies among the files of the incarnation that has
    * {@code ended}, so the coordinator collects it if it is left behind.
    */
-  static Optional<String> run(SharedStorage storage, long ended, int attempt)
+  static Optional<String> run(Surroundings process, long ended, int attempt)
       throws InterruptedException {
     var path = new StoragePath(StorageLayout.aheadFolder(ended) + "trial-" + attempt);
-    try {
-      try (LogWriter writer = storage.createLog(path)) {
-        writer.append(new byte[0]).get();
-      } finally {
-        storage.delete(path);
-      }
+    SharedStorage storage = process.storage();
+    try (LogWriter writer = storage.createLog(path)) {
+      writer.append(new byte[0]).get();
       return Optional.empty();
     } catch (StorageException | ExecutionException e) {
       return Optional.of(e.toString());
+    } finally {
+      // Deleting a log fences it first, which the join need not wait for.
+      process.environment().start("delete trial log", () -> discard(storage, path));
+    }
+  }
+
+  private static void discard(SharedStorage storage, StoragePath path) {
+    try {
+      storage.delete(path);
+    } catch (StorageException e) {
+      // It is left for the coordinator.
     }
   }
 }

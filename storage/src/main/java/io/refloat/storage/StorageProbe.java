@@ -21,7 +21,8 @@ public final class StorageProbe implements AutoCloseable {
     this.storage = storage;
     this.environment = environment;
     this.answeredNanos = environment.nanos();
-    this.thread = environment.start("storage-probe", this::probeUntilInterrupted);
+    // Behind the requests of an overloaded process, its own delay would pass for that of storage.
+    this.thread = environment.startDedicated("storage-probe", this::probeUntilInterrupted);
   }
 
   /** How long an answer has been overdue, or zero. */

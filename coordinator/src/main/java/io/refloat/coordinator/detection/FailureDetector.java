@@ -67,11 +67,11 @@ public final class FailureDetector {
         List.of(
             symptom(SILENT, silence, HALF),
             symptom(LOG_STALLED, timeouts.stall(), HALF),
-            // A server that only answers calls can report neither a stalled log nor its flushes.
-            symptom(NO_HEARTBEATS, timeouts.stall(), HALF),
-            symptom(NO_CATALOG, timeouts.stall(), HALF),
             // Only a fence can take the place of a confirmed close, which includes a flush.
             symptom(CANNOT_CLOSE, timeouts.stall().multipliedBy(2), HALF),
+            // No client waits for these two. What the server cannot open is given to another.
+            symptom(NO_HEARTBEATS, timeouts.giveUp(), HALF),
+            symptom(NO_CATALOG, timeouts.giveUp(), HALF),
             // Shards are offline, so in the end even most servers must be given up.
             symptom(SILENT, silence.multipliedBy(3), COORDINATOR),
             symptom(CANNOT_CLOSE, timeouts.lastResort(), COORDINATOR),
