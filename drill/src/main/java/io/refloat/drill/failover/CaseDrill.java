@@ -21,6 +21,7 @@ import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -138,9 +139,10 @@ record CaseDrill(FailoverCase subject, Duration hold) implements Drill {
       troubles.begin(killOf(doomed));
       return;
     }
-    // The last append reaches only the victim, whose copy is then the one longest.
-    List<Node> fileNodes = topology.withRole(Role.FILE_NODE);
-    var loss = new Fault.Loss(doomed, fileNodes.subList(1, fileNodes.size()), 100);
+    // The last append reaches only the victim, which is then the only one to vouch for it.
+    var fileNodes = new ArrayList<>(topology.withRole(Role.FILE_NODE));
+    fileNodes.removeAll(subject.victim().in(topology));
+    var loss = new Fault.Loss(doomed, fileNodes, 100);
     var cut =
         new Fault(Harm.PARTIAL_PARTITION, doomed, Duration.ZERO, List.of(loss), Duration.ZERO);
     troubles.begin(cut);

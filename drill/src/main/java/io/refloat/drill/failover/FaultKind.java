@@ -32,7 +32,7 @@ public enum FaultKind {
   CUT_FROM_COORDINATORS(Harm.PARTIAL_PARTITION),
   CUT_FROM_CATALOG(Harm.PARTIAL_PARTITION),
   CUT_FROM_FILE_NODES(Harm.PARTIAL_PARTITION),
-  /** The same, while every file node restarts, so that no copy is a witness of the dead log. */
+  /** The same, while the others restart, so that they must fetch a dead log's end from it. */
   CUT_FROM_RESTARTED_FILE_NODES(Harm.PARTIAL_PARTITION);
 
   private static final int LOSS_PERCENT = 10;
