@@ -46,5 +46,7 @@ each uses its own clock, the coordinator warns, and nothing is deleted.
   reports both of its clocks at one moment, and their difference does not depend on the delay.
 - The minute of patience was at first unconditional. At a cold start that would let the first machine to come up, with its coordinator and its server agreeing
   on a dead battery's date, hold the whole cluster there for a minute. A time is now replaced at once by one that more machines back than ever backed it.
+- A new coordinator at first took the time from each server's *first* report. In `drill failover`, with the coordinator stopped nine tenths of the time, all of those reports had waited
+  4 s in a queue, and the whole cluster went back by that much. It now takes the latest time that it hears during its first minute.
 
 `WrongClockTest` runs the whole store in virtual time with jumps in both directions, and `ClusterClockTest` checks the voting.

@@ -40,11 +40,10 @@ public final class ClusterClock {
   private final long toleranceMicros;
   private final long settlingMicros;
   private final long recountMicros;
+  private final long startedMicros;
   private final Map<Address, Vote> votes = new HashMap<>();
 
-  /** Servers whose copy of the time has been looked at. */
-  private final Set<Address> consulted = new HashSet<>();
-
+  private final Set<Address> heardFrom = new HashSet<>();
   private Source source = Source.GUESS;
   private long offsetMicros;
 
@@ -63,9 +62,8 @@ public final class ClusterClock {
   /** Where the present time came from. */
   private enum Source {
     GUESS,
-    FIRST_VOTES,
     EARLIER_COORDINATOR,
-    CORRECTION
+    VOTES
   }
 
   public ClusterClock(Environment environment, Timeouts timeouts, String ownHost) {
@@ -74,7 +72,8 @@ public final class ClusterClock {
     toleranceMicros = micros(timeouts.clockSkew());
     settlingMicros = micros(timeouts.clockSettling());
     recountMicros = micros(timeouts.heartbeat());
-    countedMicros = monotonicMicros();
+    startedMicros = monotonicMicros();
+    countedMicros = startedMicros;
     outvotedSinceMicros = countedMicros;
     offsetMicros = environment.wallMicros() - countedMicros;
   }
@@ -87,7 +86,8 @@ public final class ClusterClock {
   public ClusterTime heard(Address server, ClockReport report, Supplier<Stream<Address>> known) {
     long now = monotonicMicros();
     if (report.getWallMicros() != 0) {
-      if (consulted.add(server) && report.getClusterMicros() != 0) {
+      boolean first = heardFrom.add(server);
+      if (report.getClusterMicros() != 0 && mayInherit(now, first)) {
         inherit(report.getClusterMicros() - now);
       }
       votes.put(server, new Vote(offsetOf(report, now), now));
@@ -101,17 +101,21 @@ public final class ClusterClock {
         .build();
   }
 
+  /** Not for ever, or the server with the fastest monotonic clock would drag the time along. */
+  private boolean mayInherit(long now, boolean firstReport) {
+    return source == Source.GUESS
+        || (now - startedMicros < settlingMicros
+            && (firstReport || source == Source.EARLIER_COORDINATOR));
+  }
+
   /** A report is old by the time that it arrives, so the latest of the servers' times is best. */
   private void inherit(long offset) {
-    if (source != Source.CORRECTION) {
-      boolean first = source != Source.EARLIER_COORDINATOR;
-      if (first || offset > offsetMicros) {
-        offsetMicros = offset;
-        candidateMicros = 0;
-      }
-      source = Source.EARLIER_COORDINATOR;
-      backers = Integer.MAX_VALUE;
+    if (source != Source.EARLIER_COORDINATOR || offset > offsetMicros + toleranceMicros) {
+      candidateMicros = 0;
     }
+    offsetMicros = source == Source.EARLIER_COORDINATOR ? Math.max(offsetMicros, offset) : offset;
+    source = Source.EARLIER_COORDINATOR;
+    backers = Integer.MAX_VALUE;
   }
 
   /** The difference between a server's two clocks does not depend on how long its report took. */
@@ -138,14 +142,21 @@ public final class ClusterClock {
       offsetMicros += Math.clamp(ahead, -elapsed / SLEW_DIVISOR, elapsed / SLEW_DIVISOR);
       backers = Math.max(backers, most.backers());
       uphold(now, most, known);
-    } else if (most.backers() > backers
-        || (now - outvotedSinceMicros >= settlingMicros && isEnough(most, known))) {
+    } else if (isConvincing(most, now - outvotedSinceMicros, known)) {
       correct(now, most);
     } else {
       dispute(
           "Most wall clocks have jumped by %d s; the cluster's time follows only if they stay there"
               .formatted(ahead / 1_000_000));
     }
+  }
+
+  private boolean isConvincing(Consensus most, long forMicros, Supplier<Stream<Address>> known) {
+    if (most.backers() <= backers) {
+      return forMicros >= settlingMicros && isEnough(most, known);
+    }
+    // Clocks seem to be behind for as long as their reports are late.
+    return most.offsetMicros() >= offsetMicros - toleranceMicros || forMicros >= toleranceMicros;
   }
 
   private Optional<Consensus> consensus(long now) {
@@ -183,7 +194,7 @@ public final class ClusterClock {
       long seconds = (most.offsetMicros() - offsetMicros) / 1_000_000;
       log.warn("The cluster's time moves by {} s, to follow most of its wall clocks", seconds);
     }
-    source = source == Source.GUESS ? Source.FIRST_VOTES : Source.CORRECTION;
+    source = Source.VOTES;
     offsetMicros = most.offsetMicros();
     backers = most.backers();
     outvotedSinceMicros = now;

@@ -10,6 +10,7 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +24,7 @@ class ClusterClockTest {
         cluster -> {
           cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
           cluster.set("a:1", HOUR).set("a:2", HOUR).set("a:3", HOUR).beat(1);
-          cluster.set("b:1", 0).set("c:1", 0).beat(1);
+          cluster.set("b:1", 0).set("c:1", 0).beat(3);
           assertThat(cluster.error()).isZero();
 
           cluster.beat(200);
@@ -65,6 +66,19 @@ class ClusterClockTest {
         });
   }
 
+  @Test
+  void reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack() {
+    for (boolean toldBefore : List.of(false, true)) {
+      run(
+          cluster -> {
+            cluster.toldBefore = toldBefore;
+            cluster.set("b:1", -4).set("c:1", -4).beat(1);
+            cluster.set("b:1", 0).set("c:1", 0).beat(1);
+            assertThat(cluster.error()).isZero();
+          });
+    }
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }
@@ -79,6 +93,7 @@ class ClusterClockTest {
     final ClusterClock clock;
     final Map<Address, Long> servers = new LinkedHashMap<>();
     final Map<Address, Long> everSeen = new LinkedHashMap<>();
+    boolean toldBefore;
     ClusterTime last = ClusterTime.getDefaultInstance();
 
     Cluster(Simulation simulation) {
@@ -99,7 +114,11 @@ class ClusterClockTest {
         servers.forEach(
             (server, error) -> {
               long wall = truth.wallMicros() + error * 1_000_000;
-              var report = ClockReport.newBuilder().setWallMicros(wall).build();
+              var report =
+                  ClockReport.newBuilder()
+                      .setWallMicros(wall)
+                      .setClusterMicros(toldBefore ? wall : 0)
+                      .build();
               last = clock.heard(server, report, everSeen.keySet()::stream);
             });
       }
