@@ -23,8 +23,6 @@ final class HdfsFileWriter implements FileWriter {
   /** A DataNode sets a whole block aside for every open file, and most of ours are small. */
   private static final long BLOCK_BYTES = 32 << 20;
 
-  private static final long SMALL_FILE_BYTES = 1 << 20;
-
   private final StoreRoot root;
   private final StoragePath name;
   private final HdfsSpace space;
@@ -45,7 +43,7 @@ final class HdfsFileWriter implements FileWriter {
   public void write(ByteBuffer bytes) {
     written += bytes.remaining();
     StorageSpace now = space.get();
-    if (now.level() == StorageSpace.Level.EXHAUSTED && written > SMALL_FILE_BYTES) {
+    if (now.level() == StorageSpace.Level.EXHAUSTED && written > StorageSpace.SMALL_FILE_BYTES) {
       throw new StorageException(Reason.FULL, "no room for " + name + ": " + now.detail());
     }
     var copy = new byte[bytes.remaining()];

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps asking the NameNode how much room its DataNodes have in all. A DataNode takes a new block
- * only if all of it would fit, so the reserve is much larger than our own file nodes need.
+ * only if all of it would fit, so even a small HDFS needs a reserve of gigabytes.
  */
 final class HdfsSpace implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(HdfsSpace.class);
@@ -39,7 +39,7 @@ final class HdfsSpace implements AutoCloseable {
 
   /** Both count every copy. A NameNode that has heard from no DataNode yet has no capacity. */
   static StorageSpace of(long remaining, long capacity) {
-    long reserve = Math.max(capacity / 64, LEAST_RESERVE_BYTES);
+    long reserve = Math.max(capacity / 256, LEAST_RESERVE_BYTES);
     if (capacity == 0 || remaining >= 2 * reserve) {
       return StorageSpace.AMPLE;
     }
