@@ -30,6 +30,7 @@
     <module>coordinator</module>
     <module>server</module>
     <module>monitoring</module>
+    <module>ycsb</module>
     <module>localcluster</module>
     <module>drill</module>
     <module>cli</module>

@@ -2,7 +2,7 @@
 # What ./refloat and a release's bin/refloat share. Sourced with $root and $JAVA_HOME set.
 
 # Takes the folder with the start-up cache, the class path, and the command's arguments.
-# $hdfs_build may name a program that makes the folder's lib-hdfs, which is run only if that is needed.
+# $add_on_builder may name a program that makes the folder's lib-hdfs or lib-ycsb when that is needed.
 launch() {
   local folder=$1 class_path=$2 terminal=false
   # In the C locale Java would turn every byte of a non-ASCII key or value into the same character.
@@ -10,7 +10,7 @@ launch() {
   [[ -t 2 ]] && terminal=true
   # shellcheck disable=SC2086 # the options are a list of words
   exec "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -XX:AOTCache="$folder/refloat.aot" \
-    -Drefloat.hdfs.lib="$folder/lib-hdfs" ${hdfs_build:+"-Drefloat.hdfs.build=$hdfs_build"} \
+    -Drefloat.addons="$folder" ${add_on_builder:+"-Drefloat.addons.builder=$add_on_builder"} \
     -Drefloat.terminal=$terminal ${REFLOAT_JAVA_OPTS:-} -cp "$class_path" io.refloat.cli.Main "${@:3}"
 }
 

@@ -1,10 +1,10 @@
 # shellcheck shell=bash
 # Sourced by ./dev, after build.sh.
 
-# Prints the archive's path. Beside it goes the -hdfs archive, to be unpacked over it by those who
-# want that.
+# Prints the archive's path. Beside it go the -hdfs and -ycsb archives, to be unpacked over it by
+# those who want them.
 make_release() {
-  local build name
+  local build name module
   build=$builds/$(sources_checksum)
   # Not a whole build, whose start-up cache the archive would leave behind.
   [[ -e $build/ready ]] || { build=$root/target/release && gather_jars "$build" >&2; } || exit 1
@@ -14,9 +14,11 @@ make_release() {
   gather_release "$build" "$staging/$name"
   tar -czf "$staging/archive" -C "$staging" "$name"
   mv "$staging/archive" "$root/target/$name.tar.gz"
-  "$root/scripts/build-hdfs" "$build/lib-hdfs"
-  cp -R "$build/lib-hdfs" "$staging/$name"
-  tar -cf "$root/target/$name-hdfs.tar" -C "$staging" "$name/lib-hdfs"
+  for module in hdfs ycsb; do
+    "$root/scripts/build-add-on" $module "$build/lib-$module" || exit 1
+    cp -R "$build/lib-$module" "$staging/$name"
+    tar -cf "$root/target/$name-$module.tar" -C "$staging" "$name/lib-$module"
+  done
   echo "$root/target/$name.tar.gz"
 }
 

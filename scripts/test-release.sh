@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Takes a release archive, and uses it as someone would who has a JDK and no Maven, git or sources.
 set -euo pipefail
+shopt -s extglob
 source "$(dirname "$0")/jdk.sh"
 archive=$1
 scratch=$(mktemp -d)
@@ -38,8 +39,8 @@ refloat put greetings row f:q 'grüß dich' >/dev/null
 [[ $(refloat get greetings row) == *'grüß dich'* ]] || fail "what was put did not come back"
 refloat cluster down >/dev/null
 
-# Hadoop comes in an archive of its own, and only the processes that use it ever open its jars.
-[[ $(echo "$home"/lib/*) != *hadoop* ]] || fail "Hadoop is on everybody's class path"
+# Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.
+! compgen -G "$home/lib/@(*hadoop*|*hdfs*|*ycsb*|core-*)" || fail "an add-on is on everybody's class path"
 rm -rf "$scratch/cluster"
 up_on_hdfs() { refloat cluster up --storage hdfs --racks 3 --servers 1 --file-nodes 3 --coordinators 1; }
 [[ $(up_on_hdfs 2>&1 || true) == *'-hdfs archive'* ]] || fail "it does not say that HDFS is not installed"
@@ -50,5 +51,7 @@ refloat put greetings row f:q hello >/dev/null
 refloat cluster down >/dev/null
 refloat cluster up >/dev/null
 [[ $(refloat get greetings row) == *hello* ]] || fail "what was put on HDFS did not come back"
+tar -xf "${archive%.tar.gz}-ycsb.tar" -C "$home" --strip-components 1
+refloat bench ycsb --cluster "$scratch/cluster" --records 200 --threads 4 --each 1s --only E,F >/dev/null
 refloat cluster down >/dev/null
 echo "The release archive works."

@@ -3,6 +3,7 @@ package io.refloat.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import io.refloat.environment.AddOns;
 import io.refloat.protocol.security.ProcessCredentials;
 import java.io.File;
 import java.io.IOException;
@@ -20,8 +21,13 @@ public final class Jvm {
 
   /** The program and its options. Most are written to {@code optionsFile}, to keep ps readable. */
   public static List<String> command(Path optionsFile) throws IOException {
+    return command(optionsFile, List.of());
+  }
+
+  /** The same, with {@code moreJars} at the end of its class path. */
+  public static List<String> command(Path optionsFile, List<Path> moreJars) throws IOException {
     String shared = Resources.toString(Resources.getResource(Jvm.class, "jvm.options"), UTF_8);
-    Files.writeString(optionsFile, shared + "-cp " + quoted(classPath()) + "\n");
+    Files.writeString(optionsFile, shared + "-cp " + quoted(classPath(moreJars)) + "\n");
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + optionsFile);
@@ -29,7 +35,7 @@ public final class Jvm {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(
             option ->
-                option.startsWith("-XX:AOTCache=") || option.startsWith("-Drefloat.hdfs.lib="))
+                option.startsWith("-XX:AOTCache=") || option.startsWith("-D" + AddOns.HOME + "="))
         .forEach(command::add);
     ProcessCredentials.folder()
         .ifPresent(tls -> command.add("-D" + ProcessCredentials.PROPERTY + "=" + tls));
@@ -50,9 +56,11 @@ public final class Jvm {
     return new ProcessBuilder(command).redirectErrorStream(true);
   }
 
-  private static String classPath() {
-    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+  private static String classPath(List<Path> moreJars) {
+    Stream<Path> own =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator)).map(Path::of);
+    return Stream.concat(own, moreJars.stream())
+        .map(entry -> entry.toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
   }
 

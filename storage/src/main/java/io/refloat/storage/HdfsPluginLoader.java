@@ -1,20 +1,15 @@
 package io.refloat.storage;
 
-import java.io.IOException;
+import io.refloat.environment.AddOns;
 import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
+import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the {@link HdfsPlugin} among the jars in the folder {@code refloat.hdfs.lib}, which the
- * program {@code refloat.hdfs.build} makes if it is missing. The launcher sets those properties.
- */
+/** Loads the {@link HdfsPlugin} once, with a class loader of its own. */
 final class HdfsPluginLoader {
   private static @Nullable HdfsPlugin plugin;
 
@@ -22,54 +17,23 @@ final class HdfsPluginLoader {
 
   static synchronized HdfsPlugin load() {
     if (plugin == null) {
-      plugin = find();
+      URL[] jars = AddOns.jars("hdfs").stream().map(HdfsPluginLoader::urlOf).toArray(URL[]::new);
+      var loader = new URLClassLoader("hdfs", jars, HdfsPlugin.class.getClassLoader());
+      // Hadoop looks for its classes and defaults there, in this thread and those that it starts.
+      Thread.currentThread().setContextClassLoader(loader);
+      plugin =
+          ServiceLoader.load(HdfsPlugin.class, loader)
+              .findFirst()
+              .orElseThrow(() -> new IllegalStateException("the module hdfs is not installed"));
     }
     return plugin;
   }
 
-  private static HdfsPlugin find() {
-    String folder = System.getProperty("refloat.hdfs.lib");
-    ClassLoader loader =
-        folder == null ? HdfsPlugin.class.getClassLoader() : loaderOf(Path.of(folder));
-    // Hadoop looks for its classes and defaults there, in this thread and those that it starts.
-    Thread.currentThread().setContextClassLoader(loader);
-    return ServiceLoader.load(HdfsPlugin.class, loader)
-        .findFirst()
-        .orElseThrow(() -> new IllegalStateException("the support for HDFS is not installed"));
-  }
-
-  private static ClassLoader loaderOf(Path folder) {
+  private static URL urlOf(Path jar) {
     try {
-      if (!Files.isDirectory(folder)) {
-        build(folder);
-      }
-      var jars = new ArrayList<URL>();
-      try (var files = Files.list(folder)) {
-        for (Path jar : files.sorted().toList()) {
-          jars.add(jar.toUri().toURL());
-        }
-      }
-      return new URLClassLoader(
-          "hdfs", jars.toArray(URL[]::new), HdfsPlugin.class.getClassLoader());
-    } catch (IOException e) {
+      return jar.toUri().toURL();
+    } catch (MalformedURLException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static void build(Path folder) throws IOException {
-    String program = System.getProperty("refloat.hdfs.build");
-    if (program == null) {
-      throw new IllegalStateException(
-          "the support for HDFS is not installed: unpack the release's -hdfs archive, which makes "
-              + folder);
-    }
-    Process build =
-        new ProcessBuilder(program, folder.toString())
-            .redirectOutput(Redirect.DISCARD)
-            .redirectError(Redirect.INHERIT)
-            .start();
-    if (build.onExit().join().exitValue() != 0) {
-      throw new IllegalStateException("the support for HDFS could not be built");
     }
   }
 }

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       MachineBenchCommand.class,
       StorageBenchCommand.class,
       CatalogBenchCommand.class,
-      ProcedureBenchCommand.class
+      ProcedureBenchCommand.class,
+      YcsbCommand.class
     })
 public final class BenchCommand {}
