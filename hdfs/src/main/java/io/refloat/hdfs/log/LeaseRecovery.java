@@ -26,17 +26,19 @@ record LeaseRecovery(HdfsTree tree, Environment environment) {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final int POLLS_BETWEEN_REQUESTS = 10;
-  private static final int PING_MILLIS = 300;
+  private static final Duration FIRST_PING = Duration.ofMillis(300);
 
   /** Returns once all are closed. Asking again does not disturb a recovery that is under way. */
   void close(List<String> files) throws IOException, InterruptedException {
     long start = environment.nanos();
     List<String> open = files;
     for (int polls = 0; ; polls++) {
+      // Longer as time goes by, so that a DataNode which is only slow is not passed over for ever.
+      Duration ping = FIRST_PING.plus(environment.since(start).dividedBy(4));
       var stillOpen = new ArrayList<String>();
       for (String file : open) {
         if (!tree.client().isFileClosed(file)
-            && !(polls % POLLS_BETWEEN_REQUESTS == 0 && request(file))) {
+            && !(polls % POLLS_BETWEEN_REQUESTS == 0 && request(file, ping))) {
           stillOpen.add(file);
         }
       }
@@ -56,7 +58,7 @@ record LeaseRecovery(HdfsTree tree, Environment environment) {
    * thirty heartbeats. So if that one has just died, it is quicker to wait until another has been
    * heard.
    */
-  private boolean request(String file) throws IOException {
+  private boolean request(String file, Duration ping) throws IOException {
     DFSClient client = tree.client();
     LocatedBlocks blocks = client.getLocatedBlocks(file, 0);
     LocatedBlock last = blocks.getLastLocatedBlock();
@@ -65,18 +67,18 @@ record LeaseRecovery(HdfsTree tree, Environment environment) {
             || blocks.isLastBlockComplete()
             || Stream.<DatanodeInfo>of(last.getLocations())
                 .max(Comparator.comparingLong(DatanodeInfo::getLastUpdateMonotonic))
-                .filter(node -> answers(node, last))
+                .filter(node -> answers(node, last, ping))
                 .isPresent();
     return hasLeader && client.getNamenode().recoverLease(file, client.getClientName());
   }
 
-  private boolean answers(DatanodeInfo node, LocatedBlock block) {
+  private boolean answers(DatanodeInfo node, LocatedBlock block, Duration timeout) {
     try {
       ClientDatanodeProtocol proxy =
           DFSUtilClient.createClientDatanodeProtocolProxy(
               node,
               tree.configuration(),
-              PING_MILLIS,
+              (int) timeout.toMillis(),
               tree.client().getConf().isConnectToDnViaHostname(),
               block);
       try {
