@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules between modules. It lives here because only this module sees them all. */
 class ArchitectureTest {
@@ -119,6 +121,14 @@ class ArchitectureTest {
                 "it cannot be repeated from a seed",
                 access -> UNREPEATABLE.matcher(access.getTarget().getFullName()).matches()))
         .check(PRODUCT);
+  }
+
+  /** This module's dependencies are the class path of every node and command. */
+  @ParameterizedTest
+  @ValueSource(strings = {"org/apache/hadoop", "io/refloat/hdfs", "site/ycsb", "io/refloat/ycsb"})
+  void addOnsAreNotOnTheCommonClassPath(String folder) {
+    assertThat(getClass().getClassLoader().getResource(folder)).isNull();
+    assertThat(getClass().getClassLoader().getResource("org/apache/ratis")).isNotNull();
   }
 
   @Test
