@@ -24,6 +24,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Elections on a starved machine](catalog-elections.md)
 - [Repair](catalog-repair.md)
 - [The catalog among 600 file nodes and 600 servers](catalog-among-600.md)
+- [HDFS: how a log is fenced](hdfs-fencing.md)
+- [HDFS: silent DataNodes, and keeping Hadoop out of the way](hdfs-time-and-jars.md)
 
 ## Procedures and the coordinator
 
