@@ -17,11 +17,15 @@ fail() {
   exit 1
 }
 
+allow() {
+  for program; do
+    if found=$(command -v "$program"); then ln -s "$found" "$scratch/path"; fi
+  done
+}
+
 trap 'options= refloat cluster down >/dev/null 2>&1 || true; rm -rf "$scratch"' EXIT
 mkdir "$scratch/path"
-for program in bash nohup readlink rm setsid; do
-  if found=$(command -v $program); then ln -s "$found" "$scratch/path"; fi
-done
+allow bash nohup readlink rm setsid
 tar -xzf "$archive" -C "$scratch"
 cd "$scratch"
 
@@ -45,6 +49,8 @@ rm -rf "$scratch/cluster"
 up_on_hdfs() { refloat cluster up --storage hdfs --racks 3 --servers 1 --file-nodes 3 --coordinators 1; }
 [[ $(up_on_hdfs 2>&1 || true) == *'-hdfs archive'* ]] || fail "it does not say that HDFS is not installed"
 tar -xf "${archive%.tar.gz}-hdfs.tar" -C "$home" --strip-components 1
+# Hadoop's own NameNode and DataNodes run these.
+allow chmod df ls stat
 up_on_hdfs >/dev/null
 refloat table create greetings --family f >/dev/null
 refloat put greetings row f:q hello >/dev/null

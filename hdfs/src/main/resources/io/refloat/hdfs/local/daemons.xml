@@ -25,7 +25,7 @@
   <!-- A restart need not wait for stragglers. -->
   <property><name>dfs.namenode.safemode.extension</name><value>0</value></property>
 
-  <!-- A DataNode needs no native library and no shell commands. -->
+  <!-- Two things for which Hadoop would otherwise keep starting programs. -->
   <property><name>fs.getspaceused.classname</name><value>org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.ReplicaCachingGetSpaceUsed</value></property>
   <property><name>hadoop.security.group.mapping</name><value>org.apache.hadoop.security.NullGroupsMapping</value></property>
 </configuration>
