@@ -17,11 +17,11 @@ Everything that frees space needs a little space first. So the end of a disk is 
 |---|---|
 | under a fifth | Writers and repair prefer other nodes |
 | under a fifth and under eight reserves, or under two reserves | Once most nodes say so, servers keep their logs below an eighth of a reserve, so that flushing them will fit |
-| one reserve: a 32nd of the disk, from 96 MB to 2 GB | The node is *full*, and gets no new copies while others have room |
+| one reserve: a 32nd of the disk, from 96 to 512 MB | The node is *full*, and gets no new copies while others have room |
 | half a reserve | Files over 1 MB are refused |
 | 8 MB, the ballast included | Only log appends of up to 64 KB are taken: leases, and the coordinator's records |
 
-Storage as a whole is full when the nodes with room are fewer than two, or in one rack, or under a quarter of all. Then servers refuse puts and
+Storage as a whole is full when the nodes with room are fewer than three (two, in a cluster of three), or in one rack, or under a quarter of all. Then servers refuse puts and
 increments, and the client fails them at once as `STORAGE_FULL`. Retrying until the timeout would hide the reason for over a minute, and only a
 human can cure it. Deletes are taken until half of the reserve is gone. Only now do logs and files go into the nodes' reserves.
 
@@ -62,10 +62,20 @@ The first refusal comes early on so small a disk, because logs and runs are a la
 
 `FullDiskSpell` now fills every disk in a quarter of the simulation's seeds and at the end of chaos, and keeps them full through further faults.
 
+## Two wrong guesses
+
+*"Two nodes with room are enough, since two live ones are."* Disks never fill at the same instant, so on the way there was always a time with two left, in which
+logs got segments of two copies. Chaos then cut the power to every node and killed a rack, and in two runs of four such a segment could not be sealed, which
+kept its shards offline. Storage is now full as soon as data cannot get three copies, and a spare segment that must avoid a rack takes its third copy from a full node's reserve.
+
+*"A reserve of up to 2 GB costs a large disk nothing."* A test machine had 22 GB left of 252. Servers began to shorten their logs at 16 GB free, so the rack-loss drill,
+which builds long logs on purpose, flushed them all and filled the disk. The largest reserve is 512 MB again, and logs are shortened from 4 GB free.
+
 ## What is still weak
 
 - A program that never stops writing uses up a catalog member's ballast in seconds, and a file node's slowly. Then those nodes wait for room.
 - If another program fills the disks at a stroke, large memtables cannot be flushed. So moves and splits of those shards wait, and so does
   a recovery whose heir has too little memory to replay without writing files.
+- A server with the default heap can hold more unflushed than fits in the last 4 GB. It then stays full until a table with files is dropped, or space is added.
 - Deleted rows free space only when compaction gets to them. Nothing compacts for the sake of space.
 - The copies of a file whose writer died half way stay for an hour, as they always have.

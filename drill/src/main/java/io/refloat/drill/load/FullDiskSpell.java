@@ -14,6 +14,7 @@ import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.admin.Operation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -95,10 +96,9 @@ public record FullDiskSpell(Environment environment, RefloatClient client, Disks
   }
 
   private boolean drops(String table) {
-    if (client.admin().tables().stream().anyMatch(it -> it.name().equals(table))) {
-      client.admin().run(OperationRequest.dropTable(table));
-    }
-    return true;
+    // With a token every try is the same operation, and none waits for ever.
+    long id = client.admin().submit(OperationRequest.dropTable(table).withToken("drop " + table));
+    return client.admin().await(id, WITHIN).getState() == Operation.State.COMPLETED;
   }
 
   private static boolean scans(Table table) {

@@ -170,8 +170,11 @@ final class CopyMaker {
       while (grants.size() + countedOn.size() < Placement.COPIES) {
         List<Node> chosen =
             Stream.concat(grants.stream().map(Grant::node), countedOn.stream()).toList();
+        Predicate<Node> unasked = allowed.and(node -> !asked.contains(node.name()));
         Optional<Node> next =
-            placement.next(chosen, allowed.and(node -> !asked.contains(node.name())));
+            placement
+                .next(chosen, unasked)
+                .or(() -> forLog ? placement.lastResort(chosen, unasked) : Optional.empty());
         if (next.isEmpty()) {
           return;
         }

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import static io.refloat.fileservice.client.Placement.COPIES;
 import static io.refloat.fileservice.client.Placement.MIN_COPIES;
 import static org.slf4j.event.Level.INFO;
 import static org.slf4j.event.Level.WARN;
@@ -32,8 +33,10 @@ final class FreeSpace {
   private final Duration catalogsDelay;
   private final Map<String, Long> saidFullAtNanos = new ConcurrentHashMap<>();
   private NodeView view = NodeView.NONE;
+  private boolean hasAssessed;
   private volatile StorageSpace space = StorageSpace.AMPLE;
   private volatile Level worstUsed = Level.AVAILABLE;
+  private volatile boolean lendsReserves;
 
   /** What a node says to a writer stands for {@code catalogsDelay}, and then the catalog knows. */
   FreeSpace(Environment environment, Duration catalogsDelay) {
@@ -47,6 +50,16 @@ final class FreeSpace {
 
   boolean takesCopies(Node node) {
     return node.isWorking() && levelOf(node).compareTo(worstUsed) <= 0;
+  }
+
+  /** Whether it may have a log's last copy, if no better node can. */
+  boolean takesLastCopy(Node node) {
+    return node.isWorking() && lendsReserves;
+  }
+
+  /** Whether a node has filled up since it was chosen as {@code then}, and is now passed over. */
+  boolean hasFilledUp(Node then, Node now) {
+    return !takesCopies(now) && levelOf(now).compareTo(then.space().level()) > 0;
   }
 
   boolean isFull(Node node) {
@@ -69,10 +82,13 @@ final class FreeSpace {
   private synchronized void assess() {
     List<Node> working = view.byName().values().stream().filter(Node::isWorking).toList();
     Level level = levelAmong(working);
-    if (level != space.level()) {
+    if (level != space.level() && hasAssessed) {
       log.atLevel(level == Level.AVAILABLE ? INFO : WARN).log("Shared storage is now {}", level);
     }
+    hasAssessed = true;
     space = new StorageSpace(level, unflushedBytes(working), describe(working));
+    // Not if every segment would need it, which would pour new data into one node's reserve.
+    lendsReserves = space.isFull() || working.size() > COPIES;
     // A log cannot wait until a silent node is given up. Refusing writes can, and should.
     Level heard =
         levelAmong(working.stream().filter(it -> !view.overdue().contains(it.name())).toList());
@@ -82,7 +98,9 @@ final class FreeSpace {
   /** The best level such that the nodes that are no worse can do the work of all. */
   private Level levelAmong(List<Node> nodes) {
     Spread whole = Spread.of(nodes);
-    var least = new Spread(Math.min(MIN_COPIES, whole.copies()), Math.min(2, whole.racks()));
+    // One full node of three is borne as a dead one would be. Otherwise data gets all its copies.
+    int copies = nodes.size() > COPIES ? COPIES : Math.min(MIN_COPIES, nodes.size());
+    var least = new Spread(copies, Math.min(2, whole.racks()));
     for (Level level : List.of(Level.AVAILABLE, Level.FULL)) {
       List<Node> good = nodes.stream().filter(it -> levelOf(it).compareTo(level) <= 0).toList();
       if (!Spread.of(good).isBelow(least) && good.size() * LEAST_SHARE >= nodes.size()) {

@@ -125,7 +125,10 @@ final class NodeDirectory implements AutoCloseable {
   /** Whether, as far as the catalog knows, the same process still runs and has room. */
   boolean isUnchanged(Node node) {
     Node now = view().byName().get(node.name());
-    return now != null && freeSpace.takesCopies(now) && now.boot() == node.boot();
+    return now != null
+        && now.isWorking()
+        && !freeSpace.hasFilledUp(node, now)
+        && now.boot() == node.boot();
   }
 
   /** Whether the catalog has not heard the node lately, even if it has yet to give it up. */

@@ -61,9 +61,20 @@ record Placement(NodeDirectory nodes) {
 
   /** The best node to join {@code chosen}, of those that {@code allowed} accepts. */
   Optional<Node> next(List<Node> chosen, Predicate<Node> allowed) {
+    return bestOf(candidates(allowed), chosen);
+  }
+
+  /** The same among full nodes too, for a log's segment that would otherwise lack a copy. */
+  Optional<Node> lastResort(List<Node> chosen, Predicate<Node> allowed) {
+    return bestOf(
+        nodes.all().stream().filter(allowed.and(nodes.freeSpace()::takesLastCopy)), chosen);
+  }
+
+  private Optional<Node> bestOf(Stream<Node> candidates, List<Node> chosen) {
     List<String> taken = chosen.stream().map(Node::name).toList();
     List<String> racks = chosen.stream().map(Node::rack).toList();
-    return candidates(allowed.and(node -> !taken.contains(node.name())))
+    return candidates
+        .filter(node -> !taken.contains(node.name()))
         .collect(groupingBy(node -> rankOf(node, racks)))
         .entrySet()
         .stream()

@@ -18,7 +18,7 @@ enum Room {
   EXHAUSTED;
 
   private static final long LEAST_RESERVE_BYTES = 96 << 20;
-  private static final long LARGEST_RESERVE_BYTES = 2L << 30;
+  private static final long LARGEST_RESERVE_BYTES = 512 << 20;
 
   /**
    * What a node that had this much room says now. It gets better only by a margin, because each

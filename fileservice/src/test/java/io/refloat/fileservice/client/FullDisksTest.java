@@ -36,6 +36,30 @@ class FullDisksTest extends FaultScenario {
     assertThat(full).allSatisfy(node -> assertThat(node.disk().bytesWritten()).isZero());
   }
 
+  /** A segment of two copies cannot be sealed once both nodes have restarted and one is lost. */
+  @Test
+  void aLogKeepsThreeCopiesOfEverySegmentWhileNodesFillUpOneByOne() {
+    LocalFileService service = start(5, 1);
+    FileService storage = service.connect();
+    for (int full = 1; full <= 5; full++) {
+      service.nodes().get(full - 1).disk().leaveFree(80 * MIB);
+      String told = full + " of 5";
+      await().atMost(PATIENCE).until(() -> storage.space().detail().startsWith(told));
+
+      var path = new StoragePath("log-" + full);
+      storage.createLog(path);
+
+      assertThat(storage.space().isFull()).isEqualTo(full > 2);
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(service.lookUp(path).getLog().getSegmentsList())
+                      .hasSizeGreaterThan(1)
+                      .allMatch(segment -> segment.getCopiesCount() == 3));
+    }
+  }
+
   @Test
   void whenAllAreFullFilesGetHalfOfTheReserveAndLogsTheRestUntilThereIsRoomAgain() {
     LocalFileService service = start(3, 1);

@@ -21,7 +21,7 @@ class RoomTest {
           half of the reserve is gone        | FULL   |    120 |    8000 | EXHAUSTED
           a small disk has the least reserve | AMPLE  |     90 |     200 | FULL
           a large disk is long only tight    | AMPLE  | 100000 | 8000000 | TIGHT
-          a large disk is used nearly whole  | AMPLE  |   2100 | 8000000 | SCARCE
+          a large disk is used nearly whole  | AMPLE  |    600 | 8000000 | SCARCE
           """)
   void getsWorseAtOnceAndBetterOnlyByAMargin(
       String situation, Room before, long freeMib, long totalMib, Room expected) {
