@@ -6,6 +6,7 @@ import io.refloat.drill.simulated.SimulationDrill;
 import io.refloat.drill.simulated.files.FileServiceSimulation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,6 +36,14 @@ final class SimulationCommand extends DrillSubcommand {
       description = "Simulate the file service instead: its client, file nodes and catalog.")
   private boolean fileService;
 
+  @Option(
+      names = "--only",
+      paramLabel = "RUN",
+      description =
+          "Each seed has a plain run, and a wide one with the whole data model, many clients and"
+              + " small heaps. Do only this one: plain or wide.")
+  private SimulationDrill.@Nullable Part only;
+
   @Option(names = "--log", paramLabel = "FILE", description = "Write what every node logs here.")
   private @Nullable Path log;
 
@@ -45,8 +54,9 @@ final class SimulationCommand extends DrillSubcommand {
     if (log != null) {
       Logging.toFile(log);
     }
+    var parts = only == null ? EnumSet.allOf(SimulationDrill.Part.class) : EnumSet.of(only);
     return fileService
         ? new FileServiceSimulation(seeds, failures)
-        : new SimulationDrill(seeds, failures);
+        : new SimulationDrill(seeds, failures, parts);
   }
 }

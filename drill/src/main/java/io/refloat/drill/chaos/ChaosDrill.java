@@ -1,16 +1,22 @@
 package io.refloat.drill.chaos;
 
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.model.ModelLoad;
+import io.refloat.drill.model.ModelPlan;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CatalogWatch;
+import io.refloat.environment.Environment;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
 import io.refloat.localcluster.Tuning;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Storms of faults for {@code length}, on a cluster that is kept busy with traffic and operations.
@@ -24,6 +30,8 @@ public record ChaosDrill(Duration length) implements Drill {
   private static final int SHARDS = 24;
   private static final int WRITES_PER_SECOND = 500;
   private static final int ROW_BYTES = 400;
+  private static final int MODEL_WORKERS = 4;
+  private static final Duration MODEL_PAUSE = Duration.ofMillis(100);
   private static final Duration REPAIRED_WITHIN = Duration.ofMinutes(2);
 
   /**
@@ -73,10 +81,24 @@ public record ChaosDrill(Duration length) implements Drill {
             .withRowBytes(ROW_BYTES);
     try (hardware;
         var stage = new Stage(run, cluster, plan);
+        var client = RefloatClient.connect(stage.coordinators(), ClientOptions.DEFAULT);
+        var model = modelLoad(run, client, stage.table());
         var lookout = new Lookout(cluster.layout());
         var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {
-      return new Season(run, stage, hardware, lookout, catalog).last(length);
+      return new Season(run, stage, model, hardware, lookout, catalog).last(length);
     }
+  }
+
+  /** A light load, with randomness of its own, so that a seed's faults do not depend on it. */
+  private static ModelLoad modelLoad(DrillRun run, RefloatClient client, String beside) {
+    var plan =
+        new ModelPlan(
+            ~run.seed(), beside + "-model", MODEL_WORKERS, 1, MODEL_PAUSE, MODEL_WORKERS, 0);
+    return new ModelLoad(
+        Environment.system(),
+        List.of(client),
+        plan,
+        violation -> run.violations().add(violation.toString()));
   }
 
   /** One server never does, so that its deaths leave wholly unsplit logs. */

@@ -1,5 +1,6 @@
 package io.refloat.drill.chaos;
 
+import io.refloat.drill.model.ModelFigures;
 import java.util.List;
 import java.util.Map;
 
@@ -21,6 +22,7 @@ record ChaosFigures(
     Map<String, Integer> faultsByKind,
     Map<String, Integer> faultsDuring,
     Reached reached,
+    ModelFigures model,
     List<String> notInjected,
     double excusedS,
     double longestWaitS,

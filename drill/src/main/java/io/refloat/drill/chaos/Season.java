@@ -12,6 +12,7 @@ import io.refloat.drill.load.FullDiskSpell;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.model.ModelLoad;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CatalogWatch;
 import io.refloat.drill.storage.CorruptDisks;
@@ -40,6 +41,7 @@ final class Season {
   private final DrillRun run;
   private final Stage stage;
   private final Load load;
+  private final ModelLoad model;
   private final Layout layout;
   private final Hardware hardware;
   private final CatalogWatch catalog;
@@ -49,7 +51,14 @@ final class Season {
   private final Tally tally = new Tally();
   private final Storm.Parts parts;
 
-  Season(DrillRun run, Stage stage, Hardware hardware, Lookout lookout, CatalogWatch catalog) {
+  Season(
+      DrillRun run,
+      Stage stage,
+      ModelLoad model,
+      Hardware hardware,
+      Lookout lookout,
+      CatalogWatch catalog) {
+    this.model = model;
     this.run = run;
     this.stage = stage;
     this.hardware = hardware;
@@ -76,8 +85,10 @@ final class Season {
         weather(drawn.compareTo(left) < 0 ? drawn : left);
       }
       run.step("scanning the table");
+      model.readAll();
       load.scanAll();
       restartEverything();
+      model.readAll();
     } catch (IllegalStateException | CompletionException e) {
       // The record may show more.
       run.violations().add("the cluster did not become whole", e);
@@ -118,6 +129,7 @@ final class Season {
     }
     load.startTraffic();
     load.startOperations(BETWEEN_OPERATIONS);
+    model.start();
   }
 
   private void weather(Duration length) throws IOException, InterruptedException {
@@ -187,6 +199,7 @@ final class Season {
         tally.byKind(),
         tally.byMoment(),
         reached(),
+        model.figures(),
         notInjected,
         seconds(tally.totalExcused()),
         seconds(tally.longestWait()),

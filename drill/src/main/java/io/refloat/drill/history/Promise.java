@@ -8,6 +8,12 @@ public enum Promise {
   /** A row holds the very bytes of one whole change. */
   ATOMIC_ROW,
   COMPLETE_SCAN,
+  /** A read gives the cells that were asked for, in order, and no others. */
+  SELECTED_CELLS,
+  /** A version that was deleted, replaced, or hidden by a limit is never seen again. */
+  GONE_FOR_GOOD,
+  /** A timestamp that a server picks is near the true time, and never goes back in its row. */
+  TRUE_TIME,
   ONE_WRITER,
   BACK_IN_TIME,
   WHOLE_OPERATIONS,

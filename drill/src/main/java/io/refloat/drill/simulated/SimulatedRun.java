@@ -49,8 +49,8 @@ public final class SimulatedRun {
 
   private final long seed;
   private final SimulatedNode driver;
-  private final Knobs knobs;
-  private final SimulatedStore store;
+  final Knobs knobs;
+  final SimulatedStore store;
   private final RefloatClient client;
   private final Watchdog watchdog;
 
@@ -70,46 +70,51 @@ public final class SimulatedRun {
   /** A run that broke no promise, with a digest of every switch between its threads. */
   public record Result(Tally tally, long digest) {}
 
-  private SimulatedRun(long seed, Simulation simulation) {
+  /** What is done with a seed's cluster. */
+  interface Script<T> {
+    T perform(SimulatedRun run) throws InterruptedException;
+  }
+
+  /** What a script returned, and the digest of its run. */
+  record Ended<T>(T value, long digest) {}
+
+  record Suffered(int faults, Stalker stalker) {}
+
+  private SimulatedRun(long seed, Simulation simulation, long heapBytes) {
     this.seed = seed;
     driver = simulation.driver();
     knobs = Knobs.draw(simulation.random());
     log.info("Seed {} has {}", seed, knobs);
-    store = new SimulatedStore(simulation, knobs);
+    store = new SimulatedStore(simulation, knobs, heapBytes);
     client = store.connect(knobs.clientTimeout());
     watchdog = new Watchdog(store);
   }
 
   /** Throws an {@link AssertionError} that names the seed and the first broken promise. */
   public static Result of(long seed) {
-    var tally = new AtomicReference<Tally>();
+    Ended<Tally> ended = simulate(seed, SimulatedStore.HEAP_BYTES, SimulatedRun::perform);
+    return new Result(ended.value(), ended.digest());
+  }
+
+  static <T> Ended<T> simulate(long seed, long heapBytes, Script<T> script) {
+    var value = new AtomicReference<T>();
     try (var bugs = new LoggedBugs()) {
       long digest =
           Simulation.run(
               seed,
               world -> {
                 bugs.watch(world.driver());
-                tally.set(new SimulatedRun(seed, world).perform());
+                value.set(script.perform(new SimulatedRun(seed, world, heapBytes)));
               });
-      return new Result(Objects.requireNonNull(tally.get()), digest);
+      return new Ended<>(Objects.requireNonNull(value.get()), digest);
     }
   }
 
   private Tally perform() throws InterruptedException {
-    Thread watching = watchdog.start();
-    awaitStatus("the cluster has started", this::serves);
-    LoadPlan plan = LoadPlan.of(seed, knobs.shards(), knobs.writesPerSecond()).withWritesPerRead(2);
+    Thread watching = awaitStart();
+    LoadPlan plan = loadPlan();
     try (Load load = Load.create(driver, client, plan)) {
-      startLoad(load);
-      long from = load.now();
-      var mischief = new Mischief(store, knobs, new Temptation(load, driver));
-      store.wiretap.onClose(plan.table(), mischief::ambush);
-      store.wiretap.onInheritance(mischief::ambushRecovery);
-      var stalker = new Stalker(store, mischief);
-      int faults = mischief.run(FAULTS_FOR);
-      load.excuseOutages(new Window(from, load.now()));
-      awaitStatus("every server and shard is back after healing", this::serves);
-      load.stop();
+      Suffered suffered = sufferFaults(load, plan);
       comeToRest();
       load.scanAll();
 
@@ -129,11 +134,38 @@ public final class SimulatedRun {
         dropEverythingAndAwaitTheSweep();
       }
       long operations = report.operationsThat(TableCall.Ending.COMPLETED);
-      return new Tally(report.acknowledgedWrites(), faults, operations, stalker.reached());
+      return new Tally(
+          report.acknowledgedWrites(), suffered.faults(), operations, suffered.stalker().reached());
     }
   }
 
-  private static void requireNoViolation(LoadReport report) {
+  /** Returns the watchdog's thread. */
+  Thread awaitStart() throws InterruptedException {
+    Thread watching = watchdog.start();
+    awaitStatus("the cluster has started", this::serves);
+    return watching;
+  }
+
+  LoadPlan loadPlan() {
+    return LoadPlan.of(seed, knobs.shards(), knobs.writesPerSecond()).withWritesPerRead(2);
+  }
+
+  /** Runs the load through the faults and their healing, and then stops it. */
+  Suffered sufferFaults(Load load, LoadPlan plan) throws InterruptedException {
+    startLoad(load);
+    long from = load.now();
+    var mischief = new Mischief(store, knobs, new Temptation(load, driver));
+    store.wiretap.onClose(plan.table(), mischief::ambush);
+    store.wiretap.onInheritance(mischief::ambushRecovery);
+    var stalker = new Stalker(store, mischief);
+    int faults = mischief.run(FAULTS_FOR);
+    load.excuseOutages(new Window(from, load.now()));
+    awaitStatus("every server and shard is back after healing", this::serves);
+    load.stop();
+    return new Suffered(faults, stalker);
+  }
+
+  static void requireNoViolation(LoadReport report) {
     if (!report.violations().isEmpty()) {
       throw new AssertionError(report.violations().getFirst());
     }
@@ -152,7 +184,7 @@ public final class SimulatedRun {
   }
 
   /** A coordinator that has only just resumed looks at rest: it has not yet heard of the deaths. */
-  private void restartEverything() throws InterruptedException {
+  void restartEverything() throws InterruptedException {
     List<Long> before = incarnationsIn(client.admin().status());
     long start = driver.nanos();
     store.all().forEach(Member::kill);
@@ -171,7 +203,7 @@ public final class SimulatedRun {
   }
 
   /** With no operation left there is no lock left either, or the drops would wait for ever. */
-  private void comeToRest() throws InterruptedException {
+  void comeToRest() throws InterruptedException {
     awaitStatus(
         "every shard serves and every procedure has ended",
         status ->

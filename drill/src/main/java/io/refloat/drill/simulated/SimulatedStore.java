@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 final class SimulatedStore {
   private static final int PORT = 7_000;
   private static final int RACKS = 3;
-  private static final long HEAP_BYTES = 256 << 20;
+  static final long HEAP_BYTES = 256 << 20;
 
   final Simulation simulation;
   final MemoryStorage storage;
@@ -30,8 +30,14 @@ final class SimulatedStore {
   final List<Member<StorageServer>> servers;
   final Wiretap wiretap;
   private final Knobs knobs;
+  private final long heapBytes;
 
   SimulatedStore(Simulation simulation, Knobs knobs) {
+    this(simulation, knobs, HEAP_BYTES);
+  }
+
+  SimulatedStore(Simulation simulation, Knobs knobs, long heapBytes) {
+    this.heapBytes = heapBytes;
     this.simulation = simulation;
     this.knobs = knobs;
     storage = new MemoryStorage(simulation.node("storage"));
@@ -94,7 +100,7 @@ final class SimulatedStore {
     var settings =
         ServerSettings.of(identity, addresses())
             .withTimeouts(knobs.timeouts())
-            .withHeap(HEAP_BYTES)
+            .withHeap(heapBytes)
             .withFlush(knobs.flush())
             .withAhead(knobs.ahead())
             .withLease(knobs.lease());

@@ -3,36 +3,64 @@ package io.refloat.drill.simulated;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.simulated.SimulatedRun.Tally;
+import java.util.Set;
 
 /** Simulates consecutive seeds, from the run's own on, one after another. */
-public record SimulationDrill(int seeds, int enoughFailures) implements Drill {
+public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) implements Drill {
+  /** The runs that each seed has. */
+  public enum Part {
+    /** A {@link SimulatedRun}. */
+    PLAIN,
+    /** A {@link WideRun}. */
+    WIDE
+  }
+
   /**
    * What the seeds did between them.
    *
    * @param operations the splits, merges, moves, alters, creates and drops that completed
    * @param digest of every switch between threads: the same seeds give the same digest
    */
-  public record Figures(int seeds, long faults, long operations, Reached reached, String digest) {}
+  public record Figures(
+      int seeds,
+      long faults,
+      long operations,
+      Reached reached,
+      String digest,
+      WideRun.Figures wide) {}
 
   @Override
   public Findings run(DrillRun run) {
     Tally total = Tally.NOTHING;
+    WideRun.Figures wide = WideRun.Figures.NOTHING;
     long digest = 0;
     int done = 0;
     for (int failures = 0; done < seeds && failures < enoughFailures; done++) {
       run.progress("seed %d, %d of %d".formatted(run.seed() + done, done + 1, seeds));
+      String doing = "the simulation";
       try {
-        SimulatedRun.Result result = SimulatedRun.of(run.seed() + done);
-        total = total.plus(result.tally());
-        digest = 31 * digest + result.digest();
+        if (parts.contains(Part.PLAIN)) {
+          SimulatedRun.Result result = SimulatedRun.of(run.seed() + done);
+          total = total.plus(result.tally());
+          digest = 31 * digest + result.digest();
+        }
+        if (parts.contains(Part.WIDE)) {
+          doing = "the wide simulation";
+          wide = wide.plus(WideRun.of(run.seed() + done));
+        }
       } catch (AssertionError broken) {
-        run.violations().add("the simulation failed", broken);
+        run.violations().add(doing + " failed", broken);
         failures++;
       }
     }
     return new Findings(
-        total.acknowledgedWrites(),
+        total.acknowledgedWrites() + wide.model().writes(),
         new Figures(
-            done, total.faults(), total.operations(), total.reached(), Long.toHexString(digest)));
+            done,
+            total.faults(),
+            total.operations(),
+            total.reached(),
+            Long.toHexString(digest),
+            wide));
   }
 }
