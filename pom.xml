@@ -34,6 +34,7 @@
     <module>localcluster</module>
     <module>drill</module>
     <module>cli</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>
@@ -212,7 +213,7 @@
       </dependency>
       <dependency>
         <groupId>com.code-intelligence</groupId>
-        <artifactId>jazzer-junit</artifactId>
+        <artifactId>jazzer</artifactId>
         <version>0.30.0</version>
       </dependency>
     </dependencies>

@@ -1,0 +1,40 @@
+package io.refloat.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Escapes;
+import io.refloat.fuzz.FuzzTarget;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The input as what {@code refloat import} reads, and as a value that {@code scan} prints for it.
+ */
+public final class CellLinesFuzz implements FuzzTarget {
+  @Override
+  public void decode(byte[] input) throws IOException {
+    try {
+      var lines = new CellLines(new ByteArrayInputStream(input), Set.of("f"));
+      for (CellLines.Line line = lines.next(); line != null; line = lines.next()) {
+        assertThat(line.row()).isNotEmpty();
+      }
+    } catch (CommandFailure _) {
+      // It names the line.
+    }
+    ByteString value = ByteString.copyFrom(input);
+    byte[] printed = ("r\tf:\t" + Escapes.escape(value) + "\n").getBytes(UTF_8);
+    CellLines.Line read = new CellLines(new ByteArrayInputStream(printed), Set.of("f")).next();
+    assertThat(Objects.requireNonNull(read).value().toByteArray()).isEqualTo(input);
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    return List.of("row\tf:q\tvalue\r\n\n\\x00\tf:\\t\t\\\\ é".getBytes(UTF_8));
+  }
+}

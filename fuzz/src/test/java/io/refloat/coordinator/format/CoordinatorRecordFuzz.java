@@ -1,0 +1,50 @@
+package io.refloat.coordinator.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.fuzz.FuzzTarget;
+import io.refloat.procedure.Codec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The input as a change and as a procedure. Whatever is read must be written and read again
+ * unchanged. The procedure log takes any {@link RuntimeException} from a codec for damage.
+ */
+public final class CoordinatorRecordFuzz implements FuzzTarget {
+  private static final int TAGS = 100;
+
+  private final ClusterDomain domain = new ClusterDomain();
+
+  @Override
+  public void decode(byte[] input) {
+    roundTrip(domain.changeCodec(), input);
+    roundTrip(domain.procedureCodec(), input);
+  }
+
+  private static <T> void roundTrip(Codec<T> codec, byte[] input) {
+    T read;
+    try {
+      read = codec.decode(ByteBuffer.wrap(input));
+    } catch (RuntimeException _) {
+      return;
+    }
+    byte[] written = codec.encode(read);
+    assertThat(codec.encode(codec.decode(ByteBuffer.wrap(written)))).isEqualTo(written);
+  }
+
+  /** A record is a tag and then numbers, among which a 1 is nearly always valid. */
+  @Override
+  public List<byte[]> seeds() {
+    return IntStream.range(0, TAGS).mapToObj(CoordinatorRecordFuzz::ones).toList();
+  }
+
+  public static byte[] ones(int tag) {
+    var record = new byte[40];
+    Arrays.fill(record, (byte) 1);
+    record[0] = (byte) tag;
+    return record;
+  }
+}

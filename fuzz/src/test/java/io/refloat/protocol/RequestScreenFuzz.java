@@ -1,0 +1,43 @@
+package io.refloat.protocol;
+
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.StatusRuntimeException;
+import io.refloat.fuzz.FuzzTarget;
+import io.refloat.fuzz.Samples;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.data.DataGrpc;
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The input as a request to each method that clients may call. */
+public final class RequestScreenFuzz implements FuzzTarget {
+  private final List<MethodDescriptor<?, ?>> methods =
+      Stream.of(DataGrpc.getServiceDescriptor(), AdminGrpc.getServiceDescriptor())
+          .flatMap(service -> service.getMethods().stream())
+          .toList();
+
+  @Override
+  public void decode(byte[] input) {
+    for (MethodDescriptor<?, ?> method : methods) {
+      try {
+        // A stream that does not know its length is screened however short it is.
+        var _ = RequestScreen.guard(method).parseRequest(new ByteArrayInputStream(input)).get();
+      } catch (StatusRuntimeException _) {
+        // The caller is told.
+      }
+    }
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    return methods.stream()
+        .map(method -> (PrototypeMarshaller<?>) method.getRequestMarshaller())
+        .map(parser -> (Message) Objects.requireNonNull(parser.getMessagePrototype()))
+        .flatMap(kind -> Samples.of(kind).stream())
+        .toList();
+  }
+}

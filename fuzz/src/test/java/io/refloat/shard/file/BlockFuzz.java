@@ -1,0 +1,57 @@
+package io.refloat.shard.file;
+
+import io.refloat.fuzz.FuzzTarget;
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import net.jpountz.lz4.LZ4Exception;
+
+/** The input as a stored block with a right checksum, as a block of cells, and as a filter. */
+public final class BlockFuzz implements FuzzTarget {
+  @Override
+  public void decode(byte[] input) {
+    for (Runnable reading :
+        List.<Runnable>of(
+            () -> walk(input),
+            () -> seek(input),
+            () -> BloomFilter.mayContain(input, input.length * 0x9E3779B97F4A7C15L),
+            () -> unpack(input.clone()))) {
+      try {
+        reading.run();
+      } catch (CorruptDataException | LZ4Exception _) {
+        // The read fails, and the block reader calls both corruption.
+      }
+    }
+  }
+
+  private static void walk(byte[] block) {
+    var cursor = new BlockCursor(block);
+    for (StoredCell cell = cursor.next(); cell != null; cell = cursor.next()) {
+      SampleCells.use(cell);
+    }
+  }
+
+  private static void seek(byte[] block) {
+    var cursor = new BlockCursor(block);
+    for (int row = 1; row < 16 && cursor.seek(SampleCells.beforeRow(row)) != null; row += 5) {
+      SampleCells.use(cursor.current());
+    }
+  }
+
+  private static void unpack(byte[] stored) {
+    if (stored.length >= Integer.BYTES) {
+      ByteBuffer.wrap(stored).putInt(FuzzTarget.crc32c(stored, Integer.BYTES, stored.length));
+    }
+    BlockCodec.unpack(new ByteReader(stored));
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    var builder = new BlockBuilder();
+    SampleCells.first(40).forEach(cell -> builder.add(cell, cell.value()));
+    byte[] block = builder.finish();
+    return List.of(block, FuzzTarget.bytesOf(BlockCodec.pack(block)));
+  }
+}

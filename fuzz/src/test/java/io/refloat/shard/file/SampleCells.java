@@ -1,0 +1,37 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.Kind;
+import io.refloat.shard.cells.StoredCell;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Sorted cells for the seeds of blocks and files. */
+final class SampleCells {
+  private static final int CELLS_IN_A_ROW = 3;
+
+  private SampleCells() {}
+
+  static List<StoredCell> first(int count) {
+    return IntStream.range(0, count).mapToObj(SampleCells::numbered).toList();
+  }
+
+  static StoredCell beforeRow(int row) {
+    return StoredCell.beforeRow(new byte[] {(byte) row});
+  }
+
+  /** Touches all that a read would. */
+  static void use(StoredCell cell) {
+    var _ = List.of(cell.copyRow(), cell.copyQualifier(), cell.copyValue());
+  }
+
+  private static StoredCell numbered(int number) {
+    var in = new ByteReader(new byte[] {(byte) (number / CELLS_IN_A_ROW), (byte) number, 'v'});
+    var cell = new StoredCell();
+    cell.readRow(in, 1);
+    cell.readColumn(number % 2 == 0 ? Kind.PUT : Kind.DELETE_COLUMN, 1, in, 1);
+    cell.setVersion(number, 1, number + 1L);
+    cell.readValue(in, 1);
+    return cell;
+  }
+}
