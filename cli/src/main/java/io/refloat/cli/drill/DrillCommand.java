@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       RackLossCommand.class,
       ZombieCommand.class,
       ChaosCommand.class,
+      HostileCommand.class,
       FailoverCommand.class,
       SimulationCommand.class,
       WitnessCommand.class,

@@ -1,0 +1,38 @@
+package io.refloat.cli.drill;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.hostile.Attack;
+import io.refloat.drill.hostile.HostileDrill;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "hostile",
+    description =
+        "Send extreme and invalid requests from many connections to nodes with small heaps. No"
+            + " process may end, and a well-behaved client's answers must stay right.",
+    footer = "refloat drill hostile --only large-reads,unread-replies --each 30s")
+final class HostileCommand extends DrillSubcommand {
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "ATTACK",
+      description = "Default: all of ${COMPLETION-CANDIDATES}.")
+  private List<Attack> attacks = List.of(Attack.values());
+
+  @Option(names = "--each", paramLabel = "TIME", description = "Of each attack. Default: 10s.")
+  private Duration length = Duration.ofSeconds(10);
+
+  @Option(names = "--attackers", paramLabel = "N", description = "At once. Default: 32.")
+  private int attackers = 32;
+
+  @Option(names = "--heap-mb", paramLabel = "N", description = "Of every node. Default: 256.")
+  private int heapMb = 256;
+
+  @Override
+  protected Drill drill() {
+    return new HostileDrill(attacks, length, attackers, heapMb);
+  }
+}

@@ -1,0 +1,94 @@
+package io.refloat.drill.hostile;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One hostile client, with connections of its own. It goes round the client library. */
+final class Attacker implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private static final MethodDescriptor.Marshaller<ByteString> AS_IT_IS =
+      new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(ByteString bytes) {
+          return bytes.newInput();
+        }
+
+        @Override
+        public ByteString parse(InputStream wire) {
+          try {
+            return ByteString.readFrom(wire);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        }
+      };
+
+  final Victim victim;
+  final RandomGenerator random;
+  private final GrpcNetwork network = new GrpcNetwork();
+  private final Consumer<Status> onAnswer;
+
+  Attacker(Victim victim, RandomGenerator random, Consumer<Status> onAnswer) {
+    this.victim = victim;
+    this.random = random;
+    this.onAnswer = onAnswer;
+  }
+
+  /** As the client library would send it. */
+  <Q, R> Future<R> call(Address to, MethodDescriptor<Q, R> method, Q request) {
+    return network.call(to, method, request, TIMEOUT);
+  }
+
+  /** As a call of its own, whose size is not announced, and which need not be a message at all. */
+  Future<ByteString> callPlainly(
+      Address to, MethodDescriptor<?, ?> method, ByteString request, CallOptions options) {
+    var call =
+        network
+            .channel(to)
+            .newCall(
+                method.toBuilder(AS_IT_IS, AS_IT_IS).build(), options.withDeadlineAfter(TIMEOUT));
+    return ClientCalls.futureUnaryCall(call, request);
+  }
+
+  /** Waits for each answer, and counts it. */
+  void await(List<? extends Future<?>> calls) throws InterruptedException {
+    for (Future<?> call : calls) {
+      try {
+        call.get();
+        onAnswer.accept(Status.OK);
+      } catch (ExecutionException e) {
+        onAnswer.accept(Status.fromThrowable(e));
+      }
+    }
+  }
+
+  ByteString noise(int bytes) {
+    var noise = new byte[bytes];
+    random.nextBytes(noise);
+    return ByteString.copyFrom(noise);
+  }
+
+  <T> T oneOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  @Override
+  public void close() {
+    network.close();
+  }
+}
