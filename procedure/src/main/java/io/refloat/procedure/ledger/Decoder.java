@@ -79,7 +79,16 @@ final class Decoder {
     return locks;
   }
 
+  /** A flag for each ancestor comes first, and then the names from the outermost in. */
   private Resource resource() {
-    return new Resource(flag() ? resource() : null, text());
+    int ancestors = 0;
+    while (flag()) {
+      ancestors++;
+    }
+    Resource resource = Resource.named(text());
+    for (; ancestors > 0; ancestors--) {
+      resource = resource.child(text());
+    }
+    return resource;
   }
 }

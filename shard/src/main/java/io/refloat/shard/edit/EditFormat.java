@@ -6,6 +6,7 @@ import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.ChangeId;
+import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.retry.OutcomeFormat;
 import java.util.Collection;
 
@@ -88,8 +89,11 @@ public final class EditFormat {
     out.writeSized(cell.value(), 0, cell.value().length);
   }
 
-  static void skipCell(ByteReader in) {
-    in.readVarInt();
+  /** Checks all that {@link #readCell} relies on. */
+  static void skipCell(ByteReader in, int bodyFrom) {
+    if (in.position() - bodyFrom != in.readVarInt()) {
+      throw new CorruptDataException("a cell does not point to the start of its edit");
+    }
     int tag = in.readByte();
     in.readVarInt();
     in.skip(in.readVarInt());

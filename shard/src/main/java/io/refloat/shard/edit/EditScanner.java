@@ -19,6 +19,7 @@ public final class EditScanner {
   private final CRC32C crc = new CRC32C();
 
   private int start;
+  private int bodyFrom;
   private int rowFrom;
   private int rowTo;
   private int receiptFrom;
@@ -58,7 +59,7 @@ public final class EditScanner {
     start = edits.position();
     int size = edits.readVarInt();
     int checksum = edits.readInt();
-    int bodyFrom = edits.skip(size);
+    bodyFrom = edits.skip(size);
     crc.reset();
     crc.update(array(), bodyFrom, size);
     if ((int) crc.getValue() != checksum) {
@@ -113,7 +114,7 @@ public final class EditScanner {
     Receipt receipt = EditFormat.readReceipt(body);
     while (body.remaining() > 0) {
       int position = body.position();
-      EditFormat.skipCell(body);
+      EditFormat.skipCell(body, bodyFrom);
       cells.accept(position);
     }
     return receipt;

@@ -11,6 +11,9 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 final class BlockCodec {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+  /** No bytes compress better than this in LZ4. */
+  private static final int GREATEST_RATIO = 255;
+
   // Native where that can be loaded. In plain Java, compressing is half the cost of a merge.
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
   private static final LZ4Compressor COMPRESSOR = LZ4.fastCompressor();
@@ -46,6 +49,9 @@ final class BlockCodec {
       throw new CorruptDataException("a block fails its checksum");
     }
     int bytes = stored.readInt();
+    if (bytes < 0 || bytes / GREATEST_RATIO > stored.remaining()) {
+      throw new CorruptDataException("a block cannot be as long as it says");
+    }
     return new Packed(stored, bytes);
   }
 

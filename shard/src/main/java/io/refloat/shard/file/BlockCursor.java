@@ -3,6 +3,7 @@ package io.refloat.shard.file;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 
 /** Goes forward through a block that {@link BlockBuilder} made. */
@@ -16,6 +17,9 @@ final class BlockCursor {
   BlockCursor(byte[] block) {
     this.block = block;
     marks = intAt(block.length - Integer.BYTES);
+    if (marks < 0 || marks >= block.length / Integer.BYTES) {
+      throw new CorruptDataException("a block has no room for its " + marks + " marks");
+    }
     cellsEnd = block.length - (marks + 1) * Integer.BYTES;
   }
 
@@ -69,6 +73,9 @@ final class BlockCursor {
   }
 
   private int intAt(int position) {
+    if (position < 0) {
+      throw new CorruptDataException("a block is cut short");
+    }
     return new ByteReader(block, position, block.length).readInt();
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.shard.file;
 
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
@@ -31,6 +32,9 @@ final class BloomFilter {
   }
 
   static boolean mayContain(byte[] filter, long hash) {
+    if (filter.length == 0) {
+      throw new CorruptDataException("a filter is empty");
+    }
     for (int probe = 0; probe < PROBES; probe++) {
       int bit = bit(filter, hash, probe);
       if ((filter[bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {

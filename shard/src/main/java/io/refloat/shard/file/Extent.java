@@ -2,9 +2,16 @@ package io.refloat.shard.file;
 
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.model.CorruptDataException;
 
 /** Where a block lies in its file. */
 record Extent(long offset, int length) {
+  Extent {
+    if (offset < 0 || length < 0 || offset > Long.MAX_VALUE - length) {
+      throw new CorruptDataException("a block lies outside the file");
+    }
+  }
+
   static Extent read(ByteReader in) {
     return new Extent(in.readLong(), in.readInt());
   }

@@ -37,7 +37,7 @@ final class ReadAhead {
 
   /** The size of the buffer once {@code extent} has been read. */
   int bytesHeldAfter(Extent extent) {
-    if (extent.offset() < 0 || extent.length() < 0 || extent.end() > file.length()) {
+    if (extent.end() > file.length()) {
       throw new CorruptDataException("a block lies outside the file");
     }
     int held = buffer.remaining();

@@ -1,5 +1,6 @@
 package io.refloat.shard.retry;
 
+import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.model.Outcome;
@@ -35,6 +36,9 @@ final class ClientOutcomes {
 
   /** An outcome that is known already is kept once, with the higher of its stamps. */
   void add(long number, long stamp, Outcome.Decided outcome) {
+    if (number < 0) {
+      throw new CorruptDataException("a change has a negative number");
+    }
     noteStamp(stamp);
     Map.Entry<Long, OutcomePack> holder = packs.floorEntry(number);
     if (holder != null && holder.getValue().find(number) != null) {

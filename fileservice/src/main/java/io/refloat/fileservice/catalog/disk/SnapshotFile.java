@@ -78,6 +78,8 @@ public record SnapshotFile(Path path, Position last, LogEntryProto configuration
           SnapshotFile::parse);
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    } catch (RuntimeException e) {
+      throw new IOException(path + " is damaged behind its checksums: " + e.getMessage(), e);
     }
   }
 

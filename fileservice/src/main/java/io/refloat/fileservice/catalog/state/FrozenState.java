@@ -61,7 +61,8 @@ public final class FrozenState implements AutoCloseable {
     int processors = Runtime.getRuntime().availableProcessors();
     List<Part> parts =
         blocks.gather(Gatherers.mapConcurrent(processors, parser.andThen(Part::of))).toList();
-    CatalogState state = stateOf(parts.getFirst().totals());
+    int names = parts.stream().mapToInt(part -> part.entries().size()).sum();
+    CatalogState state = stateOf(parts.getFirst().totals(), names);
     state
         .namespace()
         .restore(
@@ -102,7 +103,7 @@ public final class FrozenState implements AutoCloseable {
     return totals.build();
   }
 
-  private static CatalogState stateOf(Totals totals) {
+  private static CatalogState stateOf(Totals totals, int names) {
     var nodes = new TreeMap<String, NodeRecord>();
     totals.getNodesList().forEach(node -> nodes.put(node.getName(), Wire.from(node)));
     var generations = new HashMap<String, Generation>();
@@ -110,7 +111,7 @@ public final class FrozenState implements AutoCloseable {
       generations.put(last.getCounter(), new Generation(last.getExpected() + 1, last.getCaller()));
     }
     return new CatalogState(
-        new IdRegister(totals.getFirstEra(), totals.getEra(), totals.getNames()),
+        new IdRegister(totals.getFirstEra(), totals.getEra(), names),
         new NodeTable(totals.getNodesVersion(), Collections.unmodifiableNavigableMap(nodes)),
         generations);
   }
