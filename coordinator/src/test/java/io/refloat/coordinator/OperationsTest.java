@@ -4,6 +4,7 @@ import static io.refloat.coordinator.SimulatedCluster.shardsIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.MapPages;
 import io.refloat.protocol.MapUpdate;
@@ -64,6 +65,30 @@ class OperationsTest {
                   "merge_shards ROLLED_BACK",
                   "move_shard ROLLED_BACK");
         });
+  }
+
+  @Test
+  void allTablesTogetherMustFitTheServersAndLongKeysCountForMore() {
+    SimulatedCluster.run(
+        1,
+        1,
+        1,
+        cluster -> {
+          cluster.complete(withLongKeys("u"));
+
+          assertThatThrownBy(() -> cluster.submit(withLongKeys("v")))
+              .hasMessageContaining("have room for");
+        });
+  }
+
+  private static SubmitRequest.Builder withLongKeys(String table) {
+    SubmitRequest.Builder request = Ask.create(table, "");
+    for (int key = 0; key < 700; key++) {
+      request
+          .getCreateTableBuilder()
+          .addSplitKeys(ByteString.copyFromUtf8("k".repeat(4_000) + key));
+    }
+    return request;
   }
 
   private static List<String> endings(SimulatedCluster cluster) {

@@ -34,6 +34,9 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
   /** Records who submitted a live procedure, for as long as that is remembered. */
   void attribute(ProcedureId id, String submitter);
 
+  /** The size of the live procedures, as they are stored. */
+  long liveBytes();
+
   /**
    * Rolls a procedure back. True if it will end, or has ended, rolled back; false if it is unknown
    * or past its commit point.

@@ -7,6 +7,7 @@ import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.procedure.Engine;
+import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.protocol.admin.CancelReply;
@@ -24,12 +25,22 @@ import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Operators submit operations, follow them, and ask how the cluster is. */
 public final class AdminService {
   private static final int USUAL_PAGE = 1_000;
   private static final int LONGEST_PAGE = 10_000;
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+  /** As they are on the wire or in the log. As objects, short split keys take ten times that. */
+  private static final long MOST_ARGUMENT_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
+  /** The engine bounds the number of operations, which is enough for those of usual size. */
+  private static final int USUAL_ARGUMENT_BYTES = 512;
+
+  /** Of the large submissions that are on their way to the core or the log. */
+  private final AtomicLong submittingBytes = new AtomicLong();
 
   private final Engine<ClusterState, Change, Effect> engine;
   private final SharedStorage storage;
@@ -39,12 +50,35 @@ public final class AdminService {
     this.engine = engine;
   }
 
+  /** Room is judged by what came before, so that the largest operation can always have its turn. */
+  public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+    int bytes = request.getSerializedSize();
+    if (bytes <= USUAL_ARGUMENT_BYTES) {
+      return record(request, Long.MAX_VALUE);
+    }
+    long before = submittingBytes.getAndAdd(bytes);
+    CompletableFuture<SubmitReply> reply;
+    try {
+      requireRoom(before, MOST_ARGUMENT_BYTES);
+      reply = record(request, MOST_ARGUMENT_BYTES);
+    } catch (RuntimeException e) {
+      reply = CompletableFuture.failedFuture(e);
+    }
+    return reply.whenComplete((_, _) -> submittingBytes.addAndGet(-bytes));
+  }
+
+  private static void requireRoom(long takenBytes, long mostBytes) {
+    if (takenBytes >= mostBytes) {
+      throw new OverloadedException("too many large operations are waiting already");
+    }
+  }
+
   /**
    * The token comes first: a retry must not be refused because its first try has succeeded. Nor may
    * a late copy succeed where the first was refused, so a refusal uses up its token too, as an
    * operation that is rolled back before its first step.
    */
-  public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+  private CompletableFuture<SubmitReply> record(SubmitRequest request, long mostLiveBytes) {
     String token = Requests.token(request);
     Duration deadline = Requests.deadline(request);
     var operation = Requests.operation(request);
@@ -56,6 +90,7 @@ public final class AdminService {
               if (earlier.isPresent()) {
                 return new Submission(earlier.get(), Optional.empty());
               }
+              requireRoom(transaction.liveBytes(), mostLiveBytes);
               Optional<Refusal> refusal = operation.refusal(transaction.state());
               ProcedureId id = transaction.submit(operation, token, deadline);
               transaction.attribute(id, submitter);

@@ -17,6 +17,9 @@ public record CreateTable(String table, List<Family> families, List<RowKey> spli
   /** Far above any sensible number. A slip of the hand must not exhaust every node's memory. */
   private static final long MAX_SHARDS_PER_SERVER = 10_000;
 
+  /** A shard counts once more for each such length of its key, which several nodes hold. */
+  private static final int KEY_BYTES_PER_SHARD = 512;
+
   @Override
   public Plan<ClusterState, Change, Effect> plan() {
     return Plan.<ClusterState, Change, Effect>begin()
@@ -26,8 +29,11 @@ public record CreateTable(String table, List<Family> families, List<RowKey> spli
         .commit("show it to clients", this::publish);
   }
 
+  /** Its lock does not keep other tables from taking the room that the check saw. */
   private Next add(Step<ClusterState, Change, Effect> step) {
-    return step.change(new Change.TableAdded(table, families, splitKeys)).done();
+    return tooLarge(step.state())
+        .map(why -> step.fail(why.message()))
+        .orElseGet(() -> step.change(new Change.TableAdded(table, families, splitKeys)).done());
   }
 
   private Next awaitShards(Step<ClusterState, Change, Effect> step) {
@@ -50,10 +56,17 @@ public record CreateTable(String table, List<Family> families, List<RowKey> spli
 
   private Optional<Refusal> tooLarge(ClusterState state) {
     long most = MAX_SHARDS_PER_SERVER * Math.max(state.servers().latest().size(), 1);
+    long taken = state.shards().stream().mapToLong(it -> weightOf(it.range().start())).sum();
+    long wanted = 1 + splitKeys.stream().mapToLong(CreateTable::weightOf).sum();
     return Refusal.when(
-        splitKeys.size() >= most,
+        taken + wanted > most,
         Refusal.Kind.INVALID,
-        "on this many servers a table starts with at most " + most + " shards");
+        "this many servers hold at most %d shards, or fewer with long keys, and have room for %d"
+            .formatted(most, Math.max(most - taken, 0)));
+  }
+
+  private static long weightOf(RowKey key) {
+    return 1L + key.bytes().length / KEY_BYTES_PER_SHARD;
   }
 
   @Override

@@ -68,6 +68,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   }
 
   @Override
+  public long liveBytes() {
+    return ledger.liveBytes();
+  }
+
+  @Override
   public boolean cancel(ProcedureId id, String reason) {
     Run<S, C, E> run = core.scheduler.find(id);
     if (run == null) {

@@ -41,6 +41,7 @@ public final class Ledger<S, C, E> {
   private final NavigableMap<ProcedureId, Outcome> outcomes = new TreeMap<>();
   private final Map<String, ProcedureId> tokens = new HashMap<>();
   private int started;
+  private long liveBytes;
 
   /** The ledger before its first record. */
   public Ledger(Domain<S, C, E> domain, Retention retention) {
@@ -70,7 +71,10 @@ public final class Ledger<S, C, E> {
         progress(id).locks = locks;
         started++;
       }
-      case Remembered(var id, var value) -> progress(id).remember(value);
+      case Remembered(var id, var value) -> {
+        liveBytes += value.length - progress(id).submitted.value().length;
+        progress(id).remember(value);
+      }
       case Acted(var id, var joining) -> progress(id).act(joining);
       case Advanced(var id) -> progress(id).advance();
       case Aborted(var id, var reason) -> progress(id).abort(reason);
@@ -118,6 +122,11 @@ public final class Ledger<S, C, E> {
     return started;
   }
 
+  /** The size of the live procedures, as they are stored. */
+  public long liveBytes() {
+    return liveBytes;
+  }
+
   public Progress progress(ProcedureId id) {
     Progress progress = live.get(id);
     if (progress == null) {
@@ -142,6 +151,7 @@ public final class Ledger<S, C, E> {
   void add(Progress progress) {
     Submitted submitted = progress.submitted;
     live.put(submitted.id(), progress);
+    liveBytes += submitted.value().length;
     lastId = Math.max(lastId, submitted.id().value());
     if (progress.locks != null) {
       started++;
@@ -172,6 +182,7 @@ public final class Ledger<S, C, E> {
     Progress progress = progress(ended.id());
     Submitted submitted = progress.submitted;
     live.remove(ended.id());
+    liveBytes -= submitted.value().length;
     if (progress.locks != null) {
       started--;
     }
