@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -10,13 +11,13 @@ import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.Status;
-import io.refloat.protocol.admin.AdminGrpc;
-import io.refloat.protocol.data.DataGrpc;
+import io.grpc.StatusRuntimeException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks at a client's request before it is parsed. Two bytes on the wire can be fifty as an object,
@@ -26,37 +27,42 @@ import java.util.function.Supplier;
  * a bug.
  */
 final class RequestScreen<Q> implements Marshaller<Supplier<Q>> {
-  private static final int UNLIMITED = Integer.MAX_VALUE;
   private static final int LEAST_BYTES_OF_A_PART = 2;
 
-  /** So few bytes cannot hold too many parts. */
-  private static final int HARMLESS_BYTES = Limits.MAX_REQUEST_PARTS * LEAST_BYTES_OF_A_PART;
+  /** Generous, since the handler holds a batch to the exact limit. */
+  private static final int MOST_ITEMS = 2 * Limits.MAX_BATCH_ITEMS;
+
+  /** Never less than a request on a shared stream may have. */
+  private static final int BEARABLE_BYTES =
+      Math.max(Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 512), 2 * Intake.LARGE_BYTES);
 
   private final Marshaller<Q> parser;
-  private final int mostBytes;
+  private final RequestLimit limit;
 
-  private RequestScreen(Marshaller<Q> parser, int mostBytes) {
+  private RequestScreen(Marshaller<Q> parser, RequestLimit limit) {
     this.parser = parser;
-    this.mostBytes = mostBytes;
+    this.limit = limit;
   }
 
-  /** What nodes send each other is not limited: to refuse it could stop a recovery for good. */
   static <Q, R> MethodDescriptor<Supplier<Q>, R> guard(MethodDescriptor<Q, R> method) {
-    String service = method.getServiceName();
-    boolean ofClients =
-        DataGrpc.SERVICE_NAME.equals(service) || AdminGrpc.SERVICE_NAME.equals(service);
-    return guard(method, ofClients ? Limits.MAX_REQUEST_BYTES : UNLIMITED);
+    return guard(method, RequestLimit.of(method));
   }
 
   /** For a stream whose messages hold requests as plain bytes, in which nothing can be counted. */
   static <Q, R> MethodDescriptor<Supplier<Q>, R> guardEnvelopes(MethodDescriptor<Q, R> stream) {
-    return guard(stream, HARMLESS_BYTES);
+    RequestLimit ofRequest = RequestLimit.DATA;
+    return guard(stream, new RequestLimit(harmlessBytes(ofRequest), ofRequest.parts()));
   }
 
   private static <Q, R> MethodDescriptor<Supplier<Q>, R> guard(
-      MethodDescriptor<Q, R> method, int mostBytes) {
-    var screen = new RequestScreen<>(method.getRequestMarshaller(), mostBytes);
+      MethodDescriptor<Q, R> method, RequestLimit limit) {
+    var screen = new RequestScreen<>(method.getRequestMarshaller(), limit);
     return method.toBuilder(screen, method.getResponseMarshaller()).build();
+  }
+
+  /** So few bytes cannot hold too many parts, nor more than the heap bears for a moment. */
+  private static int harmlessBytes(RequestLimit limit) {
+    return Math.min(Math.min(limit.bytes(), limit.parts() * LEAST_BYTES_OF_A_PART), BEARABLE_BYTES);
   }
 
   @Override
@@ -68,32 +74,52 @@ final class RequestScreen<Q> implements Marshaller<Supplier<Q>> {
   public Supplier<Q> parse(InputStream wire) {
     try {
       boolean passes =
-          mostBytes == UNLIMITED
-              || (wire instanceof KnownLength && wire.available() <= HARMLESS_BYTES);
+          limit.equals(RequestLimit.NONE)
+              || (wire instanceof KnownLength && wire.available() <= harmlessBytes(limit));
       Q request = parser.parse(passes ? wire : new ByteArrayInputStream(screened(wire)));
       return () -> request;
     } catch (IOException e) {
-      return () -> {
-        throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
-      };
+      return refusal(e.getMessage());
+    } catch (StatusRuntimeException e) {
+      return refusal("the request cannot be parsed: " + e.getStatus().getDescription());
     }
+  }
+
+  private Supplier<Q> refusal(@Nullable String why) {
+    return () -> {
+      throw Status.INVALID_ARGUMENT.withDescription(why).asRuntimeException();
+    };
   }
 
   private byte[] screened(InputStream wire) throws IOException {
     // Of a compressed request, the length is known only by reading it.
-    boolean tooLong = wire.available() > mostBytes;
-    byte[] bytes = wire.readNBytes(tooLong ? 0 : mostBytes);
+    boolean tooLong = wire.available() > limit.bytes();
+    byte[] bytes = wire.readNBytes(tooLong ? 0 : limit.bytes());
     if (wire.read() >= 0) {
-      throw new IOException("a request has at most " + mostBytes + " bytes");
+      throw new IOException("such a request to this node has at most " + limit.bytes() + " bytes");
     }
     var kind =
         (Message) Objects.requireNonNull(((PrototypeMarshaller<Q>) parser).getMessagePrototype());
     int parts = partsOf(CodedInputStream.newInstance(bytes), kind.getDescriptorForType());
-    if (parts > Limits.MAX_REQUEST_PARTS) {
+    if (parts > limit.parts()) {
       throw new IOException(
-          "a request has at most " + Limits.MAX_REQUEST_PARTS + " parts, not " + parts);
+          "such a request to this node has at most " + limit.parts() + " parts, not " + parts);
+    }
+    int items = itemsOf(CodedInputStream.newInstance(bytes));
+    if (items > MOST_ITEMS) {
+      throw new IOException("a batch has at most " + Limits.MAX_BATCH_ITEMS + " items");
     }
     return bytes;
+  }
+
+  /** The outermost parts, which are the costliest as objects. */
+  private static int itemsOf(CodedInputStream wire) throws IOException {
+    int items = 0;
+    for (int tag = wire.readTag(); tag != 0; tag = wire.readTag()) {
+      wire.skipField(tag);
+      items++;
+    }
+    return items;
   }
 
   /** Counts what would become an object: all but the numbers that a message has a field for. */

@@ -6,7 +6,9 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.refloat.protocol.relay.RelayGrpc;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class StreamGuard extends ServerStreamTracer {
   private static final Context.Key<StreamGuard> CURRENT = Context.key("refloat-stream-guard");
 
-  /** What one method's streams have received of messages that are not yet whole. */
+  /** No more than a stream costs anyway. */
+  private static final int TINY_BYTES = 1 << 10;
+
+  /** What one port's streams have received of messages that are not yet whole. */
   private record Arriving(AtomicLong bytes, long limit) {}
 
   private final Arriving arriving;
@@ -33,18 +38,22 @@ final class StreamGuard extends ServerStreamTracer {
     this.arriving = arriving;
   }
 
-  /** Guards the methods that bound their arriving requests, and leaves the others alone. */
+  /** Guards the methods that clients may call, and leaves the others alone. */
   static ServerStreamTracer.Factory factoryFor(Routes routes) {
-    Map<String, Arriving> byMethod = new HashMap<>();
+    Set<String> guarded = new HashSet<>();
+    long intakeBytes = 0;
     for (Routes.Route<?, ?> route : routes.all()) {
-      if (route.arrivingBytes() < Long.MAX_VALUE) {
-        // Twice what the intake lets in, so that callers who announce their requests never meet it.
-        long limit = 2 * (route.arrivingBytes() + Limits.MAX_REQUEST_BYTES);
-        var arriving = new Arriving(new AtomicLong(), limit);
-        byMethod.put(route.method().getFullMethodName(), arriving);
-        byMethod.put(CallStreams.twinOf(route.method()).getFullMethodName(), arriving);
+      boolean hasIntake = route.arrivingBytes() < Long.MAX_VALUE;
+      intakeBytes = Math.max(intakeBytes, hasIntake ? route.arrivingBytes() : 0);
+      if (hasIntake || !RequestLimit.of(route.method()).equals(RequestLimit.NONE)) {
+        guarded.add(route.method().getFullMethodName());
+        guarded.add(CallStreams.twinOf(route.method()).getFullMethodName());
       }
     }
+    // Twice what an intake lets in, so that callers who announce their requests seldom meet it.
+    var arriving = new Arriving(new AtomicLong(), 2 * (intakeBytes + Limits.MAX_REQUEST_BYTES));
+    Map<String, Arriving> byMethod = new HashMap<>();
+    guarded.forEach(method -> byMethod.put(method, arriving));
     // A relay's messages are all small, so no honest stream is ever reset for this.
     var relayed = new Arriving(new AtomicLong(), 0);
     RelayGrpc.getServiceDescriptor()
@@ -54,8 +63,8 @@ final class StreamGuard extends ServerStreamTracer {
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-        Arriving arriving = byMethod.get(method);
-        return arriving == null ? unguarded : new StreamGuard(arriving);
+        Arriving counted = byMethod.get(method);
+        return counted == null ? unguarded : new StreamGuard(counted);
       }
     };
   }
@@ -86,7 +95,10 @@ final class StreamGuard extends ServerStreamTracer {
   @Override
   public void inboundWireSize(long bytes) {
     long own = ownBytes.addAndGet(bytes);
-    if (arriving.bytes().addAndGet(bytes) > arriving.limit() && own >= Intake.LARGE_BYTES) {
+    long excess = arriving.bytes().addAndGet(bytes) - arriving.limit();
+    // Smaller requests are spared for longer, but enough of them are as bad as a large one.
+    if (excess > 0
+        && own >= (excess > Limits.MAX_REQUEST_BYTES ? TINY_BYTES : Intake.LARGE_BYTES)) {
       reset("too many large requests are arriving");
     }
     if (closed) {

@@ -21,6 +21,7 @@ import io.refloat.protocol.data.WriteRequest;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,6 +67,15 @@ class RequestScreenTest {
     var change = Change.newBuilder().setRow(bytes(Limits.MAX_REQUEST_BYTES));
 
     assertRefused(WriteRequest.newBuilder().addChanges(change).build(), "bytes");
+  }
+
+  @Test
+  void aBatchOfFarTooManyItemsIsRefusedUnparsed() {
+    var change = Change.newBuilder().setRow(bytes(32)).build();
+    List<Change> changes = Collections.nCopies(3 * Limits.MAX_BATCH_ITEMS, change);
+
+    assertRefused(WriteRequest.newBuilder().addAllChanges(changes).build(), "items");
+    assertThat(parsed).hasValue(0);
   }
 
   @Test

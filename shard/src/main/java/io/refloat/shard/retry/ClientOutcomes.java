@@ -1,8 +1,8 @@
 package io.refloat.shard.retry;
 
-import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
