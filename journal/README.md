@@ -95,6 +95,9 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Checking, and what it found
 
 - [The history checker: make the workload easy, so that the check can be exact](checker-design.md)
+- [Checking the whole data model against a simple one](checking-the-data-model.md)
+- [A hostile client](hostile-client.md)
+- [Fuzzing the decoders](fuzzing.md)
 - [The storage drill: checking the file service from outside](storage-drill.md)
 - [What chaos has found](chaos-findings.md)
 - [Chaos: how the faults are injected](chaos-injection.md)

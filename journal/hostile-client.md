@@ -1,0 +1,32 @@
+# A hostile client
+
+## The problem
+
+Thirty-two valid scans from one client once ended every server in six seconds. No drill had sent a request that was large in any way, or one that was wrong.
+
+## The drill
+
+`refloat drill hostile` starts a cluster whose nodes all have heaps of 256 MB, and keeps the recorded load running on one table. On another, 32 attackers with connections of their own
+go through nineteen attacks, one at a time. They use no client library, since that would keep them polite.
+
+- *Valid and extreme:* the largest values, columns, changes, batches and selections; small requests that make the server read much; a new client id for each write; calls that ask to be
+  held for ever; large operations queued behind a lock; the largest tables.
+- *Invalid:* every field of every method that clients may call, filled with odd values by way of its schema; messages cut short; two million empty parts.
+- *The transport:* large requests that are not announced, compressed zeros, requests that never end, replies that are never read, idle connections, and random bytes and frames on every port of every node.
+  Some of these write HTTP/2 by hand, because no library will misbehave so.
+
+A process that ends is a violation, and so is any that the recorded load shows. A dead node is started again, so that one run names every attack that kills. Evictions are a figure: they cost time, and no answer.
+
+## What it found
+
+Before the [memory budget](../docs/design.md), `large-reads` and `large-conditions` each ended a server, and `many-shards` ended the coordinator. The first two were cured by the budget. The rest:
+
+| attack | what happened | the cure |
+|---|---|---|
+| `many-shards` | a valid request for a million shards became 150 MB of objects in the coordinator, before anything looked at it | an operation may have a 64th of the heap on the wire, and is refused unparsed beyond that |
+| `queued-operations` | by reading: 100,000 operations may wait, whatever their size | large ones are pushed back once those waiting have a 128th of the heap |
+| `many-shards` | by reading: the limit of 10,000 shards a server applied to each table alone | it applies to all tables together, and long keys count for more |
+| `many-parts` | 4 MB of empty changes were parsed on a network thread, and the server was evicted for silence | on a small heap shorter requests are screened too, and a batch of far too many items is refused there |
+| `unannounced-sizes` | each method had its own allowance for arriving bytes, and the coordinator's and the catalog's had none. A server was evicted | one allowance for each port. Requests that hold only names and numbers may have 16 KB |
+| `unfinished-requests` | by reading: gRPC keeps a parsed request until its caller ends the stream | the handler is given it at once |
+| `damaged-messages` | 13,614 stack traces in the logs in five seconds, and the status `UNKNOWN` | `INVALID_ARGUMENT`, and no log line |
