@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,6 +27,7 @@ import picocli.CommandLine.Spec;
 
 /** What running a node of any role involves: who it is, where it listens, and how it ends. */
 abstract class NodeCommand extends Subcommand {
+  private static final Logger log = LoggerFactory.getLogger(NodeCommand.class);
   private static final Pattern VALID_NAME = Pattern.compile("\\w[\\w.-]*");
   private static final Set<String> EVERY_INTERFACE = Set.of("0.0.0.0", "::", "[::]");
 
@@ -112,6 +115,9 @@ abstract class NodeCommand extends Subcommand {
       return;
     }
     Logging.forNode();
+    tls.flatMap(_ -> TlsCredentials.whyNotNative())
+        .ifPresent(
+            why -> log.warn("Using the JDK's TLS, which needs more cores than BoringSSL: {}", why));
     var metrics = new PrometheusMetrics();
     metrics.gauge(
         "refloat_node",

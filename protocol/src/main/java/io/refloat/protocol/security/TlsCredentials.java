@@ -2,6 +2,7 @@ package io.refloat.protocol.security;
 
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
@@ -71,6 +72,11 @@ public final class TlsCredentials {
     return latest.files.expiry();
   }
 
+  /** Why TLS is left to the JDK, if it is. That costs a node much more than BoringSSL does. */
+  public static Optional<String> whyNotNative() {
+    return Optional.ofNullable(OpenSsl.unavailabilityCause()).map(Throwable::toString);
+  }
+
   /** For calling nodes. */
   public SslContext forCalling() {
     return new RenewableContext(() -> latest.calling);
@@ -113,7 +119,12 @@ public final class TlsCredentials {
   }
 
   private static SslContext build(SslContextBuilder builder, TlsFiles files) throws SSLException {
-    return builder.trustManager(files.authorities()).protocols("TLSv1.3").build();
+    // The store is only ever in memory. The usual type would spend 100 ms on an empty password.
+    return builder
+        .keyStoreType("JKS")
+        .trustManager(files.authorities())
+        .protocols("TLSv1.3")
+        .build();
   }
 
   private record Contexts(
