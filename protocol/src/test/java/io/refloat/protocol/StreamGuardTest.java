@@ -1,0 +1,76 @@
+package io.refloat.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.refloat.protocol.calls.Asked;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A handler learns when its reply has left, and can have one dropped that is not being read. */
+class StreamGuardTest {
+  private static final MethodDescriptor<ScanRequest, ScanReply> SCAN = DataGrpc.getScanMethod();
+
+  /** More than the window of flow control. */
+  private static final ScanReply LARGE =
+      ScanReply.newBuilder().setResumeAt(ByteString.copyFrom(new byte[20 << 20])).build();
+
+  private final BlockingQueue<TrackedReply<ScanReply>> replies = new LinkedBlockingQueue<>();
+
+  @AutoClose private final GrpcNetwork network = new GrpcNetwork();
+
+  @AutoClose
+  private final Network.Listener server =
+      network.listen(new Address("127.0.0.1", 0), new Routes().add(SCAN, 1 << 20, this::answer));
+
+  @Test
+  void aReplyThatIsReadCountsAsSent() throws InterruptedException {
+    var request = ScanRequest.getDefaultInstance();
+
+    network.call(server.address(), SCAN, request, Duration.ofMinutes(1)).join();
+
+    assertThat(replies.take().sent().join()).isTrue();
+  }
+
+  @Test
+  void abandoningAReplyThatIsNotReadResetsItsStreamAndFreesTheOthersOnIt() throws Exception {
+    var stream =
+        network.channel(server.address()).newCall(CallStreams.twinOf(SCAN), CallOptions.DEFAULT);
+    stream.start(new ClientCall.Listener<>() {}, new Metadata());
+    stream.sendMessage(Asked.newBuilder().setNumber(1).setRequest(held()).build());
+    stream.sendMessage(Asked.newBuilder().setNumber(2).setRequest(held()).build());
+    TrackedReply<ScanReply> first = replies.take();
+    TrackedReply<ScanReply> second = replies.take();
+    first.complete(LARGE);
+    second.complete(LARGE);
+    assertThat(second.sent()).isNotDone();
+
+    first.abandon();
+
+    assertThat(second.sent().join()).isTrue();
+  }
+
+  private static ByteString held() {
+    return ScanRequest.newBuilder().setShardId(1).build().toByteString();
+  }
+
+  private CompletableFuture<ScanReply> answer(ScanRequest request) {
+    var reply = new TrackedReply<ScanReply>();
+    replies.add(reply);
+    if (request.getShardId() == 0) {
+      reply.complete(LARGE);
+    }
+    return reply;
+  }
+}
