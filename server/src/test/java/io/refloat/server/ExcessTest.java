@@ -31,12 +31,12 @@ class ExcessTest {
   private static final int CLIENTS = 1_000;
 
   @Test
-  void onlyATinyServerRefusesTheLargestValue() {
+  void onlyAServerThatCouldNeverCompactItRefusesTheLargestValue() {
     Testbed.run(
         1,
         bed -> {
-          TestServer small = bed.server("a", settings -> settings.withHeap(256 << 20));
-          TestServer tiny = bed.server("b", settings -> settings.withHeap(64 << 20));
+          TestServer small = bed.server("a", settings -> settings.withHeap(512 << 20));
+          TestServer tiny = bed.server("b", settings -> settings.withHeap(256 << 20));
           String largest = "v".repeat(Limits.MAX_VALUE_BYTES);
           ShardRecord shard = bed.newShardOn(small);
 

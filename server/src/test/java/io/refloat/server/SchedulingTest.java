@@ -143,7 +143,7 @@ class SchedulingTest {
         bed -> {
           TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
           ShardRecord shard = bed.newShardOn(server);
-          server.put(shard, "r", "v".repeat(2 << 20));
+          server.put(shard, "r", "v".repeat(3 << 19));
           bed.move(shard, server, server);
           slowFetchesOf(server, ofMillis(5));
           var scan = ScanRequest.newBuilder().setShardId(shard.id).build();

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The door for clients: admits each call that there is room for, and refuses the rest at once. */
 public final class DataService {
-  /** A request is held as it was parsed, as a shard takes it, and as an edit. */
-  static final int HEAP_PER_WIRE_BYTE = 3;
+  /** A request is held as it was parsed, as a shard takes it, as an edit and in the log's entry. */
+  private static final int HEAP_PER_WIRE_BYTE = 4;
 
   /** The objects around a call or an item, with a parked thread's if it has one. */
   private static final int HEAP_PER_ITEM = 1 << 10;

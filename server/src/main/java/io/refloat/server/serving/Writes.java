@@ -31,19 +31,22 @@ import org.jspecify.annotations.Nullable;
  * log; commits them together; and waits until the log has made each durable and applied it.
  */
 public final class Writes {
+  /** The least that a compaction holds: two inputs, packed and unpacked, and its own output. */
+  private static final int COPIES_IN_A_COMPACTION = 8;
+
   private final HostedShards shards;
   private final Host host;
   private final Upkeep upkeep;
   private final ReadLease lease;
   private final long largestChange;
 
-  /** No one change may need more than {@code budgetBytes}, the memory for all work in progress. */
+  /** A change is refused if it could never be compacted within {@code budgetBytes}. */
   public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease, long budgetBytes) {
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
     this.lease = lease;
-    this.largestChange = budgetBytes / DataService.HEAP_PER_WIRE_BYTE;
+    this.largestChange = budgetBytes / COPIES_IN_A_COMPACTION;
   }
 
   RowOperations<Outcome, WriteReply> of(WriteRequest request) {
@@ -113,7 +116,7 @@ public final class Writes {
   private void requireRoomFor(int changeBytes) {
     if (changeBytes > largestChange) {
       throw new InvalidRequestException(
-          "this server's heap allows changes of at most %d bytes; a heap of 256 MiB allows any"
+          "this server's heap allows changes of at most %d bytes; a heap of 512 MiB allows any value"
               .formatted(largestChange));
     }
   }

@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  * another. The other half is common, and goes to those who wait for it in order of priority.
  *
  * <p>Work may wait for more while it holds some. That cannot deadlock, because the oldest
- * reservation of each use never waits. It ends, and then another is the oldest. The price is that
- * each use may exceed the budget by one reservation, so work must keep its own near {@link
- * #capacity} at most, and must never wait for other work of the same use while it holds one.
+ * reservation of each use may overdraw. It ends, and then another is the oldest. A small overdraft
+ * is granted at once, and so is a recovery's. Of the others only one at a time may be large, so the
+ * heap needs slack for one, and not for one of each use. Work must keep its reservation within
+ * {@link #capacity}, and must never wait for other work of the same use while it holds one.
  */
 public final class MemoryBudget {
   /** What memory is for, from the highest priority to the lowest. */
@@ -49,6 +50,7 @@ public final class MemoryBudget {
   private final List<Account> accounts = Stream.of(Use.values()).map(_ -> new Account()).toList();
 
   private long reservationsBegun;
+  private @Nullable Reservation largeOverdraft;
 
   private static final class Account {
     final SequencedSet<Reservation> holders = new LinkedHashSet<>();
@@ -267,15 +269,29 @@ public final class MemoryBudget {
       }
     }
 
+    /** If the answer is yes, the caller must take it. */
     private boolean mayTake(long more) {
-      return account.holders.isEmpty()
-          || equals(account.holders.getFirst())
-          || more <= roomFor(account);
+      if (more <= roomFor(account)) {
+        return true;
+      }
+      if (!account.holders.isEmpty() && !equals(account.holders.getFirst())) {
+        return false;
+      }
+      if (isSmall(bytes + more) || account.equals(accountOf(Use.RECOVERY))) {
+        return true;
+      }
+      largeOverdraft = largeOverdraft == null ? this : largeOverdraft;
+      return equals(largeOverdraft);
+    }
+
+    private boolean isSmall(long total) {
+      return total <= capacity / 4;
     }
 
     private void add(long more) {
       bytes += more;
       account.used += more;
+      largeOverdraft = equals(largeOverdraft) && isSmall(bytes) ? null : largeOverdraft;
       if (bytes > 0) {
         account.holders.add(this);
       } else {

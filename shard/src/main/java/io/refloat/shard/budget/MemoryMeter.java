@@ -56,22 +56,17 @@ public final class MemoryMeter implements AutoCloseable {
 
   /** For reading on behalf of a client. */
   public static MemoryMeter forRead(MemoryBudget budget, Deadline deadline) {
-    return new MemoryMeter(budget, Use.READ, deadline, mostForOne(budget));
+    return new MemoryMeter(budget, Use.READ, deadline, budget.capacity());
   }
 
   /** For work that can be done in smaller pieces if it proves too large. */
   public static MemoryMeter limited(MemoryBudget budget, Use use) {
-    return new MemoryMeter(budget, use, null, mostForOne(budget));
+    return new MemoryMeter(budget, use, null, budget.capacity());
   }
 
   /** For work that has to be done whatever it takes, and whose input is bounded elsewhere. */
   public static MemoryMeter unlimited(MemoryBudget budget, Use use) {
     return new MemoryMeter(budget, use, null, Long.MAX_VALUE);
-  }
-
-  /** Only the oldest reservation of a use can get this much, which the heap has slack for. */
-  private static long mostForOne(MemoryBudget budget) {
-    return budget.capacity() + budget.capacity() / 2;
   }
 
   /**

@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** A growing array of bytes. Fixed numbers are big-endian; the others take 7 bits a byte. */
 public final class ByteWriter {
+  /** So that the few bytes which follow a large value do not have it copied once more. */
+  private static final int SLACK = 256;
+
   private byte[] bytes;
   private int size;
 
@@ -76,7 +79,7 @@ public final class ByteWriter {
     int at = size;
     size = Math.addExact(size, count);
     if (size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size, at + at / 2 + 8));
+      bytes = Arrays.copyOf(bytes, Math.max(size + SLACK, at + at / 2 + 8));
     }
     return at;
   }

@@ -43,6 +43,19 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void onlyOneUseAtATimeOverdrawsByMuch() throws Exception {
+    Reservation compaction = budget.reserve(Use.COMPACTION, budget.capacity());
+    Thread flush = waitingFor(Use.FLUSH, budget.capacity());
+    assertThat(budget.tryReserve(Use.READ, budget.capacity() / 4)).isNotNull();
+    assertThat(budget.tryReserve(Use.RECOVERY, budget.capacity())).isNotNull();
+
+    compaction.close();
+    flush.join();
+
+    assertThat(budget.used(Use.FLUSH)).isEqualTo(budget.capacity());
+  }
+
+  @Test
   void aWaitEndsAtItsDeadlineAndTakesNothing() throws Exception {
     budget.reserve(Use.REQUEST, OWN + COMMON);
     var deadline = Deadline.after(environment, Duration.ofMillis(1));
