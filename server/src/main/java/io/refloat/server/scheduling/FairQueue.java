@@ -11,9 +11,10 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs so many tasks at once, each on a thread of its own. A free slot goes to the table that holds
- * the fewest, and within a table to the task that came first. What waits here has been admitted
- * against the memory budget, and that is its bound.
+ * Runs so many tasks at once. A table takes no more slots than it leaves free, so that one which
+ * comes later need not wait at all. A slot that is freed goes to the table that holds the fewest,
+ * and within a table to the task that came first. What waits here has been admitted against the
+ * memory budget, and that is its bound.
  */
 final class FairQueue {
   /** Work in two parts, of which only the first needs a slot. */
@@ -40,7 +41,7 @@ final class FairQueue {
 
   private final String name;
   private final Environment environment;
-  private final boolean keepsSlotsFree;
+  private final boolean computes;
   private final Metrics.Timer waits;
 
   // Guarded by this. The table that was served longest ago comes first.
@@ -50,14 +51,14 @@ final class FairQueue {
   private int waiting;
 
   /**
-   * @param keepsSlotsFree for slots that may be held for long. A table then takes no more than it
-   *     leaves free, so that one which comes later need not wait at all.
+   * @param computes whether tasks keep a processor busy. A backlog of those is worked off by
+   *     dedicated threads: cheap ones are never preempted, and would keep every other from running.
    */
-  FairQueue(String name, Environment environment, int slots, boolean keepsSlotsFree) {
+  FairQueue(String name, Environment environment, int slots, boolean computes) {
     this.name = name;
     this.environment = environment;
     this.slots = slots;
-    this.keepsSlotsFree = keepsSlotsFree;
+    this.computes = computes;
     Metrics metrics = environment.metrics();
     waits =
         metrics.timer(
@@ -79,7 +80,7 @@ final class FairQueue {
       }
       take(table);
     }
-    start(entry, false);
+    environment.start(name, () -> runAlone(entry, false));
   }
 
   /** Tasks that are running beyond the new number end in their own time. */
@@ -87,43 +88,58 @@ final class FairQueue {
     synchronized (this) {
       slots = newSlots;
     }
-    startWhatFits();
+    takeWhatFits().forEach(this::startQueued);
   }
 
   synchronized int depth() {
     return waiting;
   }
 
-  private void start(Waiting entry, boolean queued) {
-    environment.start(
-        name,
-        () -> {
-          waits.record(environment.since(entry.sinceNanos()));
-          Runnable rest;
-          try {
-            rest = entry.task().run(queued);
-          } finally {
-            giveBack(entry.table());
-            startWhatFits();
-          }
-          rest.run();
-        });
+  private void startQueued(Waiting entry) {
+    if (computes) {
+      environment.startDedicated(name, () -> workOffBacklog(entry));
+    } else {
+      environment.start(name, () -> runAlone(entry, true));
+    }
   }
 
-  private void startWhatFits() {
-    List<Waiting> due;
-    synchronized (this) {
-      if (waiting == 0) {
-        return;
-      }
-      due = new ArrayList<>();
-      for (Table next = nextTable(); next != null; next = nextTable()) {
-        due.add(next.waiting.remove());
-        waiting--;
-        take(next);
-      }
+  private void runAlone(Waiting entry, boolean queued) {
+    Runnable rest;
+    try {
+      rest = runInSlot(entry, queued);
+    } finally {
+      takeWhatFits().forEach(this::startQueued);
     }
-    due.forEach(entry -> start(entry, true));
+    rest.run();
+  }
+
+  private void workOffBacklog(Waiting first) {
+    for (List<Waiting> due = List.of(first); !due.isEmpty(); due = takeWhatFits()) {
+      due.stream().skip(1).forEach(this::startQueued);
+      environment.start(name, runInSlot(due.getFirst(), true));
+    }
+  }
+
+  private Runnable runInSlot(Waiting entry, boolean queued) {
+    waits.record(environment.since(entry.sinceNanos()));
+    try {
+      return entry.task().run(queued);
+    } finally {
+      giveBack(entry.table());
+    }
+  }
+
+  private synchronized List<Waiting> takeWhatFits() {
+    if (waiting == 0) {
+      return List.of();
+    }
+    var due = new ArrayList<Waiting>();
+    for (Table next = nextTable(); next != null; next = nextTable()) {
+      due.add(next.waiting.remove());
+      waiting--;
+      take(next);
+    }
+    return due;
   }
 
   private @Nullable Table nextTable() {
@@ -137,7 +153,7 @@ final class FairQueue {
   }
 
   private boolean hasSlotFor(Table table) {
-    return slots - running > (keepsSlotsFree ? table.running : 0);
+    return slots - running > table.running;
   }
 
   private void take(Table table) {

@@ -30,7 +30,7 @@ public final class RequestScheduler {
 
   private static final int LEAST_CREDIT_BYTES = 32 << 10;
 
-  /** A byte of credit takes about three of memory, and one client must leave room for others. */
+  /** A byte of credit takes up to four of memory, and one client must leave room for others. */
   private static final int ROOM_PER_CREDIT = 8;
 
   /** The weight of the past in {@link #usualWaitNanos}. */
@@ -49,8 +49,9 @@ public final class RequestScheduler {
   public RequestScheduler(Environment environment, MemoryBudget budget) {
     this.environment = environment;
     this.budget = budget;
-    processors = new FairQueue("processor", environment, environment.processors(), false);
-    storage = new FairQueue("storage", environment, STORAGE_SLOTS, true);
+    // A table takes at most half of the slots.
+    processors = new FairQueue("processor", environment, 2 * environment.processors(), true);
+    storage = new FairQueue("storage", environment, STORAGE_SLOTS, false);
   }
 
   /**
