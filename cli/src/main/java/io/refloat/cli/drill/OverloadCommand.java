@@ -4,6 +4,7 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.overload.OverloadDrill;
 import io.refloat.drill.stage.Shape;
 import java.time.Duration;
+import java.util.OptionalInt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,12 +32,19 @@ final class OverloadCommand extends MeasuringSubcommand {
       description = "Of the busy table's requests. Default: 10s.")
   private Duration timeout = Duration.ofSeconds(10);
 
+  @Option(
+      names = "--capacity",
+      paramLabel = "N",
+      description = "In writes a second, from an earlier run. Default: search for it.")
+  private int capacity;
+
   OverloadCommand() {
     super(Shape.TINY);
   }
 
   @Override
   protected Drill drill() {
-    return new OverloadDrill(shape(), length, step, timeout, nodeOptions());
+    OptionalInt known = capacity > 0 ? OptionalInt.of(capacity) : OptionalInt.empty();
+    return new OverloadDrill(shape(), length, step, timeout, known, nodeOptions());
   }
 }

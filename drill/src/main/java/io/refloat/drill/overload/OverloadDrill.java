@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -35,9 +36,15 @@ import java.util.stream.IntStream;
  * @param length of the overload
  * @param step how long each rate is tried in the search for the capacity
  * @param timeout of the busy table's client
+ * @param capacity in writes a second, if it is known and need not be searched for
  */
 public record OverloadDrill(
-    Shape shape, Duration length, Duration step, Duration timeout, NodeOptions options)
+    Shape shape,
+    Duration length,
+    Duration step,
+    Duration timeout,
+    OptionalInt capacity,
+    NodeOptions options)
     implements Drill {
   static final int TIMES_CAPACITY = 3;
 
@@ -88,9 +95,14 @@ public record OverloadDrill(
     long hinted;
     try {
       quiet.load().startTraffic();
-      int capacity = findCapacity(run, busy, plan.writesPerSecond());
+      run.step("warming up");
+      busy.offer(plan.writesPerSecond(), step.multipliedBy(2));
+      int rate =
+          capacity.isPresent()
+              ? capacity.getAsInt()
+              : findCapacity(run, busy, 4 * plan.writesPerSecond());
       hinted = -busy.refusedWithHint();
-      phases = overload(run, busy, quiet.load(), capacity);
+      phases = overload(run, busy, quiet.load(), rate);
       hinted += busy.refusedWithHint();
       quiet.load().stop();
     } finally {
@@ -116,6 +128,7 @@ public record OverloadDrill(
             evicted,
             flooded.overloaded.failed() == 0 ? 1 : ratio(hinted, flooded.overloaded.failed()),
             other.overloaded.failed(),
+            flooded.answeredByTenth().mapToObj(it -> ratio(10 * it, couldDo)).toList(),
             phases.capacity(),
             millis(usualP99),
             millis(overloadedP99),
@@ -128,11 +141,9 @@ public record OverloadDrill(
   }
 
   private int findCapacity(DrillRun run, Load busy, int first) throws InterruptedException {
-    run.step("warming up");
-    busy.offer(first, step.multipliedBy(2));
-    int capacity =
+    int found =
         Capacity.search(
-            4 * first,
+            first,
             rate -> {
               Latencies requests = busy.offer(rate, step);
               boolean held = Capacity.isHeld(requests);
@@ -142,19 +153,19 @@ public record OverloadDrill(
                           rate, held ? "held" : "not held", millis(requests.percentile(99))));
               return held;
             });
-    run.step("the capacity is %,d writes a second".formatted(capacity));
-    return capacity;
+    run.step("the capacity is %,d writes a second".formatted(found));
+    return found;
   }
 
   /** Each phase begins as the last ends, whatever that has left unanswered. */
-  private Phases overload(DrillRun run, Load busy, Load quiet, int capacity)
+  private Phases overload(DrillRun run, Load busy, Load quiet, int rate)
       throws InterruptedException {
-    busy.offer(capacity / 2, step);
-    Window usual = phase(run, busy, capacity / 2, step.multipliedBy(USUAL_STEPS), "half of it");
-    Window overloaded = phase(run, busy, TIMES_CAPACITY * capacity, length, "three times as much");
-    phase(run, busy, capacity / 2, AFTERWARDS, "half of it again");
+    busy.offer(rate / 2, step);
+    Window usual = phase(run, busy, rate / 2, step.multipliedBy(USUAL_STEPS), "half of it");
+    Window overloaded = phase(run, busy, TIMES_CAPACITY * rate, length, "three times as much");
+    phase(run, busy, rate / 2, AFTERWARDS, "half of it again");
     busy.stop();
-    return new Phases(capacity, usual, overloaded, quiet.now() - busy.now());
+    return new Phases(rate, usual, overloaded, quiet.now() - busy.now());
   }
 
   private static Window phase(DrillRun run, Load busy, int rate, Duration time, String howMuch)

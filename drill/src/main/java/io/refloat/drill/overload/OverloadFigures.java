@@ -25,6 +25,7 @@ public record OverloadFigures(
     long healthyEvicted,
     double refusedEarlyRatio,
     long otherTableFailed,
+    List<Double> goodputRatioByTenth,
     int capacityWritesPerS,
     double otherTableUsualP99Ms,
     double otherTableOverloadedP99Ms,

@@ -6,6 +6,7 @@ import io.refloat.drill.history.Window;
 import io.refloat.drill.load.LoadReport;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One table's requests before, during and after the overload, from one pass over its history. */
@@ -19,6 +20,7 @@ final class Timeline {
   private final Window before;
   private final Window during;
   private final List<Latencies> secondsAfter;
+  private final long[] answeredByTenth = new long[10];
   private long sent;
 
   /** All windows are on the clock of the report's own load. */
@@ -32,6 +34,11 @@ final class Timeline {
   /** The requests that really left during the overload, whenever they were due. */
   long sentWhileOverloaded() {
     return sent;
+  }
+
+  /** The requests that were answered in each tenth of the overload. */
+  LongStream answeredByTenth() {
+    return LongStream.of(answeredByTenth);
   }
 
   boolean isNormalIn(int secondAfter) {
@@ -48,6 +55,8 @@ final class Timeline {
     sent += holds(during, call.invoked()) ? 1 : 0;
     if (call.outcome().answered() && holds(during, call.returned())) {
       answeredWhileOverloaded.add(call);
+      long tenth = (call.returned() - during.from()) * 10 / during.length().toNanos();
+      answeredByTenth[(int) tenth]++;
     }
     long second = Math.floorDiv(call.due() - during.to(), SECOND);
     if (holds(before, call.due())) {
