@@ -1,5 +1,7 @@
 # A backlog that never drained
 
+The limits on time that this page arrives at are gone. [The scheduler](server-scheduler.md) says why they made things worse.
+
 An independent check, with racks killed and paused under 5,000 writes a second on an overloaded machine, found 7 of 48
 ranges taking only a trickle of writes for 70 s after the last fault had healed. Reads of them were fine, nothing was
 lost, and no node logged a line. The first guess was push-back that did not clear.

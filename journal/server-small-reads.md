@@ -1,5 +1,7 @@
 # Reads that wait for storage without holding memory
 
+This design is gone: [the scheduler](server-scheduler.md) and [the memory budget](server-memory-budget.md) replaced it.
+
 ## The problem
 
 A read's size is not known until it has been made, and a reply may hold a megabyte. So reads took *turns*: 4 at a heap of

@@ -20,6 +20,7 @@ import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Progress;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteReply;
@@ -135,6 +136,7 @@ final class ScriptedCluster {
     final SimulatedNode node;
     final List<WriteRequest> requests = new ArrayList<>();
     Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
+    int creditBytes;
     Function<ScanRequest, ScanReply> onScan = _ -> ScanReply.getDefaultInstance();
 
     private Server(long incarnation) {
@@ -158,6 +160,7 @@ final class ScriptedCluster {
       requests.add(request);
       return WriteReply.newBuilder()
           .addAllOutcomes(request.getChangesList().stream().map(onChange).toList())
+          .setProgress(Progress.newBuilder().setCreditBytes(creditBytes))
           .build();
     }
   }

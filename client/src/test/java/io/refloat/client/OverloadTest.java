@@ -1,0 +1,115 @@
+package io.refloat.client;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.RefloatException.Code;
+import io.refloat.client.RefloatException.Effect;
+import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A server does 1,000 writes a second, and holds its client back from any more. */
+class OverloadTest {
+  private static final Duration TIMEOUT = ofSeconds(4);
+  private static final int CAPACITY = 1_000;
+  private static final int HINT_MILLIS = 100;
+
+  private final List<RefloatException> failures = new ArrayList<>();
+  private Duration slowestFailure = Duration.ZERO;
+  private int answered;
+  private long period;
+  private int doneInPeriod;
+
+  @Test
+  void whatALastingOverloadWouldLetTimeOutIsRefusedAtOnceWithAHint() {
+    run(
+        (driver, table, server) -> {
+          offer(driver, table, 3 * CAPACITY, 10);
+          driver.sleep(TIMEOUT);
+
+          assertThat(answered).isBetween(10 * CAPACITY, 13 * CAPACITY);
+          assertThat(slowestFailure).isZero();
+          assertThat(failures)
+              .hasSize(30 * CAPACITY - answered)
+              .allMatch(it -> it.code() == Code.OVERLOADED && it.effect() == Effect.NONE)
+              .allMatch(it -> it.retryAfter().isPresent());
+        });
+  }
+
+  @Test
+  void aBacklogThatAStallHasLeftIsWorkedOffWithNoRefusal() {
+    run(
+        (driver, table, server) -> {
+          server.node.pause();
+          offer(driver, table, CAPACITY * 9 / 10, 3);
+          server.node.resume();
+          offer(driver, table, CAPACITY / 2, 8);
+          driver.sleep(ofSeconds(1));
+
+          assertThat(failures).isEmpty();
+        });
+  }
+
+  private void offer(SimulatedNode driver, Table table, int perSecond, int seconds)
+      throws InterruptedException {
+    for (int i = 0; i < perSecond * seconds; i++) {
+      long sent = driver.nanos();
+      table
+          .writeAsync(RowChange.of("r" + i).put("f", "q", "v"))
+          .whenComplete((_, failure) -> note(failure, driver.since(sent)));
+      if ((i + 1) % (perSecond / 100) == 0) {
+        driver.sleep(ofMillis(10));
+      }
+    }
+  }
+
+  private void note(Throwable failure, Duration took) {
+    if (failure instanceof RefloatException refused) {
+      failures.add(refused);
+      slowestFailure = took.compareTo(slowestFailure) > 0 ? took : slowestFailure;
+    } else {
+      answered++;
+    }
+  }
+
+  private Outcome serve(Duration now) {
+    long current = now.toMillis() / HINT_MILLIS;
+    doneInPeriod = current == period ? doneInPeriod + 1 : 1;
+    period = current;
+    var full =
+        Refusal.newBuilder()
+            .setReason(Refusal.Reason.OVERLOADED)
+            .setHoldBack(true)
+            .setRetryAfterMillis((int) (HINT_MILLIS - now.toMillis() % HINT_MILLIS));
+    return doneInPeriod <= CAPACITY * HINT_MILLIS / 1_000
+        ? Outcome.getDefaultInstance()
+        : Outcome.newBuilder().setRefusal(full).build();
+  }
+
+  private void run(Script script) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server server = cluster.addServer();
+          server.creditBytes = 32 << 10;
+          server.onChange = _ -> serve(simulation.elapsed());
+          cluster.assign(1, "", "", server);
+          Table table = cluster.connect(ClientOptions.DEFAULT.withTimeout(TIMEOUT)).table("t");
+          table.write(RowChange.of("warm").put("f", "q", "v"));
+          script.run(simulation.driver(), table, server);
+        });
+  }
+
+  private interface Script {
+    void run(SimulatedNode driver, Table table, Server server) throws Exception;
+  }
+}
