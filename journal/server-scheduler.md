@@ -59,7 +59,7 @@ timeout in which its server answered all along, and answered less than it was of
 - **A fair queue for processors was not enough.** The quiet table's p99 was 1,057 ms against a usual 68. Virtual threads are not preempted, and we believe that a
   carrier which keeps starting the next queued call never looks at threads woken from outside. A backlog is now worked off by threads that the system schedules, and the p99 fell to 432 ms.
 - **Most of the rest was the drill's own.** Its JVM holds the busy client's backlog, and stopped for 100 to 276 ms every second to collect, with the quiet client inside it.
-  The drill now runs on a collector that does not pause.
+  A collector that should not pause (ZGC) made it far worse. The quiet client is now a process of its own.
 - **A smaller credit did not buy latency.** With 512 KB instead of 4 MB, goodput fell from 1.15 to 0.86 of capacity, and the ratio of the p99s was no better.
 
 ## What it cost

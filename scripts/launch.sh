@@ -4,14 +4,12 @@
 # Takes the folder with the start-up cache, the class path, and the command's arguments.
 # $add_on_builder may name a program that makes the folder's lib-hdfs or lib-ycsb when that is needed.
 launch() {
-  local folder=$1 class_path=$2 terminal=false collector=
+  local folder=$1 class_path=$2 terminal=false
   # In the C locale Java would turn every byte of a non-ASCII key or value into the same character.
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
   [[ -t 2 ]] && terminal=true
-  # This drill times a quiet client beside one with a huge backlog, whose collections must not pause it.
-  [[ "${3:-} ${4:-}" == "drill overload" ]] && collector="-XX:+UseZGC"
   # shellcheck disable=SC2086 # the options are a list of words
-  exec "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" $collector -XX:AOTCache="$folder/refloat.aot" \
+  exec "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -XX:AOTCache="$folder/refloat.aot" \
     -Drefloat.addons="$folder" ${add_on_builder:+"-Drefloat.addons.builder=$add_on_builder"} \
     -Drefloat.terminal=$terminal ${REFLOAT_JAVA_OPTS:-} -cp "$class_path" io.refloat.cli.Main "${@:3}"
 }

@@ -9,6 +9,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.capacity.Capacity;
+import io.refloat.drill.history.History;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Load;
@@ -16,7 +17,6 @@ import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.Shape;
-import io.refloat.drill.stage.Stage;
 import io.refloat.environment.Environment;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Tuning;
@@ -24,13 +24,15 @@ import io.refloat.protocol.admin.ServerStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashSet;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Finds a cluster's capacity, and then offers one table three times that, in an open loop that
- * heeds no refusal. A quiet table, on the same servers, has light traffic from a client of its own
+ * heeds no refusal. A quiet table, on the same servers, has light traffic from a process of its own
  * throughout. Every answer of both is checked.
  *
  * @param length of the overload
@@ -48,8 +50,6 @@ public record OverloadDrill(
     implements Drill {
   static final int TIMES_CAPACITY = 3;
 
-  private static final int QUIET_WRITES_PER_SECOND = 400;
-  private static final int QUIET_WRITES_PER_READ = 3;
   private static final int USUAL_STEPS = 3;
   private static final Duration AFTERWARDS = Duration.ofSeconds(20);
   private static final int NORMAL_SECONDS = 3;
@@ -60,10 +60,14 @@ public record OverloadDrill(
     }
   }
 
-  /** When the phases were, on the busy load's clock, and what to add for the quiet one's. */
-  private record Phases(int capacity, Window usual, Window overloaded, long toQuietNanos) {
-    Window quiet(Window window) {
-      return new Window(window.from() + toQuietNanos, window.to() + toQuietNanos);
+  /** When the phases were, on the clock of the busy table's history, and what was refused early. */
+  private record Phases(int capacity, Window usual, Window overloaded, long hinted) {
+    Timeline of(History history, long ahead) {
+      return new Timeline(history, moved(usual, ahead), moved(overloaded, ahead), AFTERWARDS);
+    }
+
+    private static Window moved(Window window, long nanos) {
+      return new Window(window.from() + nanos, window.to() + nanos);
     }
   }
 
@@ -71,73 +75,63 @@ public record OverloadDrill(
   public Findings run(DrillRun run) throws Exception {
     LocalCluster cluster =
         run.startCluster(run.shapeOr(shape::cluster), options.after(Tuning.DEFAULTS));
-    LoadPlan quietPlan =
-        LoadPlan.of(~run.seed(), shape.servers() * 4, QUIET_WRITES_PER_SECOND)
-            .withWritesPerRead(QUIET_WRITES_PER_READ);
     Path history = Files.createTempFile(cluster.folder(), "history", ".bin");
-    var busyOptions = ClientOptions.DEFAULT.withTimeout(timeout);
-    try (var quiet = new Stage(run, cluster, quietPlan);
-        var client = RefloatClient.connect(cluster.layout().coordinators(), busyOptions)) {
-      LoadPlan plan = shape.load(run.seed()).withNewTableName().withHistoryFile(history);
-      Load.createTable(quiet.admin(), plan);
-      try (Load busy = Load.join(Environment.system(), List.of(client), plan, quiet.team())) {
-        return perform(run, quiet, busy, plan);
-      }
+    LoadPlan plan = shape.load(run.seed()).withNewTableName().withHistoryFile(history);
+    var impatient = ClientOptions.DEFAULT.withTimeout(timeout);
+    ProcessorSplit split = ProcessorSplit.between(cluster);
+    try (var client = RefloatClient.connect(cluster.layout().coordinators(), impatient);
+        Load busy = Load.create(Environment.system(), client, plan);
+        var quiet = QuietTable.start(cluster, ~run.seed(), shape.servers())) {
+      Set<Long> servers = liveServers(client);
+      Phases phases = overload(run, busy, plan.writesPerSecond());
+      QuietTable.Result ofQuiet = quiet.finish();
+      servers.removeAll(liveServers(client));
+      split.end();
+      ofQuiet.violations().forEach(run.violations()::add);
+      LoadReport ofBusy = run.verify(busy);
+
+      long quietAhead = System.nanoTime() - busy.now() - ofQuiet.clockOffset();
+      Timeline flooded = phases.of(ofBusy.history(), 0);
+      Timeline other = phases.of(ofQuiet.history(), quietAhead);
+      var figures = figures(plan, phases, flooded, other, servers.size(), split.ofCluster());
+      figures.misses().forEach(run.violations()::add);
+      return new Findings(ofBusy.acknowledgedWrites() + ofQuiet.writes(), figures);
     } finally {
+      split.end();
       Files.deleteIfExists(history);
     }
   }
 
-  private Findings perform(DrillRun run, Stage quiet, Load busy, LoadPlan plan) throws Exception {
-    List<ServerStatus> servers = quiet.liveServers();
-    ProcessorSplit split = ProcessorSplit.between(quiet.cluster());
-    Phases phases;
-    long hinted;
-    try {
-      quiet.load().startTraffic();
-      run.step("warming up");
-      busy.offer(plan.writesPerSecond(), step.multipliedBy(2));
-      int rate =
-          capacity.isPresent()
-              ? capacity.getAsInt()
-              : findCapacity(run, busy, 4 * plan.writesPerSecond());
-      hinted = -busy.refusedWithHint();
-      phases = overload(run, busy, quiet.load(), rate);
-      hinted += busy.refusedWithHint();
-      quiet.load().stop();
-    } finally {
-      split.end();
-    }
-    long evicted = quiet.countGone(servers);
-    LoadReport ofBusy = run.verify(busy);
-    LoadReport ofQuiet = quiet.verify();
-    var flooded = new Timeline(ofBusy, phases.usual(), phases.overloaded(), AFTERWARDS);
-    var other =
-        new Timeline(
-            ofQuiet, phases.quiet(phases.usual()), phases.quiet(phases.overloaded()), AFTERWARDS);
+  private static Set<Long> liveServers(RefloatClient client) {
+    return client.admin().status().getServersList().stream()
+        .filter(server -> server.getState() == ServerStatus.State.LIVE)
+        .map(ServerStatus::getIncarnation)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private OverloadFigures figures(
+      LoadPlan plan, Phases phases, Timeline flooded, Timeline other, int evicted, int processors) {
     double perWrite = 1 + 1.0 / plan.writesPerRead();
     long couldDo = Math.round(phases.capacity() * perWrite * seconds(length));
+    long failed = flooded.overloaded.failed();
     Duration usualP99 = other.usual.percentile(99);
     Duration overloadedP99 = other.overloaded.percentile(99);
-    var figures =
-        new OverloadFigures(
-            ratio(flooded.sentWhileOverloaded(), couldDo),
-            ratio(flooded.answeredWhileOverloaded.count(), couldDo),
-            ratio(overloadedP99.toNanos(), usualP99.toNanos()),
-            normalAgain(flooded, other),
-            evicted,
-            flooded.overloaded.failed() == 0 ? 1 : ratio(hinted, flooded.overloaded.failed()),
-            other.overloaded.failed(),
-            flooded.answeredByTenth().mapToObj(it -> ratio(10 * it, couldDo)).toList(),
-            phases.capacity(),
-            millis(usualP99),
-            millis(overloadedP99),
-            millis(flooded.answeredWhileOverloaded.percentile(99)),
-            seconds(timeout),
-            split.ofCluster(),
-            options.lines());
-    figures.misses().forEach(run.violations()::add);
-    return new Findings(ofBusy.acknowledgedWrites() + ofQuiet.acknowledgedWrites(), figures);
+    return new OverloadFigures(
+        ratio(flooded.sentWhileOverloaded(), couldDo),
+        ratio(flooded.answeredWhileOverloaded.count(), couldDo),
+        ratio(overloadedP99.toNanos(), usualP99.toNanos()),
+        normalAgain(flooded, other),
+        evicted,
+        failed == 0 ? 1 : ratio(phases.hinted(), failed),
+        other.overloaded.failed(),
+        flooded.answeredByTenth().mapToObj(it -> ratio(10 * it, couldDo)).toList(),
+        phases.capacity(),
+        millis(usualP99),
+        millis(overloadedP99),
+        millis(flooded.answeredWhileOverloaded.percentile(99)),
+        seconds(timeout),
+        processors,
+        options.lines());
   }
 
   private int findCapacity(DrillRun run, Load busy, int first) throws InterruptedException {
@@ -158,14 +152,18 @@ public record OverloadDrill(
   }
 
   /** Each phase begins as the last ends, whatever that has left unanswered. */
-  private Phases overload(DrillRun run, Load busy, Load quiet, int rate)
-      throws InterruptedException {
+  private Phases overload(DrillRun run, Load busy, int light) throws InterruptedException {
+    run.step("warming up");
+    busy.offer(light, step.multipliedBy(2));
+    int rate = capacity.isPresent() ? capacity.getAsInt() : findCapacity(run, busy, 4 * light);
     busy.offer(rate / 2, step);
     Window usual = phase(run, busy, rate / 2, step.multipliedBy(USUAL_STEPS), "half of it");
+    long hintedBefore = busy.refusedWithHint();
     Window overloaded = phase(run, busy, TIMES_CAPACITY * rate, length, "three times as much");
+    long hinted = busy.refusedWithHint() - hintedBefore;
     phase(run, busy, rate / 2, AFTERWARDS, "half of it again");
     busy.stop();
-    return new Phases(rate, usual, overloaded, quiet.now() - busy.now());
+    return new Phases(rate, usual, overloaded, hinted);
   }
 
   private static Window phase(DrillRun run, Load busy, int rate, Duration time, String howMuch)

@@ -1,9 +1,9 @@
 package io.refloat.drill.overload;
 
 import io.refloat.drill.history.Call;
+import io.refloat.drill.history.History;
 import io.refloat.drill.history.Latencies;
 import io.refloat.drill.history.Window;
-import io.refloat.drill.load.LoadReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -23,12 +23,12 @@ final class Timeline {
   private final long[] answeredByTenth = new long[10];
   private long sent;
 
-  /** All windows are on the clock of the report's own load. */
-  Timeline(LoadReport report, Window before, Window during, Duration after) {
+  /** All windows are on the clock of the history. */
+  Timeline(History history, Window before, Window during, Duration after) {
     this.before = before;
     this.during = during;
     secondsAfter = Stream.generate(Latencies::new).limit(after.toSeconds()).toList();
-    report.history().forEach(this::add);
+    history.forEach(this::add);
   }
 
   /** The requests that really left during the overload, whenever they were due. */
