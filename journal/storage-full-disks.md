@@ -70,6 +70,8 @@ kept its shards offline. Storage is now full as soon as data cannot get three co
 
 *"A reserve of up to 2 GB costs a large disk nothing."* A test machine had 22 GB left of 252. Servers began to shorten their logs at 16 GB free, so the rack-loss drill,
 which builds long logs on purpose, flushed them all and filled the disk. The largest reserve is 512 MB again, and logs are shortened from 4 GB free.
+That was not enough. The drill's twelve file nodes share one disk, so twelve servers flushed into the same 4 GB at once, and filled it before any log could go.
+A server cannot see that disks are shared, so a length that the operator has set with `--flush-log-mb` now stands until storage is really full.
 
 ## What is still weak
 

@@ -69,7 +69,7 @@ final class ServerCommand extends NodeCommand {
       paramLabel = "N",
       description =
           "Flush when the log is this long, and refuse writes at twice that."
-              + " Default: the size of the heap, at most 2048.")
+              + " Default: the size of the heap, at most 2048, and less when storage is nearly full.")
   private @Nullable Integer flushLogMib;
 
   @Option(
@@ -129,7 +129,8 @@ final class ServerCommand extends NodeCommand {
                   bytes(flushMemoryMib, flush.memoryBytes()),
                   bytes(flushLogMib, flush.logBytes()),
                   bytes(flushShardMib, flush.shardBytes()),
-                  flushAgeSeconds == null ? flush.age() : Duration.ofSeconds(flushAgeSeconds)));
+                  flushAgeSeconds == null ? flush.age() : Duration.ofSeconds(flushAgeSeconds),
+                  flushLogMib != null));
     } catch (IllegalArgumentException e) {
       throw new CommandFailure(requireNonNullElse(e.getMessage(), e.toString()));
     }

@@ -1,5 +1,6 @@
 package io.refloat.server.upkeep;
 
+import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 
 /**
@@ -11,8 +12,11 @@ import java.time.Duration;
  * @param logBytes from the oldest edit that is in no recorded file; the limit is twice that
  * @param shardBytes of one shard's edits that are in no recorded file; the limit is four times that
  * @param age of a shard's oldest unflushed edit
+ * @param logIsFixed whether {@code logBytes} holds even where storage, being nearly full, asks for
+ *     less
  */
-public record FlushThresholds(long memoryBytes, long logBytes, long shardBytes, Duration age) {
+public record FlushThresholds(
+    long memoryBytes, long logBytes, long shardBytes, Duration age, boolean logIsFixed) {
   private static final long MAX_BYTES = 1L << 50;
 
   public FlushThresholds {
@@ -26,6 +30,11 @@ public record FlushThresholds(long memoryBytes, long logBytes, long shardBytes, 
     }
   }
 
+  /** With a log that is kept shorter when storage is nearly full. */
+  public FlushThresholds(long memoryBytes, long logBytes, long shardBytes, Duration age) {
+    this(memoryBytes, logBytes, shardBytes, age, false);
+  }
+
   /** What suits a process with this much heap. */
   public static FlushThresholds forHeap(long heapBytes) {
     return new FlushThresholds(
@@ -37,6 +46,10 @@ public record FlushThresholds(long memoryBytes, long logBytes, long shardBytes, 
 
   public long memoryLimit() {
     return memoryBytes + memoryBytes / 3;
+  }
+
+  long logBytesWith(StorageSpace space) {
+    return logIsFixed ? logBytes : Math.min(logBytes, space.unflushedBytes());
   }
 
   long logLimit() {

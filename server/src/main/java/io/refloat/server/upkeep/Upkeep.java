@@ -222,8 +222,7 @@ public final class Upkeep {
    */
   private void flushOverdue(List<Sight> sights) {
     StorageSpace space = space();
-    long oldOffset =
-        host.log().end().offset() - Math.min(thresholds.logBytes(), space.unflushedBytes());
+    long oldOffset = host.log().end().offset() - thresholds.logBytesWith(space);
     long age =
         Math.min(
             thresholds.age().toNanos(),
