@@ -59,6 +59,11 @@ public abstract class DrillSubcommand extends Subcommand {
         : Optional.empty();
   }
 
+  /** Whether its nodes are processes with sockets, so that {@code --tls} would test something. */
+  protected boolean hasRealNetwork() {
+    return true;
+  }
+
   /** The result for people to read. */
   protected String text(Verdict verdict) {
     return FigureText.of(resultOf(verdict));
@@ -71,6 +76,9 @@ public abstract class DrillSubcommand extends Subcommand {
 
   @Override
   protected final void run() throws IOException {
+    if (tls.wanted && !hasRealNetwork()) {
+      throw new CommandFailure("this drill opens no socket, so --tls would test nothing");
+    }
     if (tls.wanted && clusterIsOnCommandLine()) {
       throw new CommandFailure("--tls needs a cluster that the drill starts; give --tls-dir");
     }

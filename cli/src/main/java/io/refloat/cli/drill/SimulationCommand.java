@@ -48,6 +48,11 @@ final class SimulationCommand extends DrillSubcommand {
   private @Nullable Path log;
 
   @Override
+  protected boolean hasRealNetwork() {
+    return false;
+  }
+
+  @Override
   protected Drill drill() throws IOException {
     // Otherwise the JDK keeps the threads of every killed node, and their memory, for ever.
     System.setProperty("jdk.trackAllThreads", "false");

@@ -111,9 +111,12 @@ abstract class NodeCommand extends Subcommand {
     }
     Optional<TlsCredentials> tls = credentials();
     check();
-    if (checkOnly) {
-      return;
+    if (!checkOnly) {
+      serve(http, tls);
     }
+  }
+
+  private void serve(Optional<Address> http, Optional<TlsCredentials> tls) throws Exception {
     Logging.forNode();
     tls.flatMap(_ -> TlsCredentials.whyNotNative())
         .ifPresent(

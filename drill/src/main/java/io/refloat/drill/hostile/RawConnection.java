@@ -33,7 +33,7 @@ final class RawConnection implements AutoCloseable {
 
   RawConnection(Address to) throws IOException {
     socket = new Socket(to.host(), to.port());
-    out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), FRAME_BYTES));
+    out = new DataOutputStream(new BufferedOutputStream(TlsSockets.outputOf(socket), FRAME_BYTES));
     out.writeBytes(PREFACE);
     frame(SETTINGS, 0, 0, new byte[0]);
   }
