@@ -10,10 +10,15 @@ import java.time.Duration;
  * along, and for a whole window answers less than it is offered, though it never runs out of work.
  */
 final class WaitEstimate {
+  /** Fewer requests than this say nothing of a server: one lost message may be holding them all. */
+  private static final int FEWEST = 32;
+
   private boolean measuring;
   private long windowStartNanos;
   private long offered;
   private long answered;
+  private boolean hasNewAnswers;
+  private long lastAnswerNanos;
 
   /** Zero unless the last window showed overload. */
   private double nanosPerAnswer;
@@ -23,9 +28,15 @@ final class WaitEstimate {
    * server is overloaded, or else zero.
    */
   Duration offer(int backlog, long nowNanos, long windowNanos) {
+    lastAnswerNanos = hasNewAnswers || !measuring ? nowNanos : lastAnswerNanos;
+    hasNewAnswers = false;
+    // Once overload has been seen, a stall is one more sign of it.
+    boolean stalled = nanosPerAnswer == 0 && nowNanos - lastAnswerNanos > windowNanos / 4;
     long elapsed = nowNanos - windowStartNanos;
-    if (!measuring || backlog == 0 || elapsed >= windowNanos) {
-      boolean overloaded = measuring && backlog > 0 && answered > 0 && offered > answered;
+    if (!measuring || stalled || backlog < FEWEST || elapsed >= windowNanos) {
+      // A window that has run over had no offers at its end, so the overload is not lasting.
+      boolean whole = measuring && !stalled && backlog >= FEWEST && elapsed < 2 * windowNanos;
+      boolean overloaded = whole && answered >= FEWEST && offered > answered;
       nanosPerAnswer = overloaded ? (double) elapsed / answered : 0;
       measuring = true;
       windowStartNanos = nowNanos;
@@ -33,11 +44,14 @@ final class WaitEstimate {
       answered = 0;
     }
     offered++;
-    return Duration.ofNanos((long) (nanosPerAnswer * backlog));
+    return nanosPerAnswer == 0
+        ? Duration.ZERO
+        : Duration.ofNanos((long) (nanosPerAnswer * backlog));
   }
 
   void answered() {
     answered++;
+    hasNewAnswers = true;
   }
 
   /** A call has failed, so what was measured says nothing of how much the server can do. */
