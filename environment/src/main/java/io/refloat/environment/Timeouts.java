@@ -13,9 +13,15 @@ import java.time.Duration;
  * @param stall how long a node that still answers may fail at work that its peers manage
  * @param call how long one try at a call between nodes may take
  * @param open how long the first server that is given a shard may show no progress in opening it
+ * @param lag how far one copy of a log may fall behind the others before its writer leaves it
  */
 public record Timeouts(
-    Duration silence, Duration takeover, Duration stall, Duration call, Duration open) {
+    Duration silence,
+    Duration takeover,
+    Duration stall,
+    Duration call,
+    Duration open,
+    Duration lag) {
   private static final Duration LONGEST = Duration.ofDays(1);
 
   /** They forgive a pause of 1 s, and end any single fault's outage within 10 s. */
@@ -25,18 +31,20 @@ public record Timeouts(
           Duration.ofMillis(1_500),
           Duration.ofSeconds(3),
           Duration.ofSeconds(3),
-          Duration.ofSeconds(30));
+          Duration.ofSeconds(30),
+          Duration.ofMillis(100));
 
   public Timeouts {
     check("silence", silence, 1_000);
     check("takeover", takeover, 500);
     check("stall", stall, 1_000);
     check("call", call, 2_000);
+    check("lag", lag, 10);
     check("open", open, 1_000);
   }
 
   public Timeouts withSilence(Duration limit) {
-    return new Timeouts(limit, takeover, stall, call, open);
+    return new Timeouts(limit, takeover, stall, call, open, lag);
   }
 
   /** How often a server says that it lives. */
@@ -80,6 +88,21 @@ public record Timeouts(
    */
   public Duration openGrace() {
     return stall.plus(silence);
+  }
+
+  /** How often a writer looks whether a copy lags. */
+  public Duration lagCheck() {
+    return lag.dividedBy(10);
+  }
+
+  /** One try at a call that may queue for a file node's disk. */
+  public Duration diskCall() {
+    return call.multipliedBy(2);
+  }
+
+  /** How long a call to shared storage is tried again before its caller is told that it failed. */
+  public Duration storageOutage() {
+    return call.multipliedBy(5);
   }
 
   private static void check(String name, Duration limit, long leastMillis) {

@@ -48,7 +48,8 @@ final class CatalogCommand extends NodeCommand {
             new CatalogSettings(advertised(), catalog.members, dataDir)
                 .withListen(listen)
                 .withSnapshotEvery(snapshotEvery)
-                .withReplaceAfter(replaceAfter),
+                .withReplaceAfter(replaceAfter)
+                .withTimeouts(timeouts.get()),
             network,
             process.environment()));
   }

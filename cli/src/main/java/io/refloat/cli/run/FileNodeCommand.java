@@ -32,6 +32,7 @@ final class FileNodeCommand extends NodeCommand {
             new FileNodeSettings(name, rack, listen, dataDir, catalog.members)
                 .withAdvertised(advertised()),
             Disk.REAL,
+            timeouts.get(),
             network,
             process.environment()));
   }

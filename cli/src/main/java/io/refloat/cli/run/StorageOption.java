@@ -2,6 +2,7 @@ package io.refloat.cli.run;
 
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -34,9 +35,9 @@ final class StorageOption {
   }
 
   /** Only after {@link #check}. With the node's one network, any peer can relay to any other. */
-  SharedStorage connect(Network network, Environment environment) {
+  SharedStorage connect(Timeouts timeouts, Network network, Environment environment) {
     return hdfs == null
-        ? FileService.connect(catalog, network, environment)
+        ? FileService.connect(catalog, timeouts, network, environment)
         : HdfsPlugin.load().connect(hdfs, environment);
   }
 }

@@ -46,6 +46,14 @@ final class TimeoutOptions {
           "How long an open may stand still before another server is given the shard (${DEFAULT-VALUE}).")
   private long open = Timeouts.DEFAULT.open().toMillis();
 
+  @Option(
+      names = "--lag-ms",
+      paramLabel = "N",
+      description =
+          "How far one copy of a log may fall behind the others before its writer leaves it. Other"
+              + " waits for a slow file node are in proportion (${DEFAULT-VALUE}).")
+  private long lag = Timeouts.DEFAULT.lag().toMillis();
+
   Timeouts get() {
     try {
       return new Timeouts(
@@ -53,7 +61,8 @@ final class TimeoutOptions {
           Duration.ofMillis(takeover),
           Duration.ofMillis(stall),
           Duration.ofMillis(call),
-          Duration.ofMillis(open));
+          Duration.ofMillis(open),
+          Duration.ofMillis(lag));
     } catch (IllegalArgumentException e) {
       throw new CommandFailure(requireNonNullElse(e.getMessage(), e.toString()));
     }

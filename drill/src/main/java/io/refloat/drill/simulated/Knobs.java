@@ -87,7 +87,8 @@ record Knobs(
             Duration.ofMillis(oneOf(random, 500, 1_500, 1_500)),
             Duration.ofSeconds(oneOf(random, 1, 3, 3)),
             Duration.ofSeconds(oneOf(random, 2, 3)),
-            Timeouts.DEFAULT.open()));
+            Timeouts.DEFAULT.open(),
+            Timeouts.DEFAULT.lag()));
   }
 
   Duration silenceLimit() {

@@ -60,13 +60,13 @@ public final class CatalogNode implements AutoCloseable {
               environment);
       closers.push(member::close);
       keepBallast(settings.directory(), environment);
-      var service = new CatalogService(member, network, environment);
+      var service = new CatalogService(member, settings, network, environment);
       CatalogMetrics.register(environment.metrics(), member, service);
       var routes = new Routes();
       member.addRoutesTo(routes);
       service.addTo(routes);
       closers.push(network.listen(settings.listen(), routes)::close);
-      member.start(leadership -> service.lead(leadership, settings));
+      member.start(service::lead);
       return this;
     } catch (RuntimeException e) {
       close();

@@ -42,23 +42,25 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogService {
   private static final int MAX_LISTED = 10_000;
   private static final int MAX_WAIT_MILLIS = 2_000;
-  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(3);
 
   private final GroupView member;
+  private final CatalogSettings settings;
   private final Network network;
   private final Environment environment;
   private final HeldCalls untilLeading;
   private volatile @Nullable Leader current;
 
-  public CatalogService(GroupView member, Network network, Environment environment) {
+  public CatalogService(
+      GroupView member, CatalogSettings settings, Network network, Environment environment) {
     this.member = member;
+    this.settings = settings;
     this.network = network;
     this.environment = environment;
     this.untilLeading = new HeldCalls(environment);
   }
 
   /** Does a leader's work, and serves clients, until the result is closed. */
-  public Duties lead(Leadership leadership, CatalogSettings settings) {
+  public Duties lead(Leadership leadership) {
     var leader = new Leader(leadership, settings, network, environment);
     current = leader;
     untilLeading.release();
@@ -154,7 +156,7 @@ public final class CatalogService {
                   .leader()
                   .orElseThrow(
                       Status.UNAVAILABLE.withDescription("no leader is known")::asRuntimeException);
-          return network.call(leader, method, request, RELAY_TIMEOUT);
+          return network.call(leader, method, request, settings.timeouts().call());
         });
   }
 

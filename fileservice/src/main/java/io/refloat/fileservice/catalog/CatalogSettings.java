@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +23,8 @@ public record CatalogSettings(
     List<Address> members,
     Path directory,
     int snapshotEvery,
-    Duration replaceAfter) {
+    Duration replaceAfter,
+    Timeouts timeouts) {
   public static final int USUAL_SNAPSHOT_EVERY = 100_000;
   public static final Duration USUAL_REPLACE_AFTER = Duration.ofMinutes(1);
 
@@ -44,18 +46,32 @@ public record CatalogSettings(
   }
 
   public CatalogSettings(Address address, List<Address> members, Path directory) {
-    this(address, address, members, directory, USUAL_SNAPSHOT_EVERY, USUAL_REPLACE_AFTER);
+    this(
+        address,
+        address,
+        members,
+        directory,
+        USUAL_SNAPSHOT_EVERY,
+        USUAL_REPLACE_AFTER,
+        Timeouts.DEFAULT);
   }
 
   public CatalogSettings withListen(Address other) {
-    return new CatalogSettings(address, other, members, directory, snapshotEvery, replaceAfter);
+    return new CatalogSettings(
+        address, other, members, directory, snapshotEvery, replaceAfter, timeouts);
   }
 
   public CatalogSettings withSnapshotEvery(int changes) {
-    return new CatalogSettings(address, listen, members, directory, changes, replaceAfter);
+    return new CatalogSettings(
+        address, listen, members, directory, changes, replaceAfter, timeouts);
   }
 
   public CatalogSettings withReplaceAfter(Duration delay) {
-    return new CatalogSettings(address, listen, members, directory, snapshotEvery, delay);
+    return new CatalogSettings(address, listen, members, directory, snapshotEvery, delay, timeouts);
+  }
+
+  public CatalogSettings withTimeouts(Timeouts limits) {
+    return new CatalogSettings(
+        address, listen, members, directory, snapshotEvery, replaceAfter, limits);
   }
 }

@@ -31,7 +31,6 @@ import java.util.concurrent.TimeoutException;
  * What the leader does for one term, beside keeping the log: liveness, eras, members and repair.
  */
 final class Leader implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration ERA = Duration.ofMinutes(5);
 
   /** A new catalog's era is drawn from below this, which leaves ten thousand years above. */
@@ -39,6 +38,7 @@ final class Leader implements AutoCloseable {
 
   private final Leadership leadership;
   private final Address self;
+  private final Duration patience;
   private final Environment environment;
   private final Liveness liveness;
   private final NodeNews news;
@@ -50,10 +50,13 @@ final class Leader implements AutoCloseable {
       Leadership leadership, CatalogSettings settings, Network network, Environment environment) {
     this.leadership = leadership;
     this.self = settings.address();
+    this.patience = settings.timeouts().storageOutage();
     this.environment = environment;
-    this.liveness = new Liveness(leadership);
+    this.liveness = new Liveness(leadership, settings.timeouts());
     this.news = new NodeNews(leadership.state(), liveness, environment);
-    this.repair = new Repair(leadership, self, settings.replaceAfter(), network, environment);
+    this.repair =
+        new Repair(
+            leadership, self, settings.replaceAfter(), settings.timeouts(), network, environment);
     this.gauges = CatalogMetrics.ofLeader(environment.metrics(), leadership.state(), repair);
     environment.start("catalog-leader", this::tickUntilClosed);
   }
@@ -68,11 +71,11 @@ final class Leader implements AutoCloseable {
 
   MessageLite write(Command.Builder command)
       throws InterruptedException, ExecutionException, TimeoutException {
-    return environment.await(leadership.submit(command), PATIENCE);
+    return environment.await(leadership.submit(command), patience);
   }
 
   CatalogState confirmedState() throws InterruptedException, ExecutionException, TimeoutException {
-    environment.await(leadership.confirm(), PATIENCE);
+    environment.await(leadership.confirm(), patience);
     return leadership.state();
   }
 
@@ -86,7 +89,7 @@ final class Leader implements AutoCloseable {
                   .formatted(node.name(), heartbeat.getCatalog(), catalogId()))
           .asRuntimeException();
     }
-    environment.await(liveness.heard(node), PATIENCE);
+    environment.await(liveness.heard(node), patience);
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
     return NodeHeartbeatReply.getDefaultInstance();
   }
@@ -107,11 +110,11 @@ final class Leader implements AutoCloseable {
           .addMembersBuilder()
           .setAddress(answer.getKey().toString())
           .setLeader(answer.getKey().equals(self))
-          .setAlive(environment.await(answer.getValue(), PATIENCE));
+          .setAlive(environment.await(answer.getValue(), patience));
     }
     CatalogState state = confirmedState();
     state.nodes().all().forEach(node -> status.addFileNodes(Wire.of(node)));
-    Repair.Progress progress = environment.await(repair.progress(), PATIENCE);
+    Repair.Progress progress = environment.await(repair.progress(), patience);
     return status
         .setNames(state.namespace().size())
         .setUnderReplicated(progress.underReplicated())
@@ -132,11 +135,11 @@ final class Leader implements AutoCloseable {
       throw new IllegalArgumentException(
           "the old member must be one of %s, and the new one must not".formatted(before));
     }
-    if (before.contains(leaving) && !environment.await(hasJoined(joining), PATIENCE)) {
+    if (before.contains(leaving) && !environment.await(hasJoined(joining), patience)) {
       throw new TimeoutException("no catalog member is running at " + joining);
     }
     // A repeated request changes nothing here, but still waits for the first to be committed.
-    environment.await(leadership.changeMembers(before, after), PATIENCE);
+    environment.await(leadership.changeMembers(before, after), patience);
     return ReplaceMemberReply.getDefaultInstance();
   }
 

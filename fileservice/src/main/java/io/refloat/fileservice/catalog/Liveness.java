@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.Wire;
@@ -25,16 +26,19 @@ final class Liveness {
   static final Duration TICK = Duration.ofMillis(250);
 
   private static final Logger log = LoggerFactory.getLogger(Liveness.class);
-  private static final int SILENT_TICKS_UNTIL_DEAD = 8;
-
-  /** Soon enough for clients to hear of it before the servers of the same rack are given up. */
-  private static final int SILENT_TICKS_UNTIL_OVERDUE = 3;
 
   private final Leadership leadership;
+  private final long ticksUntilDead;
+
+  /** Soon enough for clients to hear of it before the servers of the same rack are given up. */
+  private final long ticksUntilOverdue;
+
   private final Map<String, Integer> silentTicks = new ConcurrentHashMap<>();
   private volatile Set<String> overdue = Set.of();
 
-  Liveness(Leadership leadership) {
+  Liveness(Leadership leadership, Timeouts timeouts) {
+    this.ticksUntilDead = timeouts.silence().dividedBy(TICK);
+    this.ticksUntilOverdue = Math.max(ticksUntilDead * 3 / 8, 3);
     this.leadership = leadership;
   }
 
@@ -58,9 +62,9 @@ final class Liveness {
     var late = new ArrayList<String>();
     for (NodeRecord node : leadership.state().nodes().all()) {
       int ticks = node.alive() ? silentTicks.merge(node.name(), 1, Integer::sum) : 0;
-      if (ticks >= SILENT_TICKS_UNTIL_OVERDUE) {
+      if (ticks >= ticksUntilOverdue) {
         late.add(node.name());
-        if (ticks % SILENT_TICKS_UNTIL_DEAD == 0) {
+        if (ticks % ticksUntilDead == 0) {
           log.warn("File node {} at {} has gone silent", node.name(), node.address());
           record(node.withAlive(false));
         }

@@ -5,6 +5,7 @@ import io.refloat.environment.Signal;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +60,11 @@ final class Answers<K, R> {
       Thread.currentThread().interrupt();
       throw new StorageException(Reason.UNAVAILABLE, "interrupted while waiting for file nodes", e);
     }
+  }
+
+  /** The next answer of those that are awaited, which have timeouts of their own. */
+  Answer<K, R> next() {
+    return next(ChronoUnit.YEARS.getDuration()).orElseThrow();
   }
 
   private @Nullable Answer<K, R> poll(Duration wait) throws InterruptedException {

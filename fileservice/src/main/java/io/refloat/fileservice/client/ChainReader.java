@@ -9,6 +9,7 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,8 +156,17 @@ final class ChainReader implements LogReader {
     if (cursor != null && cursor.segment().getId().equals(segment.getId())) {
       cursor.update(segment, safe);
     } else {
-      cursor = new SegmentCursor(nodes, segment, safe, position, end);
+      StoragePath path = chain.path();
+      var locations = new CopyLocations(nodes, segment, () -> lookUp(path, segment));
+      cursor = new SegmentCursor(nodes, locations, safe, position, end);
     }
+  }
+
+  /** For any thread. */
+  private Optional<Segment> lookUp(StoragePath path, Segment segment) {
+    return names.log(path).getSegmentsList().stream()
+        .filter(now -> now.getId().equals(segment.getId()))
+        .findAny();
   }
 
   /** Copies that fail may have been trimmed, deleted or repaired elsewhere: the catalog knows. */

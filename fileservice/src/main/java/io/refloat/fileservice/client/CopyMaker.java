@@ -3,6 +3,7 @@ package io.refloat.fileservice.client;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.client.Answers.Answer;
 import io.refloat.fileservice.client.OpenSegment.Grant;
+import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.CreateReply;
@@ -24,11 +25,6 @@ import java.util.stream.Stream;
 
 /** Makes copies on file nodes, and passes over those that are slow. Thread-safe. */
 final class CopyMaker {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration WAIT_FOR_FIRST = Duration.ofSeconds(1);
-  private static final Duration WAIT_FOR_STRAGGLER = Duration.ofMillis(100);
-  private static final Duration WAIT_FOR_LAST_CANDIDATE = Duration.ofMillis(300);
-  private static final Duration PING_TIMEOUT = Duration.ofMillis(200);
   private static final long SLOWEST_FETCH_BYTES_PER_SECOND = 8 << 20;
 
   private final Environment environment;
@@ -80,7 +76,7 @@ final class CopyMaker {
     for (Node node : segment.nodes()) {
       var request =
           DeleteCopiesRequest.newBuilder().setNode(node.name()).addSegments(segment.id().toProto());
-      nodes.call(node, CopiesGrpc.getDeleteMethod(), request.build(), CALL_TIMEOUT);
+      nodes.call(node, CopiesGrpc.getDeleteMethod(), request.build(), nodes.timeouts().diskCall());
     }
   }
 
@@ -98,8 +94,9 @@ final class CopyMaker {
             request.addSources(
                 Source.newBuilder().setNode(node.name()).setAddress(node.address().toString())));
     // A fetch may rightly take long, so first make sure that anyone is there.
-    Duration timeout = WAIT_FOR_FIRST.plusSeconds(1 + length / SLOWEST_FETCH_BYTES_PER_SECOND);
-    return succeeds(target, nodes.ping(target, PING_TIMEOUT))
+    Duration timeout = nodes.timeouts().call().plusSeconds(length / SLOWEST_FETCH_BYTES_PER_SECOND);
+    return succeeds(
+            target, nodes.ping(target, nodes.health().limit(Duration.ZERO, Cost.WHOLE_COPY)))
         && succeeds(
             target, nodes.call(target, CopiesGrpc.getFetchMethod(), request.build(), timeout));
   }
@@ -107,9 +104,9 @@ final class CopyMaker {
   private <R> boolean succeeds(Node node, CompletableFuture<R> call) {
     var answers = new Answers<Node, R>(environment);
     answers.expect(node, call);
-    boolean succeeded = answers.next(Duration.ofDays(1)).map(Answer::reply).isPresent();
+    boolean succeeded = answers.next().reply() != null;
     if (!succeeded) {
-      nodes.slowWriters().add(node);
+      nodes.health().suspect(node);
     }
     return succeeded;
   }
@@ -153,7 +150,7 @@ final class CopyMaker {
         } else if (countedOn.isEmpty() && grants.size() >= Placement.MIN_COPIES) {
           return;
         } else {
-          countedOn.forEach(nodes.slowWriters()::add);
+          countedOn.forEach(nodes.health()::suspect);
           countedOn.clear();
         }
       }
@@ -161,9 +158,11 @@ final class CopyMaker {
 
     private Duration patience() {
       if (grants.isEmpty()) {
-        return WAIT_FOR_FIRST;
+        return nodes.timeouts().late();
       }
-      return quickest.plus(countedOn.isEmpty() ? WAIT_FOR_LAST_CANDIDATE : WAIT_FOR_STRAGGLER);
+      // Counted from the last news, since a node that replaces a straggler is asked late.
+      Cost cost = countedOn.isEmpty() ? Cost.WHOLE_COPY : Cost.NEW_SEGMENT;
+      return nodes.health().limit(quickest, cost).minus(quickest);
     }
 
     private void askMore() {
@@ -187,7 +186,9 @@ final class CopyMaker {
                 .setSegment(id.toProto())
                 .setForLog(forLog);
         answers.expect(
-            node, nodes.call(node, CopiesGrpc.getCreateMethod(), request.build(), CALL_TIMEOUT));
+            node,
+            nodes.call(
+                node, CopiesGrpc.getCreateMethod(), request.build(), nodes.timeouts().diskCall()));
       }
     }
 
@@ -195,14 +196,14 @@ final class CopyMaker {
       countedOn.remove(answer.from());
       CreateReply reply = answer.reply();
       if (reply == null) {
-        nodes.slowWriters().add(answer.from());
+        nodes.health().suspect(answer.from());
         return;
       }
       if (grants.isEmpty()) {
         quickest = environment.since(startNanos);
       }
       if (forLog) {
-        nodes.slowWriters().clear(answer.from()); // it has just synced
+        nodes.health().clear(answer.from()); // it has just synced
       }
       grants.add(new Grant(answer.from(), reply.getToken()));
     }

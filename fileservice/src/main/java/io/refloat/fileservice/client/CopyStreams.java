@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.AppendReply;
@@ -21,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 final class CopyStreams implements CopyStream.Observer {
   private final Environment environment;
+  private final PeerHealth health;
   private final OpenSegment segment;
   private final Signal news;
   private final List<CopyStream> streams = new CopyOnWriteArrayList<>();
@@ -50,6 +52,7 @@ final class CopyStreams implements CopyStream.Observer {
 
   CopyStreams(NodeDirectory nodes, OpenSegment segment, Signal news) {
     this.environment = nodes.environment();
+    this.health = nodes.health();
     this.segment = segment;
     this.news = news;
     for (OpenSegment.Grant grant : segment.grants()) {
@@ -145,17 +148,14 @@ final class CopyStreams implements CopyStream.Observer {
         .toList();
   }
 
-  /**
-   * The nodes that are too far behind the quickest copy: by {@code allowance}, and as long again as
-   * that one took. So when all disks are merely busy, nobody lags.
-   */
-  List<Node> lagging(Duration allowance) {
+  /** The stragglers at the oldest batch, by the measure of the copy that was first to store it. */
+  List<Node> lagging(Cost ofLeaving) {
     Batch oldest = inFlight.peekFirst();
     if (oldest == null || !oldest.storedByAny) {
       return List.of();
     }
-    long quickestTook = oldest.firstStoredAtNanos - oldest.sentAtNanos;
-    if (environment.nanos() - oldest.firstStoredAtNanos < allowance.toNanos() + quickestTook) {
+    Duration quickest = Duration.ofNanos(oldest.firstStoredAtNanos - oldest.sentAtNanos);
+    if (environment.since(oldest.sentAtNanos).compareTo(health.limit(quickest, ofLeaving)) < 0) {
       return List.of();
     }
     return streams.stream()

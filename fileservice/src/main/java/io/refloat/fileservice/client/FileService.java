@@ -1,6 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
@@ -37,7 +38,6 @@ import org.slf4j.event.Level;
  */
 public final class FileService implements SharedStorage {
   private static final Logger logger = LoggerFactory.getLogger(FileService.class);
-  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
   private static final Duration SLOW_FENCE = Duration.ofMillis(30);
 
   private final Set<LogWriter> writers = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -49,9 +49,15 @@ public final class FileService implements SharedStorage {
   private final Sealer sealer;
 
   private FileService(
-      List<Address> catalogMembers, Duration patience, Network network, Environment environment) {
-    var catalog = new CatalogClient(network, environment, catalogMembers);
-    nodes = new NodeDirectory(environment, network, catalog, patience);
+      List<Address> catalogMembers,
+      Duration patience,
+      Timeouts timeouts,
+      Network network,
+      Environment environment) {
+    var catalog =
+        new CatalogClient(
+            network, environment, catalogMembers, CatalogClient.ANY_CATALOG, timeouts);
+    nodes = new NodeDirectory(environment, network, catalog, patience, timeouts);
     names = new Names(catalog, patience);
     lookups = new FileLookups(environment, names);
     retries = new Retries(environment, patience);
@@ -59,7 +65,7 @@ public final class FileService implements SharedStorage {
   }
 
   public static FileService connect(List<Address> catalogMembers) {
-    return connect(catalogMembers, DEFAULT_PATIENCE);
+    return connect(catalogMembers, Timeouts.DEFAULT.storageOutage());
   }
 
   /**
@@ -67,27 +73,31 @@ public final class FileService implements SharedStorage {
    * failure is final, holds out for twice as long.
    */
   public static FileService connect(List<Address> catalogMembers, Duration patience) {
-    return onOwnNetwork(catalogMembers, patience, Environment.system());
+    return onOwnNetwork(catalogMembers, patience, Timeouts.DEFAULT, Environment.system());
   }
 
   /** For a node, whose metrics are in {@code environment}. */
   public static FileService connect(
-      List<Address> catalogMembers, Network network, Environment environment) {
-    return connect(catalogMembers, DEFAULT_PATIENCE, network, environment);
+      List<Address> catalogMembers, Timeouts timeouts, Network network, Environment environment) {
+    return connect(catalogMembers, timeouts.storageOutage(), timeouts, network, environment);
   }
 
   private static FileService onOwnNetwork(
-      List<Address> catalogMembers, Duration patience, Environment environment) {
+      List<Address> catalogMembers, Duration patience, Timeouts timeouts, Environment environment) {
     var network = new GrpcNetwork();
-    FileService service = connect(catalogMembers, patience, network, environment);
+    FileService service = connect(catalogMembers, patience, timeouts, network, environment);
     service.closed().thenRun(network::close);
     return service;
   }
 
   /** Through a network that stays the caller's to close. */
   public static FileService connect(
-      List<Address> catalogMembers, Duration patience, Network network, Environment environment) {
-    return new FileService(catalogMembers, patience, network, environment);
+      List<Address> catalogMembers,
+      Duration patience,
+      Timeouts timeouts,
+      Network network,
+      Environment environment) {
+    return new FileService(catalogMembers, patience, timeouts, network, environment);
   }
 
   /** Completes at the end of {@link #close}. */
@@ -118,7 +128,7 @@ public final class FileService implements SharedStorage {
   @Override
   public FileReader openFile(StoragePath path, Locator locator) {
     Segment file = Locators.file(path, locator).orElseGet(() -> lookups.file(path));
-    return new ReplicatedFileReader(nodes, names, retries, path, file);
+    return new ReplicatedFileReader(nodes, lookups, retries, path, file);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.FollowReply;
@@ -17,8 +18,6 @@ import java.util.Optional;
  * safe: even one that is on every copy may be cut off by the writer's own seal.
  */
 record Follower(NodeDirectory nodes) {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration WAIT_FOR_STRAGGLERS = Duration.ofMillis(20);
 
   /** A segment, and the frames of it that are acknowledged. */
   record Sighting(Segment segment, FrameRange acknowledged) {}
@@ -27,6 +26,9 @@ record Follower(NodeDirectory nodes) {
 
   /** Asks every copy of {@code segments}. That none answers is a failure, not a lack of news. */
   Optional<Sighting> await(List<Segment> segments, long entry, Duration wait) {
+    Duration timeout = nodes.timeouts().silence();
+    // The copies hold their answers for as long as each other, which says nothing of their speed.
+    Duration forStragglers = nodes.health().limit(Duration.ZERO, Cost.EXTRA_CALL);
     var answers = new Answers<Asked, FollowReply>(nodes.environment());
     for (Segment segment : segments) {
       for (Node node : nodes.holding(segment.getCopiesList())) {
@@ -38,13 +40,12 @@ record Follower(NodeDirectory nodes) {
                 .setWaitMillis((int) wait.toMillis());
         answers.expect(
             new Asked(segment, node),
-            nodes.call(node, CopiesGrpc.getFollowMethod(), request.build(), TIMEOUT));
+            nodes.call(node, CopiesGrpc.getFollowMethod(), request.build(), timeout));
       }
     }
     boolean heard = false;
     while (true) {
-      Optional<Answer<Asked, FollowReply>> answer =
-          answers.next(heard ? WAIT_FOR_STRAGGLERS : TIMEOUT);
+      Optional<Answer<Asked, FollowReply>> answer = answers.next(heard ? forStragglers : timeout);
       if (answer.isEmpty()) {
         break;
       }

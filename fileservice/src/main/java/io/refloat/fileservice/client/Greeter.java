@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Keeps a connection to every file node. A recovery calls nodes that it has never called before,
@@ -16,18 +16,16 @@ final class Greeter implements AutoCloseable {
   /** On average. */
   private static final Duration BETWEEN_GREETINGS = Duration.ofMillis(40);
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
   /** gRPC closes a connection that has had no call for half an hour. */
   private static final Duration AGAIN_AFTER = Duration.ofMinutes(10);
 
   private final Environment environment;
-  private final BiConsumer<Node, Duration> ping;
+  private final Consumer<Node> ping;
   private final Map<String, Greeting> latest = new HashMap<>();
 
   private record Greeting(long boot, long plannedAtNanos, Environment.Alarm alarm) {}
 
-  Greeter(Environment environment, BiConsumer<Node, Duration> ping) {
+  Greeter(Environment environment, Consumer<Node> ping) {
     this.environment = environment;
     this.ping = ping;
   }
@@ -53,7 +51,7 @@ final class Greeter implements AutoCloseable {
 
   /** Making a channel takes too long for the thread of the alarms. */
   private void greetNow(Node node) {
-    environment.start("greeter", () -> ping.accept(node, TIMEOUT));
+    environment.start("greeter", () -> ping.accept(node));
   }
 
   private boolean isDue(Node node) {

@@ -23,20 +23,23 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One read of frames, which begins when it is made. It asks the likeliest copy, and the next one
- * too as soon as that is slow or bad; the first answer that verifies wins. For one thread.
+ * too as soon as that is slow or bad; the first answer that verifies wins. Having asked them all,
+ * it looks out for copies that repair has made since. For one thread.
  */
 final class HedgedRead {
   /** Under half a region of G1's, so that a reply is an ordinary short-lived array. */
   static final int MAX_BYTES = 1536 << 10;
 
   private final NodeDirectory nodes;
-  private final Segment source;
+  private final CopyLocations locations;
   private final SegmentId segment;
   private final Part part;
   private final Deque<Node> unasked;
   private final Answers<Node, ReadReply> answers;
   private final List<CompletableFuture<ReadReply>> calls = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
+  private final List<String> asked = new ArrayList<>();
+  private Segment source;
   private int copiesNotKnownBad;
   private long lastAskedNanos;
 
@@ -49,7 +52,9 @@ final class HedgedRead {
   /** At least one frame, beginning no later than the first that was wanted. */
   record Found(long offset, Frames frames) {}
 
-  HedgedRead(NodeDirectory nodes, Segment segment, Part part) {
+  HedgedRead(NodeDirectory nodes, CopyLocations locations, Part part) {
+    Segment segment = locations.known();
+    this.locations = locations;
     this.nodes = nodes;
     this.answers = new Answers<>(nodes.environment());
     this.source = segment;
@@ -67,20 +72,23 @@ final class HedgedRead {
 
   /** Fails with {@code CORRUPT} only if every copy is missing or damaged. */
   Found await() {
-    Duration hedge = nodes.readPace().hedgeAfter(Math.min(part.limit - part.offset, MAX_BYTES));
     while (!answers.isExhausted()) {
+      Duration limit =
+          nodes
+              .health()
+              .readLimit(unasked.peekFirst(), Math.min(part.limit - part.offset, MAX_BYTES));
       Optional<Answer<Node, ReadReply>> answer =
-          answers.next(
-              unasked.isEmpty()
-                  ? ReadQueue.TIMEOUT
-                  : hedge.minus(nodes.environment().since(lastAskedNanos)));
+          answers.next(limit.minus(nodes.environment().since(lastAskedNanos)));
       Optional<Found> found = answer.flatMap(this::verify);
       if (found.isPresent()) {
         calls.forEach(call -> call.cancel(false));
         return found.get();
       }
       if (answer.isEmpty()) {
-        answers.awaited().forEach(nodes.slowReaders()::add);
+        answers.awaited().forEach(nodes.health()::suspectForReads);
+      }
+      if (unasked.isEmpty()) {
+        lookFurther();
       }
       askNext();
     }
@@ -89,26 +97,31 @@ final class HedgedRead {
         "cannot read segment " + segment + " at " + part.offset + ": " + failures);
   }
 
+  /** Repair has had no reason to move copies that are all just slow, so those cost no lookup. */
+  private void lookFurther() {
+    if (!failures.isEmpty() || answers.awaited().stream().anyMatch(nodes::isSilent)) {
+      locations.refresh();
+    }
+    Segment now = locations.known();
+    if (!now.equals(source)) {
+      source = now;
+      List<Node> fresh =
+          nodes.holding(now.getCopiesList()).stream()
+              .filter(node -> !asked.contains(node.name()))
+              .toList();
+      unasked.addAll(likeliestFirst(fresh));
+      copiesNotKnownBad += fresh.size();
+    }
+    lastAskedNanos = nodes.environment().nanos();
+  }
+
   /** Each segment has its favourite copy, which spreads the load and still suits the page cache. */
   private Deque<Node> likeliestFirst(List<Node> holders) {
     var ranked = new ArrayList<>(holders);
     Collections.rotate(ranked, (int) (segment.random() >>> 40));
-    ranked.sort(Comparator.comparingInt(this::doubt));
+    ranked.sort(
+        Comparator.comparing(nodes::isSilent).thenComparingInt(nodes.health()::doubtForReads));
     return new ArrayDeque<>(ranked);
-  }
-
-  private int doubt(Node node) {
-    if (nodes.isSilent(node)) {
-      return 3;
-    }
-    if (nodes.slowReaders().contains(node) || nodes.slowWriters().contains(node)) {
-      return 2;
-    }
-    return nodes.slowReaders().countInRack(node.rack())
-                + nodes.slowWriters().countInRack(node.rack())
-            > 0
-        ? 1
-        : 0;
   }
 
   private void askNext() {
@@ -128,7 +141,8 @@ final class HedgedRead {
     long start = nodes.environment().nanos();
     lastAskedNanos = start;
     CompletableFuture<ReadReply> call = nodes.read(node, request.build());
-    call.thenRun(() -> nodes.readPace().record(nodes.environment().since(start)));
+    call.thenRun(() -> nodes.health().recordRead(node, nodes.environment().since(start)));
+    asked.add(node.name());
     calls.add(call);
     answers.expect(node, call);
   }
@@ -151,8 +165,9 @@ final class HedgedRead {
     failures.add(answer.from().name() + ": " + status.getCode() + " " + status.getDescription());
     if (status.getCode() == Status.Code.DATA_LOSS || status.getCode() == Status.Code.NOT_FOUND) {
       copiesNotKnownBad--;
+      locations.refresh();
     } else {
-      nodes.slowReaders().add(answer.from());
+      nodes.health().suspectForReads(answer.from());
     }
     return Optional.empty();
   }

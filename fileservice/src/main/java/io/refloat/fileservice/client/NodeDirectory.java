@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
@@ -33,37 +34,34 @@ final class NodeDirectory implements AutoCloseable {
   private static final Duration SHORTEST_HOLD = Duration.ofSeconds(1);
   private static final Duration LONGEST_HOLD = Duration.ofMillis(1_500);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
-  private static final Duration REFRESH_PATIENCE = Duration.ofSeconds(1);
-
-  /** After nodes have gone silent, the recovery of their rack's shards keeps the rest busy. */
-  private static final Duration UNREST = Duration.ofSeconds(5);
 
   private final Environment environment;
   private final Network network;
   private final CatalogClient catalog;
   private final Duration patience;
   private final RandomGenerator ids;
-  private final Suspects slowWriters;
-  private final Suspects slowReaders;
-  private final ReadPace readPace = new ReadPace();
+  private final Timeouts timeouts;
+  private final PeerHealth health;
   private final Map<Address, ReadQueue> reads = new ConcurrentHashMap<>();
   private final FreeSpace freeSpace;
   private final Thread refresher;
   private volatile NodeView view = NodeView.NONE;
   private volatile long loadedNanos;
-  private volatile long calmFromNanos;
 
   NodeDirectory(
-      Environment environment, Network network, CatalogClient catalog, Duration patience) {
+      Environment environment,
+      Network network,
+      CatalogClient catalog,
+      Duration patience,
+      Timeouts timeouts) {
     this.environment = environment;
     this.network = network;
     this.catalog = catalog;
     this.patience = patience;
     this.ids = environment.secureRandom();
-    this.slowWriters = new Suspects(environment);
-    this.slowReaders = new Suspects(environment);
+    this.timeouts = timeouts;
+    this.health = new PeerHealth(environment, timeouts);
     this.freeSpace = new FreeSpace(environment, LONGEST_HOLD);
-    this.calmFromNanos = environment.nanos();
     this.refresher = environment.start("file-node-directory", this::keepFresh);
   }
 
@@ -75,18 +73,12 @@ final class NodeDirectory implements AutoCloseable {
     return network;
   }
 
-  /** Nodes that failed a write, or went silent. */
-  Suspects slowWriters() {
-    return slowWriters;
+  Timeouts timeouts() {
+    return timeouts;
   }
 
-  /** Kept apart, because reads give up on a node so readily that writers should not mind. */
-  Suspects slowReaders() {
-    return slowReaders;
-  }
-
-  ReadPace readPace() {
-    return readPace;
+  PeerHealth health() {
+    return health;
   }
 
   FreeSpace freeSpace() {
@@ -136,11 +128,6 @@ final class NodeDirectory implements AutoCloseable {
     return !node.alive() || view().overdue().contains(node.name());
   }
 
-  /** Whether hardly any node has been overdue lately. */
-  boolean isCalm() {
-    return environment.nanos() - calmFromNanos >= 0;
-  }
-
   /** Completes if anyone is there. */
   CompletableFuture<FollowReply> ping(Node node, Duration timeout) {
     var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
@@ -153,7 +140,9 @@ final class NodeDirectory implements AutoCloseable {
   }
 
   CompletableFuture<ReadReply> read(Node node, ReadRequest request) {
-    return reads.computeIfAbsent(node.address(), at -> new ReadQueue(network, at)).read(request);
+    return reads
+        .computeIfAbsent(node.address(), at -> new ReadQueue(network, at, timeouts.diskCall()))
+        .read(request);
   }
 
   /** Asks the catalog only if the call that it holds for us is late. */
@@ -177,7 +166,7 @@ final class NodeDirectory implements AutoCloseable {
 
   private boolean refresh(Duration hold) {
     try {
-      load(hold, REFRESH_PATIENCE);
+      load(hold, timeouts.late());
       return true;
     } catch (StorageException e) {
       log.debug("Cannot refresh the list of file nodes: {}", e.getMessage());
@@ -201,12 +190,12 @@ final class NodeDirectory implements AutoCloseable {
     freeSpace.update(view);
     loadedNanos = environment.nanos();
     if (loaded.showsUnrest()) {
-      calmFromNanos = environment.nanos() + UNREST.toNanos();
+      health.emptyBudget();
     }
   }
 
   private void keepFresh() {
-    try (var greeter = new Greeter(environment, this::ping)) {
+    try (var greeter = new Greeter(environment, node -> ping(node, timeouts.call()))) {
       while (!Thread.currentThread().isInterrupted()) {
         // Or the calls of all clients, once answered together, would stay in step.
         Duration hold =

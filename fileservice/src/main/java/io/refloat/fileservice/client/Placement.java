@@ -91,8 +91,8 @@ record Placement(NodeDirectory nodes) {
   /** Whether a node is silent or has been slow, or two others in its rack have been slow. */
   boolean isSuspect(Node node) {
     return nodes.isSilent(node)
-        || nodes.slowWriters().contains(node)
-        || nodes.slowWriters().countInRack(node.rack()) > 1;
+        || nodes.health().isSuspect(node)
+        || nodes.health().suspectsInRack(node.rack()) > 1;
   }
 
   Stream<Node> candidates(Predicate<Node> allowed) {
@@ -105,6 +105,6 @@ record Placement(NodeDirectory nodes) {
         neighbours == racksChosen.size(),
         isSuspect(node),
         neighbours,
-        nodes.slowWriters().countInRack(node.rack()));
+        nodes.health().suspectsInRack(node.rack()));
   }
 }

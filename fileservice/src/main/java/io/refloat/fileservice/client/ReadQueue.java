@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * busy with earlier ones go together in the next call; a lone read waits for nothing. Thread-safe.
  */
 final class ReadQueue {
-  static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private static final int CALLS_AT_ONCE = 2;
   private static final int READS_PER_CALL = 32;
@@ -30,6 +29,7 @@ final class ReadQueue {
 
   private final Network network;
   private final Address node;
+  private final Duration timeout;
 
   // Guarded by this.
   private final Queue<Read> waiting = new ArrayDeque<>();
@@ -37,7 +37,8 @@ final class ReadQueue {
 
   private record Read(ReadRequest request, CompletableFuture<ReadReply> reply) {}
 
-  ReadQueue(Network network, Address node) {
+  ReadQueue(Network network, Address node, Duration timeout) {
+    this.timeout = timeout;
     this.network = network;
     this.node = node;
   }
@@ -45,7 +46,7 @@ final class ReadQueue {
   /** Ends as a call of {@code Read} would. A read that is cancelled while it waits is not sent. */
   CompletableFuture<ReadReply> read(ReadRequest request) {
     if (request.getLimit() - request.getOffset() > SMALL_BYTES) {
-      return network.call(node, WireBytes.READ, request, TIMEOUT);
+      return network.call(node, WireBytes.READ, request, timeout);
     }
     var read = new Read(request, new CompletableFuture<>());
     synchronized (this) {
@@ -63,7 +64,7 @@ final class ReadQueue {
     var request = ReadManyRequest.newBuilder();
     reads.forEach(read -> request.addReads(read.request()));
     network
-        .call(node, WireBytes.READ_MANY, request.build(), TIMEOUT)
+        .call(node, WireBytes.READ_MANY, request.build(), timeout)
         .whenComplete((reply, failure) -> ended(reads, reply, failure));
   }
 

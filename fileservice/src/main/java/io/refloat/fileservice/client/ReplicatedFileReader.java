@@ -11,27 +11,28 @@ import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads ranges of a file. It goes back to the catalog only when the copies that it knows fail. */
+/** Reads ranges of a file. It goes back to the catalog only when a copy that it knows fails. */
 final class ReplicatedFileReader implements FileReader {
   private static final int FRAME_BYTES = Frames.HEADER_BYTES + BLOCK_BYTES;
 
   private final NodeDirectory nodes;
-  private final Names names;
+  private final FileLookups lookups;
   private final Retries retries;
   private final StoragePath path;
   private final long length;
-  private volatile Segment file;
+  private final CopyLocations locations;
 
   ReplicatedFileReader(
-      NodeDirectory nodes, Names names, Retries retries, StoragePath path, Segment file) {
+      NodeDirectory nodes, FileLookups lookups, Retries retries, StoragePath path, Segment file) {
     this.nodes = nodes;
-    this.names = names;
+    this.lookups = lookups;
     this.retries = retries;
     this.path = path;
-    this.file = file;
+    this.locations = new CopyLocations(nodes, file, () -> Optional.of(lookups.file(path)));
     this.length = file.getSealed().getLength() - file.getSealed().getEnd() * Frames.HEADER_BYTES;
   }
 
@@ -42,7 +43,7 @@ final class ReplicatedFileReader implements FileReader {
 
   @Override
   public Locator locator() {
-    return Locators.ofFile(path, file);
+    return Locators.ofFile(path, locations.known());
   }
 
   @Override
@@ -89,25 +90,25 @@ final class ReplicatedFileReader implements FileReader {
     }
 
     private HedgedRead askForTheRest() {
-      Segment known = file;
+      Segment known = locations.known();
       long block = position / BLOCK_BYTES;
       long endBlock = Math.ceilDiv(end, BLOCK_BYTES);
       long limit = Math.min(endBlock * FRAME_BYTES, known.getSealed().getLength());
       var part = new HedgedRead.Part(block * FRAME_BYTES, limit, block, block, endBlock);
-      return new HedgedRead(nodes, known, part);
+      return new HedgedRead(nodes, locations, part);
     }
   }
 
   private Frames await(HedgedRead read) {
-    Segment known = read.segment();
     try {
       return read.await().frames();
     } catch (StorageException e) {
-      Segment now = names.file(path);
+      Segment known = read.segment();
+      Segment now = lookups.file(path);
       if (!now.getId().equals(known.getId())) {
         throw new StorageException(Reason.NOT_FOUND, "file " + path + " has been deleted");
       }
-      file = now;
+      locations.set(now);
       Reason reason = now.equals(known) ? e.reason() : Reason.UNAVAILABLE;
       throw new StorageException(reason, "file " + path + ": " + e.getMessage(), e);
     }

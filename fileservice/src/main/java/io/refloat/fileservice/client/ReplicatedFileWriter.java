@@ -1,6 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.protocol.files.Segment;
@@ -10,7 +11,6 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +28,6 @@ final class ReplicatedFileWriter implements FileWriter {
 
   /** One great sync at the end would hold up every log on the same disks. */
   private static final int BATCHES_PER_SYNC = 32;
-
-  /** More than a log allows, since a dropped copy has to be made again from the start. */
-  private static final Duration LAG_ALLOWED = Duration.ofMillis(300);
-
-  private static final Duration TICK = Duration.ofMillis(20);
 
   private final NodeDirectory nodes;
   private final Names names;
@@ -130,10 +125,10 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private void awaitAtMost(CopyStreams copies, int batchesInFlight) {
     for (copies.advance(); copies.batchesInFlight() > batchesInFlight; copies.advance()) {
-      List<Node> lost = copies.isBroken() ? copies.ended() : copies.lagging(LAG_ALLOWED);
+      List<Node> lost = copies.isBroken() ? copies.ended() : copies.lagging(Cost.WHOLE_COPY);
       // A node that has no room for a file is not slow, and logs should not flee from it.
       List<Node> full = lost.stream().filter(nodes.freeSpace()::isFull).toList();
-      lost.stream().filter(node -> !full.contains(node)).forEach(nodes.slowWriters()::add);
+      lost.stream().filter(node -> !full.contains(node)).forEach(nodes.health()::suspect);
       lost.forEach(copies::drop);
       if (!full.isEmpty()
           && copies.nodes().size() < Placement.MIN_COPIES
@@ -152,7 +147,7 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private void awaitNews() {
     try {
-      news.await(TICK);
+      news.await(nodes.timeouts().lagCheck());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StorageException(Reason.UNAVAILABLE, "interrupted while writing " + path, e);

@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
@@ -39,10 +40,6 @@ final class ReplicatedLogWriter implements LogWriter {
   /** Past this many, small entries wait and share a message. */
   private static final int SMALL_BATCHES_IN_FLIGHT = 3;
 
-  private static final Duration LAG_ALLOWED = Duration.ofMillis(100);
-  private static final Duration SILENCE_ALLOWED = Duration.ofSeconds(3);
-  private static final Duration TICK = Duration.ofMillis(10);
-
   /** Followers' news rides on the next batch. Sent alone, it costs about as much as an append. */
   private static final Duration ANNOUNCE_AFTER = Duration.ofMillis(50);
 
@@ -61,7 +58,6 @@ final class ReplicatedLogWriter implements LogWriter {
   private final Thread sender;
 
   // The sender's own.
-  private final Haste haste;
   private @Nullable CopyStreams current;
   private List<Node> culprits = List.of();
   private long progressAtNanos;
@@ -76,7 +72,6 @@ final class ReplicatedLogWriter implements LogWriter {
     this.stallLimit = stallLimit;
     this.news = new Signal(environment);
     this.spares = new Spares(nodes);
-    this.haste = new Haste(environment.nanos());
     this.keeper = new SegmentKeeper(nodes, names, self, spares, news, this::fail);
     keeper.start();
     this.sender = environment.startDedicated("writer of " + self, this::run);
@@ -109,7 +104,7 @@ final class ReplicatedLogWriter implements LogWriter {
     fail(new StorageException(Reason.UNAVAILABLE, "the writer of " + self + " has been closed"));
     try {
       if (!isSender()) {
-        environment.await(ended, SILENCE_ALLOWED);
+        environment.await(ended, nodes.timeouts().stall());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -170,7 +165,7 @@ final class ReplicatedLogWriter implements LogWriter {
   private void keepTicking() {
     if (!ticking.getAndSet(true)) {
       environment.after(
-          TICK,
+          nodes.timeouts().lagCheck(),
           () -> {
             ticking.set(false);
             news.raise();
@@ -195,29 +190,33 @@ final class ReplicatedLogWriter implements LogWriter {
       leave();
       return;
     }
-    List<Node> lagging = streams.lagging(LAG_ALLOWED);
+    List<Node> lagging = streams.lagging(Cost.NEW_SEGMENT);
     if (!lagging.isEmpty()) {
       blame(lagging);
       // With no spare to go to, the slow copy is still the best hope.
       spares.takeAvoiding(lagging).ifPresent(this::moveTo);
-    } else if (streams.hasBeenSilentFor(SILENCE_ALLOWED)) {
+    } else if (streams.hasBeenSilentFor(nodes.timeouts().stall())) {
       blame(streams.nodes());
       spares.takeAvoiding(List.of()).ifPresent(this::moveTo);
     } else if (streams.batchesInFlight() == 0 && wantsSuccessor(streams)) {
       spares.takeSuccessor().ifPresent(this::moveTo);
-    } else if (haste.isAffordable(environment.nanos())) {
-      moveEarlyFrom(streams.lagging(Haste.LAG_ALLOWED));
+    } else {
+      moveEarlyFrom(streams.lagging(Cost.EXTRA_CALL));
     }
   }
 
-  /** During a recovery a short lag is only its load, to which every writer's move would add. */
+  /** Leaving nodes that are already in doubt is no gamble, and so is free. */
   private void moveEarlyFrom(List<Node> slow) {
-    if (slow.isEmpty() || !(nodes.isCalm() || slow.stream().anyMatch(nodes::isSilent))) {
+    PeerHealth health = nodes.health();
+    boolean free = slow.stream().anyMatch(node -> nodes.isSilent(node) || health.isSuspect(node));
+    if (slow.isEmpty() || !(free || health.canAffordEarlyMove())) {
       return;
     }
     Optional<OpenSegment> spare = spares.takeClearOf(slow);
     if (spare.isPresent()) {
-      haste.spend(environment.nanos());
+      if (!free) {
+        health.payForEarlyMove();
+      }
       blame(slow);
       moveTo(spare.get());
     }
@@ -232,7 +231,7 @@ final class ReplicatedLogWriter implements LogWriter {
       log.info(
           "The writer of {} is held up by {}", self, atFault.stream().map(Node::name).toList());
       culprits = atFault;
-      atFault.forEach(nodes.slowWriters()::add);
+      atFault.forEach(nodes.health()::suspect);
       keeper.wake();
     }
   }

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.client.SealChoice.Testimony;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
@@ -23,13 +24,6 @@ import java.util.concurrent.CompletableFuture;
  * bytes onto two nodes, and records it. Rivals may choose differently; the catalog keeps the first.
  */
 final class Sealer {
-  private static final Duration REVOKE_TIMEOUT = Duration.ofSeconds(3);
-
-  /** A copy that answers in this time is spared being made again by repair. */
-  private static final Duration WAIT_TO_SAVE_REPAIR = Duration.ofMillis(10);
-
-  /** One that answers in this time spares the fence a copy, or is slack beyond the fault model. */
-  private static final Duration WAIT_FOR_SLACK = Duration.ofMillis(40);
 
   private final NodeDirectory nodes;
   private final Names names;
@@ -55,7 +49,7 @@ final class Sealer {
     }
     var ended = new ArrayList<Answer<Segment, Segment>>();
     while (!attempts.isExhausted()) {
-      attempts.next(REVOKE_TIMEOUT).ifPresent(ended::add);
+      ended.add(attempts.next());
     }
     List<Segment> sealed = ended.stream().map(Answer::reply).filter(Objects::nonNull).toList();
     Optional<SegmentChain> chain =
@@ -91,14 +85,10 @@ final class Sealer {
     Answers<Node, RevokeReply> answers = revoke(segment);
     var heard = new ArrayList<Testimony>();
     Optional<SealChoice> choice = Optional.empty();
+    Duration limit = nodes.timeouts().call();
     while (true) {
       Optional<Answer<Node, RevokeReply>> answer =
-          answers.next(
-              choice
-                  .map(
-                      made ->
-                          worthWaiting(made, answers.awaited(), nodes.environment().since(start)))
-                  .orElse(REVOKE_TIMEOUT));
+          answers.next(limit.minus(nodes.environment().since(start)));
       if (answer.isEmpty()) {
         break;
       }
@@ -109,9 +99,12 @@ final class Sealer {
                 answer.get().from(), reply.getStanding(), FrameRange.of(reply.getExtent())));
         choice = SealChoice.from(heard, segment.getCopiesCount());
       }
+      if (choice.isPresent()) {
+        limit = limitFor(choice.get(), answers.awaited(), nodes.environment().since(start));
+      }
     }
     if (choice.isPresent() && choice.get().needsCopying()) {
-      answers.awaited().forEach(nodes.slowWriters()::add);
+      answers.awaited().forEach(nodes.health()::suspect);
     }
     String name = "segment " + SegmentId.of(segment.getId());
     return choice.orElseThrow(
@@ -133,20 +126,27 @@ final class Sealer {
                 .setSegment(segment.getId())
                 .setToken(copy.getToken());
         answers.expect(
-            node, nodes.call(node, CopiesGrpc.getRevokeMethod(), request.build(), REVOKE_TIMEOUT));
+            node,
+            nodes.call(
+                node, CopiesGrpc.getRevokeMethod(), request.build(), nodes.timeouts().call()));
       }
     }
     return answers;
   }
 
-  /** On a busy machine, where the others took long, the last copy gets longer too. */
-  private Duration worthWaiting(SealChoice choice, List<Node> unheard, Duration soFar) {
+  /**
+   * How long the unheard copies may take in all, when those that allow a choice took {@code soFar}.
+   */
+  private Duration limitFor(SealChoice choice, List<Node> unheard, Duration soFar) {
     if (choice.witnessed() && unheard.stream().allMatch(nodes::isSilent)) {
       return Duration.ZERO;
     }
     if (!choice.witnessed() || choice.needsCopying()) {
-      return WAIT_FOR_SLACK.plus(soFar.dividedBy(2));
+      // One more answer spares the fence a copy, or is slack beyond the fault model.
+      return nodes.health().limit(soFar, Cost.EXTRA_CALL);
     }
-    return choice.frames().isEmpty() ? Duration.ZERO : WAIT_TO_SAVE_REPAIR.plus(soFar.dividedBy(2));
+    return choice.frames().isEmpty()
+        ? Duration.ZERO
+        : nodes.health().limit(soFar, Cost.LATER_REPAIR);
   }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads some entries of one segment, as far as is known to be safe, and one read ahead. */
 final class SegmentCursor {
   private final NodeDirectory nodes;
+  private final CopyLocations locations;
   private final long from;
   private final long end;
   private Segment segment;
@@ -17,9 +18,11 @@ final class SegmentCursor {
   private @Nullable HedgedRead ahead;
 
   /** It may yield entries below {@code from}, but none from {@code end} on. */
-  SegmentCursor(NodeDirectory nodes, Segment segment, FrameRange safe, long from, long end) {
+  SegmentCursor(
+      NodeDirectory nodes, CopyLocations locations, FrameRange safe, long from, long end) {
     this.nodes = nodes;
-    this.segment = segment;
+    this.locations = locations;
+    this.segment = locations.known();
     this.safe = safe;
     this.from = from;
     this.end = end;
@@ -37,6 +40,7 @@ final class SegmentCursor {
   /** Takes in that the same segment has grown, been sealed or been repaired. */
   void update(Segment now, FrameRange safeNow) {
     segment = now;
+    locations.set(now);
     safe = safeNow;
   }
 
@@ -56,7 +60,7 @@ final class SegmentCursor {
   private HedgedRead startRead() {
     return new HedgedRead(
         nodes,
-        segment,
+        locations,
         new HedgedRead.Part(
             offset, safe.length(), number, Math.max(number, from), Math.min(safe.end(), end)));
   }

@@ -51,7 +51,7 @@ final class Spares {
    */
   synchronized Optional<OpenSegment> takeAvoiding(List<Node> culprits) {
     List<String> barred =
-        culprits.stream().filter(nodes.slowWriters()::contains).map(Node::name).toList();
+        culprits.stream().filter(nodes.health()::isSuspect).map(Node::name).toList();
     List<String> racks = culprits.stream().map(Node::rack).toList();
     return all()
         .filter(spare -> count(spare, node -> barred.contains(node.name())) == 0)
@@ -59,7 +59,7 @@ final class Spares {
             Comparator.<OpenSegment>comparingLong(
                     spare -> count(spare, node -> !nodes.isUnchanged(node)))
                 .thenComparingLong(spare -> count(spare, node -> racks.contains(node.rack())))
-                .thenComparingLong(spare -> count(spare, nodes.slowWriters()::contains)))
+                .thenComparingLong(spare -> count(spare, nodes.health()::isSuspect)))
         .map(this::take);
   }
 
@@ -137,8 +137,7 @@ final class Spares {
   }
 
   private boolean isDoubtful(OpenSegment spare) {
-    return count(
-            spare, node -> nodes.slowWriters().anyInRackSince(node.rack(), spare.madeAtNanos()))
+    return count(spare, node -> nodes.health().anyInRackSince(node.rack(), spare.madeAtNanos()))
         > 0;
   }
 

@@ -2,6 +2,7 @@ package io.refloat.fileservice.node;
 
 import io.grpc.Status;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
@@ -34,12 +35,12 @@ import java.util.function.IntConsumer;
 final class Fetcher {
   private static final int READ_BYTES = 1 << 20;
   private static final int URGENT_SYNC_EVERY_BYTES = 8 << 20;
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
   /** Repair begins at a third of its rate and saves none up, for it follows on a recovery. */
   private static final Duration RAMP = Duration.ofSeconds(5);
 
   private final Network network;
+  private final Duration readTimeout;
   private final CopyStore store;
   private final CopyFolder folder;
   private final Throttle repairRate;
@@ -50,11 +51,13 @@ final class Fetcher {
 
   Fetcher(
       Environment environment,
+      Timeouts timeouts,
       Network network,
       CopyStore store,
       CopyFolder folder,
       long repairBytesPerSecond) {
     this.network = network;
+    this.readTimeout = timeouts.call();
     this.store = store;
     this.folder = folder;
     this.repairRate = new Throttle(environment, repairBytesPerSecond, RAMP);
@@ -190,7 +193,7 @@ final class Fetcher {
             .build();
     try {
       return network
-          .call(Address.parse(source.getAddress()), WireBytes.READ, request, READ_TIMEOUT)
+          .call(Address.parse(source.getAddress()), WireBytes.READ, request, readTimeout)
           .get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

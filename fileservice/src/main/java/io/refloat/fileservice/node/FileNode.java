@@ -1,6 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
@@ -20,15 +21,20 @@ public final class FileNode implements AutoCloseable {
   private final Thread heartbeating;
 
   private FileNode(
-      FileNodeSettings settings, CopyFolder folder, Network network, Environment environment) {
+      FileNodeSettings settings,
+      CopyFolder folder,
+      Timeouts timeouts,
+      Network network,
+      Environment environment) {
     this.network = network;
     var store = new CopyStore(environment, folder);
     int catalogId = folder.identity().map(Identity::catalog).orElse(CatalogClient.ANY_CATALOG);
     network.refuseUntilBound();
     network.bindTo(catalogId);
-    var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId);
-    var heartbeats = new Heartbeats(environment, network, catalog, store, folder);
-    var fetcher = new Fetcher(environment, network, store, folder, settings.repairBytesPerSecond());
+    var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId, timeouts);
+    var heartbeats = new Heartbeats(environment, timeouts, network, catalog, store, folder);
+    var fetcher =
+        new Fetcher(environment, timeouts, network, store, folder, settings.repairBytesPerSecond());
     this.folder = folder;
     scrubber =
         new Scrubber(environment, store, settings.scrubBytesPerSecond(), heartbeats::reportDamage);
@@ -57,16 +63,21 @@ public final class FileNode implements AutoCloseable {
   }
 
   public static FileNode start(FileNodeSettings settings, Disk disk) {
-    return start(settings, disk, new GrpcNetwork(), Environment.system());
+    return start(settings, disk, Timeouts.DEFAULT, new GrpcNetwork(), Environment.system());
   }
 
   /** Closing the node closes {@code network}. */
   public static FileNode start(
-      FileNodeSettings settings, Disk disk, Network network, Environment environment) {
+      FileNodeSettings settings,
+      Disk disk,
+      Timeouts timeouts,
+      Network network,
+      Environment environment) {
     try {
       return new FileNode(
           settings,
           CopyFolder.open(settings.folder(), settings.name(), disk),
+          timeouts,
           network,
           environment);
     } catch (IOException e) {

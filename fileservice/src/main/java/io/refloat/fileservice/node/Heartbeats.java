@@ -2,6 +2,7 @@ package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.space.NodeSpace;
@@ -24,12 +25,12 @@ final class Heartbeats {
   private static final Logger log = LoggerFactory.getLogger(Heartbeats.class);
 
   private static final Duration EVERY = Duration.ofMillis(250);
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** Any more are left for the next inventory to show. */
   private static final int MAX_UNREPORTED = 10_000;
 
   private final Environment environment;
+  private final Duration patience;
   private final Network network;
   private final CatalogClient catalog;
   private final CopyStore store;
@@ -42,11 +43,13 @@ final class Heartbeats {
 
   Heartbeats(
       Environment environment,
+      Timeouts timeouts,
       Network network,
       CatalogClient catalog,
       CopyStore store,
       CopyFolder folder) {
     this.environment = environment;
+    this.patience = timeouts.silence();
     this.network = network;
     this.catalog = catalog;
     this.store = store;
@@ -97,10 +100,10 @@ final class Heartbeats {
         .mergeFrom(NodeSpace.encode(disk.room().toSpace(disk.space().totalBytes())));
     reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));
     try {
-      heartbeat.setCatalog(catalog.id(PATIENCE));
+      heartbeat.setCatalog(catalog.id(patience));
       bindOnce(new Identity(self.getName(), heartbeat.getCatalog()));
       network.bindTo(heartbeat.getCatalog());
-      catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), PATIENCE);
+      catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience);
       reports.forEach(unreported::remove);
       heard = true;
     } catch (StorageException e) {

@@ -5,7 +5,7 @@ import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment;
 import io.refloat.fileservice.segment.SegmentId;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ final class Garbage {
   void deleteSome() {
     var round = new ArrayList<StoredSegment>();
     waiting.drainTo(round, IN_A_ROUND);
-    var byNode = new HashMap<NodeRecord, List<SegmentId>>();
+    var byNode = new LinkedHashMap<NodeRecord, List<SegmentId>>();
     for (StoredSegment segment : round) {
       for (String name : segment.nodes()) {
         NodeRecord node = state.nodes().named(name);

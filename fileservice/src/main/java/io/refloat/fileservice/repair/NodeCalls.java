@@ -15,8 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Repair's calls to file nodes. */
-record NodeCalls(Network network) {
-  private static final Duration CHORE = Duration.ofSeconds(10);
+record NodeCalls(Network network, Duration timeout) {
 
   /** Far below a node's rate of repair, which several fetches share. */
   private static final long SLOWEST_FETCH_BYTES_PER_SECOND = 256 << 10;
@@ -30,14 +29,14 @@ record NodeCalls(Network network) {
     for (NodeRecord source : remedy.sources()) {
       request.addSourcesBuilder().setNode(source.name()).setAddress(source.address().toString());
     }
-    Duration timeout = CHORE.plusSeconds(request.getLength() / SLOWEST_FETCH_BYTES_PER_SECOND);
+    Duration limit = timeout.plusSeconds(request.getLength() / SLOWEST_FETCH_BYTES_PER_SECOND);
     return network.call(
-        remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), timeout);
+        remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), limit);
   }
 
   CompletableFuture<InventoryReply> inventory(NodeRecord node, int page) {
     var request = InventoryRequest.newBuilder().setNode(node.name()).setPage(page).build();
-    return network.call(node.address(), CopiesGrpc.getInventoryMethod(), request, CHORE);
+    return network.call(node.address(), CopiesGrpc.getInventoryMethod(), request, timeout);
   }
 
   /** Deletes copies of segments that are gone for good. */
@@ -50,6 +49,6 @@ record NodeCalls(Network network) {
       NodeRecord node, List<SegmentId> segments, long stamp) {
     var request = DeleteCopiesRequest.newBuilder().setNode(node.name()).setIfStamp(stamp);
     segments.forEach(segment -> request.addSegments(segment.toProto()));
-    return network.call(node.address(), CopiesGrpc.getDeleteMethod(), request.build(), CHORE);
+    return network.call(node.address(), CopiesGrpc.getDeleteMethod(), request.build(), timeout);
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.repair;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
@@ -12,7 +13,6 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class OpenSegments {
   private static final Logger log = LoggerFactory.getLogger(OpenSegments.class);
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final Namespace namespace;
   private final FleetWatch watch;
@@ -44,11 +43,15 @@ final class OpenSegments {
       Namespace namespace,
       FleetWatch watch,
       Address catalog,
+      Timeouts timeouts,
       Network network,
       Environment environment) {
     this.namespace = namespace;
     this.watch = watch;
-    this.connector = () -> FileService.connect(List.of(catalog), PATIENCE, network, environment);
+    this.connector =
+        () ->
+            FileService.connect(
+                List.of(catalog), timeouts.diskCall(), timeouts, network, environment);
   }
 
   void sealSoon(SegmentId id) {

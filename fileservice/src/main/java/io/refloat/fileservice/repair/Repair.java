@@ -2,6 +2,7 @@ package io.refloat.fileservice.repair;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.StoredSegment;
@@ -40,9 +41,10 @@ public final class Repair implements AutoCloseable {
       Leadership leadership,
       Address catalog,
       Duration replaceAfter,
+      Timeouts timeouts,
       Network network,
       Environment environment) {
-    var nodes = new NodeCalls(network);
+    var nodes = new NodeCalls(network, timeouts.diskCall());
     var fleet = new FleetWatch(leadership.state(), replaceAfter, environment);
     var schedule = new InventorySchedule(replaceAfter, environment);
     var menderHasWork = new Signal(environment);
@@ -52,7 +54,7 @@ public final class Repair implements AutoCloseable {
         new Mender(
             namespace, fleet, new Copier(leadership, nodes, schedule, environment), menderHasWork);
     this.inventories = new Inventories(leadership, nodes, schedule, mender, environment);
-    this.openSegments = new OpenSegments(namespace, fleet, catalog, network, environment);
+    this.openSegments = new OpenSegments(namespace, fleet, catalog, timeouts, network, environment);
     this.garbage = new Garbage(leadership.state(), nodes);
     namespace.watch(new Changes());
     repeat("repair", Duration.ofMillis(100), menderHasWork, mender::work);

@@ -6,6 +6,7 @@ import static io.refloat.storage.StorageException.Reason.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
 import io.refloat.protocol.files.Segment;
@@ -74,7 +75,7 @@ class LogWriterFaultsTest extends FaultScenario {
             () -> {
               stuttering.disk().hang();
               CompletableFuture<Long> append = writer.append(entry(appended.getAndIncrement()));
-              Thread.sleep(Haste.LAG_ALLOWED.multipliedBy(3));
+              Thread.sleep(Timeouts.DEFAULT.lag().dividedBy(4).multipliedBy(3));
               stuttering.disk().heal();
               append.join();
               return !service.lookUp(PATH).getLog().getSegmentsList().contains(first);

@@ -22,7 +22,8 @@ class ReadQueueTest {
   private static final int DAMAGED = 5;
 
   private final HeldCalls node = new HeldCalls();
-  private final ReadQueue queue = new ReadQueue(node, new Address("node", 1));
+  private final ReadQueue queue =
+      new ReadQueue(node, new Address("node", 1), Duration.ofSeconds(5));
 
   @Test
   void readsThatWaitShareOneCallAndEachGetsItsOwnAnswer() {

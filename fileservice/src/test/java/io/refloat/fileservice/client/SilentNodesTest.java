@@ -65,7 +65,7 @@ class SilentNodesTest extends FaultScenario {
   @Test
   void everyLiveNodeIsGreetedOnceInAnOrderOfOurOwnAndAgainAfterARestart() {
     var greeted = new CopyOnWriteArrayList<Node>();
-    try (var greeter = new Greeter(Environment.system(), (node, _) -> greeted.add(node))) {
+    try (var greeter = new Greeter(Environment.system(), greeted::add)) {
       List<Node> nodes = IntStream.range(0, 20).mapToObj(n -> node(n, 1, true)).toList();
       greeter.greet(nodes);
       greeter.greet(nodes);

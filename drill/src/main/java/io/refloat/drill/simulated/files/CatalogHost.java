@@ -73,7 +73,7 @@ final class CatalogHost extends StorageHost implements GroupView {
   }
 
   private void serve(SimulatedNode process) throws InterruptedException {
-    var service = new CatalogService(this, process.network(), process);
+    var service = new CatalogService(this, settings, process.network(), process);
     var routes = new Routes();
     service.addTo(routes);
     process.network().listen(settings.listen(), routes);
@@ -84,7 +84,7 @@ final class CatalogHost extends StorageHost implements GroupView {
       }
       if (consensus.leader().equals(Optional.of(this))) {
         var leadership = new ModelLeadership(this, consensus);
-        try (Member.Duties _ = service.lead(leadership, settings)) {
+        try (Member.Duties _ = service.lead(leadership)) {
           leadership.commitUntilDeposed();
         }
       }

@@ -8,13 +8,12 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 
 /** A real file node on a {@link SimulatedDisk}. */
 final class FileNodeHost extends StorageHost {
   private final FileNodeSettings settings;
-  private final Duration syncLatency;
+  private final FileServiceKnobs knobs;
   private final SimulatedDisk.Durability durability = new SimulatedDisk.Durability();
   private SimulatedDisk disk;
 
@@ -24,12 +23,12 @@ final class FileNodeHost extends StorageHost {
       String rack,
       Path scratch,
       List<Address> catalog,
-      Duration syncLatency) {
+      FileServiceKnobs knobs) {
     super(simulation, name, rack);
     Path folder = scratch.resolve(name, "data");
     this.settings = new FileNodeSettings(name, rack, new Address(name, 7200), folder, catalog);
-    this.syncLatency = syncLatency;
-    this.disk = new SimulatedDisk(process(), syncLatency, durability);
+    this.knobs = knobs;
+    this.disk = new SimulatedDisk(process(), knobs.syncLatency(), durability);
   }
 
   SimulatedDisk disk() {
@@ -62,8 +61,8 @@ final class FileNodeHost extends StorageHost {
 
   @Override
   Runnable programOf(SimulatedNode fresh) {
-    var own = new SimulatedDisk(fresh, syncLatency, durability);
+    var own = new SimulatedDisk(fresh, knobs.syncLatency(), durability);
     disk = own;
-    return () -> FileNode.start(settings, own, fresh.network(), fresh);
+    return () -> FileNode.start(settings, own, knobs.timeouts(), fresh.network(), fresh);
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated.files;
 
 import io.refloat.drill.storage.workload.Workload;
+import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -16,7 +17,8 @@ record FileServiceKnobs(
     Duration syncLatency,
     Duration replaceAfter,
     Duration betweenBursts,
-    int faultsAtOnce) {
+    int faultsAtOnce,
+    Timeouts timeouts) {
   /** The limit on any outage. Faults follow each other, so one wait may span several. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -29,7 +31,14 @@ record FileServiceKnobs(
         Duration.ofMillis(oneOf(random, 1, 1, 8)),
         Duration.ofSeconds(oneOf(random, 1, 5, 60)),
         Duration.ofMillis(oneOf(random, 50, 150)),
-        oneOf(random, 1, 1, 3));
+        oneOf(random, 1, 1, 3),
+        new Timeouts(
+            Duration.ofSeconds(oneOf(random, 1, 2, 4)),
+            Timeouts.DEFAULT.takeover(),
+            Duration.ofSeconds(oneOf(random, 1, 3)),
+            Duration.ofSeconds(oneOf(random, 2, 3)),
+            Timeouts.DEFAULT.open(),
+            Duration.ofMillis(oneOf(random, 10, 100, 100))));
   }
 
   Workload.Settings load() {

@@ -72,7 +72,7 @@ final class FileServiceRun {
     service = new SimulatedFileService(simulation, knobs, scratch);
     service.start();
     var violations = new Violations();
-    var waits = new MaskedWaits(simulation.driver(), appends, fences);
+    var waits = new MaskedWaits(simulation.driver(), knobs.timeouts(), appends, fences);
     var injector = new StorageFaultInjector(service);
     var random = new SplittableRandom(simulation.random().nextLong());
     var workload =

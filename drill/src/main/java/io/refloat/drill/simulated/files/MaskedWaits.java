@@ -3,6 +3,7 @@ package io.refloat.drill.simulated.files;
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.storage.workload.Stopwatch;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import java.util.OptionalLong;
 
@@ -17,17 +18,19 @@ final class MaskedWaits implements Stopwatch {
   /** A fence also needs the catalog, which may first have to elect a leader and be found. */
   private static final Duration LONGEST_FENCE = Duration.ofSeconds(3);
 
-  /** For what an outage leaves behind: calls that time out, and connections that break late. */
-  private static final Duration AFTERMATH = Duration.ofSeconds(5);
-
   private final Environment driver;
+
+  /** A call that an outage has lost is only made again when it has timed out. */
+  private final Duration aftermath;
+
   private final WaitTimes appends;
   private final WaitTimes fences;
   private OptionalLong judgedFromNanos;
 
   /** Also adds the waits that it judges to {@code appends} and {@code fences}. */
-  MaskedWaits(Environment driver, WaitTimes appends, WaitTimes fences) {
+  MaskedWaits(Environment driver, Timeouts timeouts, WaitTimes appends, WaitTimes fences) {
     this.driver = driver;
+    this.aftermath = timeouts.diskCall();
     this.appends = appends;
     this.fences = fences;
     this.judgedFromNanos = OptionalLong.of(driver.nanos());
@@ -38,7 +41,7 @@ final class MaskedWaits implements Stopwatch {
   }
 
   void outageEnds() {
-    judgedFromNanos = OptionalLong.of(driver.nanos() + AFTERMATH.toNanos());
+    judgedFromNanos = OptionalLong.of(driver.nanos() + aftermath.toNanos());
   }
 
   @Override

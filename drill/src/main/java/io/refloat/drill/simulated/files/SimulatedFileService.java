@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.CatalogSettings;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.client.FileService;
@@ -30,10 +31,12 @@ final class SimulatedFileService {
   final List<SimulatedNode> clients = new ArrayList<>();
 
   private final List<Address> members;
+  private final Timeouts timeouts;
   private final CatalogClient catalog;
 
   SimulatedFileService(Simulation simulation, FileServiceKnobs knobs, Path scratch) {
     this.simulation = simulation;
+    this.timeouts = knobs.timeouts();
     this.consensus = new ConsensusModel(simulation);
     this.members =
         IntStream.range(0, knobs.catalogMembers())
@@ -43,14 +46,13 @@ final class SimulatedFileService {
     for (int i = 0; i < members.size(); i++) {
       var settings =
           new CatalogSettings(members.get(i), members, scratch)
-              .withReplaceAfter(knobs.replaceAfter());
+              .withReplaceAfter(knobs.replaceAfter())
+              .withTimeouts(timeouts);
       consensus.members().add(new CatalogHost(simulation, rack(i, knobs), settings, consensus));
     }
     for (int i = 0; i < knobs.fileNodes(); i++) {
       String name = "file-node-" + (i + 1);
-      fileNodes.add(
-          new FileNodeHost(
-              simulation, name, rack(i, knobs), scratch, members, knobs.syncLatency()));
+      fileNodes.add(new FileNodeHost(simulation, name, rack(i, knobs), scratch, members, knobs));
     }
   }
 
@@ -74,7 +76,8 @@ final class SimulatedFileService {
     SimulatedNode process = simulation.node("client-" + (clients.size() + 1));
     clients.add(process);
     var client =
-        FileService.connect(members, FileService.DEFAULT_PATIENCE, process.network(), process);
+        FileService.connect(
+            members, timeouts.storageOutage(), timeouts, process.network(), process);
     client.closed().thenRun(process::kill);
     return client;
   }

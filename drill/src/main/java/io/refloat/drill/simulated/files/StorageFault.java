@@ -17,24 +17,24 @@ enum StorageFault {
   FAILING_DISK,
   TOTAL_POWER_LOSS,
 
-  /** These spoil the disks of one rack, and so wait until all that went before is repaired. */
-  EMPTY_DISKS,
-  OLD_DISKS,
+  /** These spoil the disk of one node, and so wait until all that went before is repaired. */
+  EMPTY_DISK,
+  OLD_DISK,
 
-  /** Every file node is killed, and the rack with old disks is back before the others. */
-  OLD_DISKS_RETURN_FIRST;
+  /** Every file node is killed, and one with an old disk is back before the others. */
+  OLD_DISK_RETURNS_FIRST;
 
   boolean spoilsDisks() {
-    return compareTo(EMPTY_DISKS) >= 0;
+    return compareTo(EMPTY_DISK) >= 0;
   }
 
   /** Whether enough is left running, if it comes alone, that no append need wait for its end. */
   boolean isMasked() {
     return switch (this) {
-      case KILL, POWER_LOSS, PAUSE, ISOLATION, EMPTY_DISKS, OLD_DISKS -> true;
+      case KILL, POWER_LOSS, PAUSE, ISOLATION, EMPTY_DISK, OLD_DISK -> true;
       case SLOW_DISK, STALLED_DISK, FAILING_DISK -> true;
       case ONE_WAY_CUT, BAD_WEATHER, PAUSED_CLIENT -> false;
-      case TOTAL_POWER_LOSS, OLD_DISKS_RETURN_FIRST -> false;
+      case TOTAL_POWER_LOSS, OLD_DISK_RETURNS_FIRST -> false;
     };
   }
 }

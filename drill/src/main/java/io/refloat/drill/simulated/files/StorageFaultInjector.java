@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Inflicts faults, and ends each after a while. One may begin inside another. It keeps to the fault
- * model: disks are spoilt only when the catalog says that every earlier loss has been repaired.
+ * model: one disk is spoilt at a time, and only when the catalog says that every earlier loss has
+ * been repaired.
  */
 final class StorageFaultInjector {
   private static final Logger log = LoggerFactory.getLogger(StorageFaultInjector.class);
@@ -71,9 +72,9 @@ final class StorageFaultInjector {
       case SLOW_DISK -> withDisks(victims, Condition.SLOW, meanwhile);
       case STALLED_DISK -> withDisks(victims, Condition.STALLED, meanwhile);
       case FAILING_DISK -> withDisks(victims, Condition.FAILING, meanwhile);
-      case EMPTY_DISKS -> spoil(fileNodesOf(victims), NodeDisk::wipe, meanwhile);
-      case OLD_DISKS -> spoil(saved(fileNodesOf(victims)), NodeDisk::rollBack, meanwhile);
-      case OLD_DISKS_RETURN_FIRST -> returnFirstAndOld(victims, meanwhile);
+      case EMPTY_DISK -> spoil(fileNodesOf(victims), NodeDisk::wipe, meanwhile);
+      case OLD_DISK -> spoil(saved(fileNodesOf(victims)), NodeDisk::rollBack, meanwhile);
+      case OLD_DISK_RETURNS_FIRST -> returnFirstAndOld(victims, meanwhile);
     }
     harmed.removeAll(victims);
     log.info("At {}: {} is over", service.simulation.elapsed(), fault);
@@ -90,9 +91,8 @@ final class StorageFaultInjector {
     return switch (fault) {
       case KILL, POWER_LOSS, PAUSE, ISOLATION, ONE_WAY_CUT ->
           any(List.of(List.of(fileNode), service.consensus.leader().stream().toList(), rack));
-      case SLOW_DISK, STALLED_DISK, FAILING_DISK -> List.of(fileNode);
-      case EMPTY_DISKS, OLD_DISKS -> fileNodesOf(rack);
-      case TOTAL_POWER_LOSS, OLD_DISKS_RETURN_FIRST -> service.hosts();
+      case SLOW_DISK, STALLED_DISK, FAILING_DISK, EMPTY_DISK, OLD_DISK -> List.of(fileNode);
+      case TOTAL_POWER_LOSS, OLD_DISK_RETURNS_FIRST -> service.hosts();
       case BAD_WEATHER, PAUSED_CLIENT -> List.of();
     };
   }
@@ -141,7 +141,7 @@ final class StorageFaultInjector {
 
   private void returnFirstAndOld(List<StorageHost> all, Meanwhile meanwhile)
       throws IOException, InterruptedException {
-    List<FileNodeHost> old = saved(fileNodesOf(service.inRack(any(service.fileNodes).rack)));
+    List<FileNodeHost> old = saved(List.of(any(service.fileNodes)));
     List<FileNodeHost> others = fileNodesOf(all).stream().filter(n -> !old.contains(n)).toList();
     Meanwhile oldReturn =
         () -> {

@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogAdminGrpc;
@@ -31,11 +32,11 @@ public final class CatalogClient {
   public static final int ANY_CATALOG = 0;
 
   private static final Duration SLOW = Duration.ofMillis(50);
-  private static final Duration ONE_TRY = Duration.ofSeconds(3);
 
   private final Network network;
   private final Environment environment;
   private final LeaderFinder finder;
+  private final Duration oneTry;
 
   /** One of {@code members} that is still in the group is enough to find the rest. */
   public CatalogClient(Network network, Environment environment, List<Address> members) {
@@ -44,6 +45,12 @@ public final class CatalogClient {
 
   /** Uses only the catalog with this {@link #id}. */
   public CatalogClient(Network network, Environment environment, List<Address> members, int id) {
+    this(network, environment, members, id, Timeouts.DEFAULT);
+  }
+
+  public CatalogClient(
+      Network network, Environment environment, List<Address> members, int id, Timeouts timeouts) {
+    this.oneTry = timeouts.call();
     this.network = network;
     this.environment = environment;
     this.finder = new LeaderFinder(network, environment, members, id);
@@ -145,7 +152,7 @@ public final class CatalogClient {
     private @Nullable R tryAt(Contact leader) throws InterruptedException {
       long start = environment.nanos();
       CompletableFuture<R> reply =
-          network.call(leader.member(), leader.nameFor(method), request, hold.plus(ONE_TRY));
+          network.call(leader.member(), leader.nameFor(method), request, hold.plus(oneTry));
       reply.whenComplete((value, failure) -> news.raise());
       try {
         while (!reply.isDone() && hasTime() && !finder.knowsOtherThan(leader)) {

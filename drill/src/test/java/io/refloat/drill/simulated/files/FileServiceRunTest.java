@@ -1,0 +1,32 @@
+package io.refloat.drill.simulated.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.drill.WaitTimes;
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A fixed stretch of seeds. {@code refloat drill simulation --file-service} runs fresh ones. */
+class FileServiceRunTest {
+  static LongStream seeds() {
+    return LongStream.range(0, 12);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theContractHoldsAndEveryCopyIsRepaired(long seed) throws IOException {
+    assertThat(run(seed).acknowledgedWrites()).isPositive();
+  }
+
+  @Test
+  void oneSeedRepeatsARunExactly() throws IOException {
+    assertThat(run(101)).isEqualTo(run(101));
+  }
+
+  private static FileServiceRun.Result run(long seed) throws IOException {
+    return FileServiceRun.of(seed, new WaitTimes(), new WaitTimes());
+  }
+}
