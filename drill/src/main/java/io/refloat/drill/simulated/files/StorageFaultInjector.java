@@ -148,7 +148,12 @@ final class StorageFaultInjector {
           spoil(old, NodeDisk::rollBack, () -> {});
           meanwhile.pass();
         };
-    during(others, StorageHost::kill, oldReturn, StorageHost::start);
+    // A writer that is awake seals its own segments, which needs no word from any disk.
+    during(
+        service.clients.subList(0, LASTING_CLIENTS / 2).stream().toList(),
+        SimulatedNode::pause,
+        () -> during(others, StorageHost::kill, oldReturn, StorageHost::start),
+        SimulatedNode::resume);
   }
 
   private static <T> void during(
