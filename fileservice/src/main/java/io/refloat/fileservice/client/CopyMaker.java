@@ -37,9 +37,17 @@ final class CopyMaker {
     this.placement = new Placement(nodes);
   }
 
+  /** What a new segment is for. */
+  enum Purpose {
+    FILE,
+    LOG,
+    /** A log can do without it, so it fails rather than wait for a straggler. */
+    REFUGE
+  }
+
   /** A new, empty segment on nodes that {@code allowed} accepts; or {@code UNAVAILABLE}. */
-  OpenSegment create(boolean forLog, Predicate<Node> allowed) {
-    return new Creation(nodes.newId(), forLog, allowed).run();
+  OpenSegment create(Purpose purpose, Predicate<Node> allowed) {
+    return new Creation(nodes.newId(), purpose, allowed).run();
   }
 
   /**
@@ -114,7 +122,7 @@ final class CopyMaker {
   /** Asks three nodes at once, and a further one for each that fails or falls behind the others. */
   private final class Creation {
     private final SegmentId id;
-    private final boolean forLog;
+    private final Purpose purpose;
     private final Predicate<Node> allowed;
     private final long startNanos = environment.nanos();
     private final Answers<Node, CreateReply> answers = new Answers<>(environment);
@@ -123,9 +131,9 @@ final class CopyMaker {
     private final List<Grant> grants = new ArrayList<>();
     private Duration quickest = Duration.ZERO;
 
-    Creation(SegmentId id, boolean forLog, Predicate<Node> allowed) {
+    Creation(SegmentId id, Purpose purpose, Predicate<Node> allowed) {
       this.id = id;
-      this.forLog = forLog;
+      this.purpose = purpose;
       this.allowed = allowed;
     }
 
@@ -147,7 +155,8 @@ final class CopyMaker {
         Optional<Answer<Node, CreateReply>> answer = answers.next(patience());
         if (answer.isPresent()) {
           take(answer.get());
-        } else if (countedOn.isEmpty() && grants.size() >= Placement.MIN_COPIES) {
+        } else if (countedOn.isEmpty()
+            && (grants.size() >= Placement.MIN_COPIES || purpose == Purpose.REFUGE)) {
           return;
         } else {
           countedOn.forEach(nodes.health()::suspect);
@@ -184,7 +193,7 @@ final class CopyMaker {
             CreateRequest.newBuilder()
                 .setNode(node.name())
                 .setSegment(id.toProto())
-                .setForLog(forLog);
+                .setForLog(purpose != Purpose.FILE);
         answers.expect(
             node,
             nodes.call(
@@ -202,7 +211,7 @@ final class CopyMaker {
       if (grants.isEmpty()) {
         quickest = environment.since(startNanos);
       }
-      if (forLog) {
+      if (purpose != Purpose.FILE) {
         nodes.health().clear(answer.from()); // it has just synced
       }
       grants.add(new Grant(answer.from(), reply.getToken()));

@@ -112,7 +112,9 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private CopyStreams sendBatch(boolean sync) {
     if (streams == null) {
-      streams = new CopyStreams(nodes, retries.call(() -> maker.create(false, node -> true)), news);
+      streams =
+          new CopyStreams(
+              nodes, retries.call(() -> maker.create(CopyMaker.Purpose.FILE, node -> true)), news);
     }
     var blocks = new ArrayList<ByteBuffer>();
     for (int at = 0; at < batch.position(); at += BLOCK_BYTES) {

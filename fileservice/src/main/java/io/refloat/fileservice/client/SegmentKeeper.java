@@ -2,6 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.fileservice.client.CopyMaker.Purpose;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
@@ -129,11 +130,13 @@ final class SegmentKeeper {
       if (need.isEmpty()) {
         return;
       }
-      register(
-          unregistered != null
-              ? unregistered
-              : new Made(need.get(), maker.create(true, need.get().allowed())));
+      register(unregistered != null ? unregistered : make(need.get()));
     }
+  }
+
+  private Made make(Spares.Need need) {
+    Purpose purpose = need.isSuccessor() ? Purpose.LOG : Purpose.REFUGE;
+    return new Made(need, maker.create(purpose, need.allowed()));
   }
 
   /**
