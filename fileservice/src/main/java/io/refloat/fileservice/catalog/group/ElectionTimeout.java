@@ -35,6 +35,12 @@ final class ElectionTimeout {
   ElectionTimeout(Environment environment) {
     this.environment = environment;
     this.peakAtNanos = environment.nanos();
+    environment
+        .metrics()
+        .gauge(
+            "refloat_catalog_election_timeout_seconds",
+            "The shortest wait for a leader. Above 0.25, the members have lately been slow.",
+            () -> current().toNanos() / 1e9);
   }
 
   synchronized Duration current() {
