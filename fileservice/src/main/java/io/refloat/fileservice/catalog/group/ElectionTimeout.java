@@ -27,6 +27,7 @@ final class ElectionTimeout {
 
   private final Environment environment;
   private final Map<Address, Wait> waits = new HashMap<>();
+  private long heardUnderLeaders;
   private long peakNanos;
   private long peakAtNanos;
 
@@ -55,10 +56,33 @@ final class ElectionTimeout {
   }
 
   /**
-   * Takes in a message. What counts is how long we have gone without hearing as many peers as are
-   * {@code needed}, so one that is slow alone changes nothing. A stall at most doubles the timeout.
+   * Returns what to run when the vote arrives. One that comes after its election was given up
+   * counts too, which is how the next learns to wait; but not if some leader has been at work
+   * since.
+   */
+  synchronized Runnable expectVote(Address peer, int needed) {
+    expect(peer);
+    long before = heardUnderLeaders;
+    return () -> {
+      synchronized (this) {
+        if (heardUnderLeaders == before) {
+          measure(peer, needed);
+        }
+      }
+    };
+  }
+
+  /**
+   * Takes in a leader's message, or a reply to ours. What counts is how long we have gone without
+   * hearing as many peers as are {@code needed}, so one that is slow alone changes nothing. A stall
+   * at most doubles the timeout.
    */
   synchronized void heard(Address peer, int needed) {
+    heardUnderLeaders++;
+    measure(peer, needed);
+  }
+
+  private void measure(Address peer, int needed) {
     long now = environment.nanos();
     waits.values().stream()
         .sorted(Comparator.comparingLong(wait -> now - wait.sinceNanos))

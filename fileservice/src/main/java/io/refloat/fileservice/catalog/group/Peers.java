@@ -71,9 +71,9 @@ final class Peers {
     return electionTimeout;
   }
 
-  /** A member has answered us as its candidate or leader, who needs half of the others. */
+  /** A member has answered us as its leader. */
   void answered(Address member) {
-    electionTimeout.heard(member, roster.get().members().size() / 2);
+    electionTimeout.heard(member, othersNeeded());
   }
 
   /** Every member that we have heard of, but ourselves. */
@@ -94,12 +94,11 @@ final class Peers {
   }
 
   CompletableFuture<RaftMessage> requestVote(Address to, RequestVoteRequestProto request) {
-    electionTimeout.expect(to);
+    Runnable arrived = electionTimeout.expectVote(to, othersNeeded());
     CompletableFuture<RaftMessage> vote =
         network.call(
             to, CatalogPeerGrpc.getRequestVoteMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
-    // Also when the election has given up on it: that is how the next learns to wait.
-    vote.thenRun(() -> answered(to));
+    vote.thenRun(arrived);
     return vote;
   }
 
@@ -170,6 +169,10 @@ final class Peers {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while calling a catalog member");
     }
+  }
+
+  private int othersNeeded() {
+    return roster.get().members().size() / 2;
   }
 
   /** For a call that is answered from memory. */

@@ -45,6 +45,24 @@ class ElectionTimeoutTest {
   }
 
   @Test
+  void aLateVoteCountsOnlyWhileThereIsStillNoLeader() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var timeout = new ElectionTimeout(simulation.driver());
+          Runnable outdated = timeout.expectVote(PEERS.getFirst(), 1);
+          timeout.heard(PEERS.getLast(), 1);
+          Runnable awaited = timeout.expectVote(PEERS.getLast(), 1);
+          simulation.driver().sleep(Duration.ofSeconds(1));
+
+          outdated.run();
+          assertThat(timeout.current()).isEqualTo(SHORTEST);
+          awaited.run();
+          assertThat(timeout.current()).isEqualTo(SHORTEST.multipliedBy(2));
+        });
+  }
+
+  @Test
   void eachStallDoublesItUpToItsLongestAndThenItDecays() {
     Simulation.run(
         1,
