@@ -14,6 +14,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [One format for logs and files, checked by length alone](storage-segment-format.md)
 - [Model checking the fence](storage-spin-models.md)
 - [Leaving a slow copy](storage-leaving-a-slow-copy.md)
+- [One rule for slow file nodes](storage-peer-health.md)
 - [What an append and a read cost](storage-costs.md)
 - [Reading and fencing beside a rack that has just gone silent](storage-silent-rack.md)
 - [Full disks](storage-full-disks.md)
@@ -101,6 +102,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [A hostile client](hostile-client.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [The storage drill: checking the file service from outside](storage-drill.md)
+- [The file service in virtual time](storage-simulation.md)
 - [What chaos has found](chaos-findings.md)
 - [Chaos: how the faults are injected](chaos-injection.md)
 - [Can the checks fail? Planted bugs](planted-bugs.md)

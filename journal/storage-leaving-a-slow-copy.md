@@ -12,6 +12,8 @@ A copy is left when it is behind the *quickest* copy by 100 ms plus the time tha
 that is about 100 ms; when every sync takes 300 ms it is 400. A fixed timeout, and one that doubles after each move, were
 reasoned about and not built: the first thrashes under load, and the second is slowest when faults come in a row.
 
+This has since become [one rule for every wait](storage-peer-health.md) on a file node.
+
 ## Where to go
 
 Each log keeps a *successor*, placed as well as can be, and a few *refuges*, each of which avoids one rack, until every
