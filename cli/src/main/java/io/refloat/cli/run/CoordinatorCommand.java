@@ -56,7 +56,8 @@ final class CoordinatorCommand extends NodeCommand {
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     Logging.inBackground(OperationLog.class);
     SharedStorage storage =
-        clusterId.check(process.own(shared.connect(timeouts.get(), network, process.environment())));
+        clusterId.check(
+            process.own(shared.connect(timeouts.get(), network, process.environment())));
     Coordinator coordinator =
         process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());

@@ -105,7 +105,8 @@ final class ServerCommand extends NodeCommand {
   void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
     ServerSettings settings = settings();
     SharedStorage storage =
-        clusterId.check(process.own(shared.connect(timeouts.get(), network, process.environment())));
+        clusterId.check(
+            process.own(shared.connect(timeouts.get(), network, process.environment())));
     process.own(StorageServer.start(settings, process.environment(), network, storage));
   }
 

@@ -182,7 +182,11 @@ final class CopyMaker {
         Optional<Node> next =
             placement
                 .next(chosen, unasked)
-                .or(() -> forLog ? placement.lastResort(chosen, unasked) : Optional.empty());
+                .or(
+                    () ->
+                        purpose != Purpose.FILE
+                            ? placement.lastResort(chosen, unasked)
+                            : Optional.empty());
         if (next.isEmpty()) {
           return;
         }

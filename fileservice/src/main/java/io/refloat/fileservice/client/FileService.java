@@ -73,21 +73,17 @@ public final class FileService implements SharedStorage {
    * failure is final, holds out for twice as long.
    */
   public static FileService connect(List<Address> catalogMembers, Duration patience) {
-    return onOwnNetwork(catalogMembers, patience, Timeouts.DEFAULT, Environment.system());
+    var network = new GrpcNetwork();
+    FileService service =
+        connect(catalogMembers, patience, Timeouts.DEFAULT, network, Environment.system());
+    service.closed().thenRun(network::close);
+    return service;
   }
 
   /** For a node, whose metrics are in {@code environment}. */
   public static FileService connect(
       List<Address> catalogMembers, Timeouts timeouts, Network network, Environment environment) {
     return connect(catalogMembers, timeouts.storageOutage(), timeouts, network, environment);
-  }
-
-  private static FileService onOwnNetwork(
-      List<Address> catalogMembers, Duration patience, Timeouts timeouts, Environment environment) {
-    var network = new GrpcNetwork();
-    FileService service = connect(catalogMembers, patience, timeouts, network, environment);
-    service.closed().thenRun(network::close);
-    return service;
   }
 
   /** Through a network that stays the caller's to close. */
