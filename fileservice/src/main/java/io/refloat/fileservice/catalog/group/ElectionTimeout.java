@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * How long a member waits for its leader, its followers or its votes. Like TCP's retransmission
@@ -66,39 +67,54 @@ final class ElectionTimeout {
     return () -> {
       synchronized (this) {
         if (heardUnderLeaders == before) {
-          measure(peer, needed);
+          raiseTo(measure(peer, needed));
         }
       }
     };
   }
 
-  /**
-   * Takes in a leader's message, or a reply to ours. What counts is how long we have gone without
-   * hearing as many peers as are {@code needed}, so one that is slow alone changes nothing. A stall
-   * at most doubles the timeout.
-   */
-  synchronized void heard(Address peer, int needed) {
+  /** Takes in a message from our leader. */
+  synchronized void heard(Address leader) {
     heardUnderLeaders++;
-    measure(peer, needed);
+    raiseTo(measure(leader, 1));
   }
 
-  private void measure(Address peer, int needed) {
+  /**
+   * Takes in a follower's reply, and returns what to run if the next shows that we still lead. A
+   * leader that was frozen finds late replies too, but has been replaced, and was slow alone.
+   */
+  synchronized Runnable answered(Address follower, int needed) {
+    heardUnderLeaders++;
+    long wantedNanos = measure(follower, needed);
+    return () -> raiseTo(wantedNanos);
+  }
+
+  /**
+   * The timeout that a message calls for. What counts is how long we have gone without hearing as
+   * many peers as are {@code needed}, so one that is slow alone changes nothing. A stall at most
+   * doubles the timeout.
+   */
+  private long measure(Address peer, int needed) {
     long now = environment.nanos();
-    waits.values().stream()
-        .sorted(Comparator.comparingLong(wait -> now - wait.sinceNanos))
-        .skip(Math.max(needed - 1, 0))
-        .findFirst()
-        .filter(wait -> now - wait.sinceNanos <= LONGEST.toNanos())
-        .ifPresent(wait -> raiseAfter(wait, now));
+    Optional<Wait> stall =
+        waits.values().stream()
+            .sorted(Comparator.comparingLong(wait -> now - wait.sinceNanos))
+            .skip(Math.max(needed - 1, 0))
+            .findFirst()
+            .filter(wait -> now - wait.sinceNanos <= LONGEST.toNanos());
     expect(peer);
+    return stall
+        .map(
+            wait ->
+                Math.min(
+                    MARGIN * (now - wait.sinceNanos - HEARTBEAT.toNanos()), 2 * wait.timeoutNanos))
+        .orElse(0L);
   }
 
-  private void raiseAfter(Wait wait, long now) {
-    long lateNanos = now - wait.sinceNanos - HEARTBEAT.toNanos();
-    long wanted = Math.min(MARGIN * lateNanos, 2 * wait.timeoutNanos);
-    if (wanted > current().toNanos()) {
-      peakNanos = Math.min(wanted, LONGEST.toNanos());
-      peakAtNanos = now;
+  private synchronized void raiseTo(long wantedNanos) {
+    if (wantedNanos > current().toNanos()) {
+      peakNanos = Math.min(wantedNanos, LONGEST.toNanos());
+      peakAtNanos = environment.nanos();
     }
   }
 }

@@ -71,11 +71,6 @@ final class Peers {
     return electionTimeout;
   }
 
-  /** A member has answered us as its leader. */
-  void answered(Address member) {
-    electionTimeout.heard(member, othersNeeded());
-  }
-
   /** Every member that we have heard of, but ourselves. */
   List<Address> others() {
     return Stream.concat(seeds.stream(), roster.get().everyone().stream())
@@ -171,7 +166,8 @@ final class Peers {
     }
   }
 
-  private int othersNeeded() {
+  /** How many others a candidate or a leader needs. */
+  int othersNeeded() {
     return roster.get().members().size() / 2;
   }
 

@@ -155,7 +155,7 @@ final class Replica implements AutoCloseable {
     // Only a leader that we have been following can be late.
     if (followedTerm.getAndSet(request.getLeaderTerm()) == request.getLeaderTerm()
         && request.getLeaderTerm() == term()) {
-      peers.electionTimeout().heard(leader, 1);
+      peers.electionTimeout().heard(leader);
     }
     return inTurn(
         () -> {

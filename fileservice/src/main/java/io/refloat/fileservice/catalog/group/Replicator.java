@@ -7,10 +7,12 @@ import io.refloat.protocol.files.group.RaftMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -43,6 +45,7 @@ final class Replicator extends LogAppenderBase {
   private final Address follower;
   private final Signal work;
   private final DiskWatch ownDisk = new DiskWatch();
+  private final AtomicReference<Runnable> onceConfirmed = new AtomicReference<>(() -> {});
   private boolean reachable = true;
 
   Replicator(
@@ -197,7 +200,8 @@ final class Replicator extends LogAppenderBase {
 
   private void stillFollows(long followersTerm, long ourTerm) {
     if (followersTerm == ourTerm) {
-      peers.answered(follower);
+      Runnable next = peers.electionTimeout().answered(follower, peers.othersNeeded());
+      Objects.requireNonNull(onceConfirmed.getAndSet(next)).run();
       getFollower().updateLastRpcResponseTime();
     }
   }

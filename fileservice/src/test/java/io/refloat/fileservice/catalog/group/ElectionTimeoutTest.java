@@ -37,9 +37,9 @@ class ElectionTimeoutTest {
           PEERS.forEach(timeout::expect);
           for (int beats = 0; beats < 8; beats++) {
             simulation.driver().sleep(HEARTBEAT);
-            timeout.heard(PEERS.getFirst(), 1);
+            timeout.answered(PEERS.getFirst(), 1).run();
           }
-          timeout.heard(PEERS.getLast(), 1);
+          timeout.answered(PEERS.getLast(), 1).run();
           assertThat(timeout.current()).isEqualTo(SHORTEST);
         });
   }
@@ -51,7 +51,7 @@ class ElectionTimeoutTest {
         simulation -> {
           var timeout = new ElectionTimeout(simulation.driver());
           Runnable outdated = timeout.expectVote(PEERS.getFirst(), 1);
-          timeout.heard(PEERS.getLast(), 1);
+          timeout.answered(PEERS.getLast(), 1).run();
           Runnable awaited = timeout.expectVote(PEERS.getLast(), 1);
           simulation.driver().sleep(Duration.ofSeconds(1));
 
@@ -85,6 +85,6 @@ class ElectionTimeoutTest {
       throws InterruptedException {
     PEERS.forEach(timeout::expect);
     environment.sleep(gap);
-    PEERS.forEach(peer -> timeout.heard(peer, 1));
+    PEERS.forEach(timeout::heard);
   }
 }
