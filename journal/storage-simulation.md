@@ -52,6 +52,7 @@ The third was **missed** by twenty seeds at first. Writers were awake when the o
   for its call to time out, and the writer had nowhere to go. This showed in one seed of 490. A refuge is now given up under [the rule for stragglers](storage-peer-health.md).
 - **One map was ordered by identity hashes**, as we believe: a seed failed differently on its second run, and no seed has since that map was replaced.
 
-Two kinds of failure were the simulation's own fault. It rolled back the disks of a whole rack, and with three racks a refuge can have two copies in one, which is more than the
-fault model allows; it now spoils one disk at a time. And it judged waits from 5 s after a total outage, though a call that the outage had lost was only made again after 10 s. It now allows for that one timeout,
+Three kinds of failure were the simulation's own fault. It rolled back the disks of a whole rack, and with three racks a refuge can have two copies in one, which is more than the
+fault model allows; it now spoils one disk at a time. It blamed a fence, in one seed of 600, that waited for a rack which held two copies of a segment while the third was on a disk that had just gone back in time.
+Waiting is the only safe answer there, so fences are not timed under a fault that begins before repair has dealt with the last restart. And it judged waits from 5 s after a total outage, though a call that the outage had lost was only made again after 10 s. It now allows for that one timeout,
 which has become 6 s. So the service can stay slow for some seconds after all its nodes are back. Real TCP would mostly resend or reset such a call sooner, and we left it.

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -110,8 +111,11 @@ final class FileServiceRun {
     boolean isOutage = nested.size() > 1 || !nested.getFirst().isMasked();
     if (isOutage) {
       waits.outageBegins();
+    } else if (Objects.requireNonNull(service).isSurveying()) {
+      waits.excuseFences();
     }
     inflict(injector, nested);
+    waits.judgeFencesAgain();
     if (isOutage) {
       waits.outageEnds();
     }

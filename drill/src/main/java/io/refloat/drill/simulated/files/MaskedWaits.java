@@ -26,6 +26,7 @@ final class MaskedWaits implements Stopwatch {
   private final WaitTimes appends;
   private final WaitTimes fences;
   private OptionalLong judgedFromNanos;
+  private OptionalLong fencesJudgedFromNanos;
 
   /** Also adds the waits that it judges to {@code appends} and {@code fences}. */
   MaskedWaits(Environment driver, Timeouts timeouts, WaitTimes appends, WaitTimes fences) {
@@ -34,6 +35,21 @@ final class MaskedWaits implements Stopwatch {
     this.appends = appends;
     this.fences = fences;
     this.judgedFromNanos = OptionalLong.of(driver.nanos());
+    this.fencesJudgedFromNanos = judgedFromNanos;
+  }
+
+  /**
+   * An open segment needs one copy whose node has not restarted, or else two. So until repair has
+   * sealed those of a restarted node, the loss of their other nodes must stop a fence.
+   */
+  void excuseFences() {
+    fencesJudgedFromNanos = OptionalLong.empty();
+  }
+
+  void judgeFencesAgain() {
+    if (fencesJudgedFromNanos.isEmpty()) {
+      fencesJudgedFromNanos = OptionalLong.of(driver.nanos());
+    }
   }
 
   void outageBegins() {
@@ -51,11 +67,17 @@ final class MaskedWaits implements Stopwatch {
 
   @Override
   public void fence(long startNanos, long endNanos) {
-    judge("a fence", startNanos, endNanos, LONGEST_FENCE, fences);
+    if (isAtOrAfter(startNanos, fencesJudgedFromNanos)) {
+      judge("a fence", startNanos, endNanos, LONGEST_FENCE, fences);
+    }
+  }
+
+  private static boolean isAtOrAfter(long nanos, OptionalLong from) {
+    return from.isPresent() && nanos - from.getAsLong() >= 0;
   }
 
   private void judge(String what, long startNanos, long endNanos, Duration limit, WaitTimes times) {
-    if (judgedFromNanos.isEmpty() || startNanos - judgedFromNanos.getAsLong() < 0) {
+    if (!isAtOrAfter(startNanos, judgedFromNanos)) {
       return;
     }
     times.record(startNanos, endNanos);

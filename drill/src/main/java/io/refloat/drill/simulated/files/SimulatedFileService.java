@@ -82,6 +82,11 @@ final class SimulatedFileService {
     return client;
   }
 
+  /** Whether repair has yet to deal with some restart. */
+  boolean isSurveying() {
+    return catalog.status(RECOVERED_WITHIN).getSurveying();
+  }
+
   /** What tells the present runs of the file nodes from their later ones. */
   List<Long> boots(Predicate<String> ofNode) {
     return catalog.status(RECOVERED_WITHIN).getFileNodesList().stream()
