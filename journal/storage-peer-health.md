@@ -19,8 +19,8 @@ The grace depends only on what it costs to do without the node, and is a multipl
 For a write, the peers' time is that of the quickest copy of the same bytes. A read has no such twin, so each node has an estimate of its latency, a smoothed mean plus a deviation as in TCP. A read turns
 to the next copy when it has taken twice what *that* copy is expected to need. So it does not pile onto a node that is known to be slower still.
 
-There is one budget, which earns a log one early move in 5 s and saves up three. "Unrest" is no longer a state: when many nodes are overdue, the budget is emptied. Leaving a node that is already a suspect
-is free, so the writers of one process now learn from each other.
+There is one budget, which earns a log one early move in 5 s and saves up three. "Unrest" is no longer a state: when many nodes are overdue, the budget is emptied. Only the first writer to suspect a node
+pays, so the writers of one process now learn from each other. A node that the catalog calls overdue is left early whatever the budget.
 
 Hedged reads do **not** draw on the budget, though the review proposed it. We had such an allowance and [removed it](catalog-among-600.md#hedging-on-a-slow-network), because on lossy links most reads rightly need a second copy.
 

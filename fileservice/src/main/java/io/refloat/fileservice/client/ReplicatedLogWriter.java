@@ -205,16 +205,19 @@ final class ReplicatedLogWriter implements LogWriter {
     }
   }
 
-  /** Leaving nodes that are already in doubt is no gamble, and so is free. */
+  /**
+   * A silent node is always left early, and others only while there is some budget, which a
+   * recovery takes away. Only the first writer to suspect a node pays.
+   */
   private void moveEarlyFrom(List<Node> slow) {
     PeerHealth health = nodes.health();
-    boolean free = slow.stream().anyMatch(node -> nodes.isSilent(node) || health.isSuspect(node));
-    if (slow.isEmpty() || !(free || health.canAffordEarlyMove())) {
+    boolean silent = slow.stream().anyMatch(nodes::isSilent);
+    if (slow.isEmpty() || !(silent || health.canAffordEarlyMove())) {
       return;
     }
     Optional<OpenSegment> spare = spares.takeClearOf(slow);
     if (spare.isPresent()) {
-      if (!free) {
+      if (!silent && slow.stream().noneMatch(health::isSuspect)) {
         health.payForEarlyMove();
       }
       blame(slow);
