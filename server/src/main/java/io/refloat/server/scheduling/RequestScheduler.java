@@ -2,6 +2,7 @@ package io.refloat.server.scheduling;
 
 import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.Limits;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.budget.MemoryBudget.Reservation;
 import io.refloat.shard.budget.MemoryBudget.Use;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * requests that wait for it are limited in number, and further limited during a recovery.
  */
 public final class RequestScheduler {
+  /** For a shard that is not here, whose requests are about to be refused. */
+  public static final long NO_TABLE = 0;
+
   /** Enough that slow storage still answers hundreds of requests a second. */
   private static final int STORAGE_SLOTS = 512;
 
@@ -33,6 +37,12 @@ public final class RequestScheduler {
   /** A byte of credit takes up to four of memory, and one client must leave room for others. */
   private static final int ROOM_PER_CREDIT = 8;
 
+  /**
+   * While tables share the server, credit is given as if each had only this much room. What one has
+   * in flight lies ahead of the others all the way: in the network, the log and the file nodes.
+   */
+  private static final int SHARED_ROOM_BYTES = 8 << 20;
+
   /** The weight of the past in {@link #usualWaitNanos}. */
   private static final int SMOOTHING = 16;
 
@@ -44,13 +54,16 @@ public final class RequestScheduler {
   /** How long a slot for storage has been held of late. */
   private final AtomicLong usualWaitNanos = new AtomicLong();
 
-  private final Map<Long, Long> admittedByTable = new HashMap<>(); // guarded by this
+  // Guarded by this.
+  private final Map<Long, Long> admittedByTable = new HashMap<>();
+  private long lastTable = NO_TABLE;
+  private long sharedUntilNanos;
+  private boolean shared;
 
   public RequestScheduler(Environment environment, MemoryBudget budget) {
     this.environment = environment;
     this.budget = budget;
-    // A table takes at most half of the slots.
-    processors = new FairQueue("processor", environment, 2 * environment.processors(), true);
+    processors = new FairQueue("processor", environment, processorSlots(false), true);
     storage = new FairQueue("storage", environment, STORAGE_SLOTS, false);
   }
 
@@ -61,6 +74,7 @@ public final class RequestScheduler {
   public @Nullable Runnable admit(long table, long bytes) {
     // A call of the largest size must get in without waiting for the server to be idle.
     long counted = Math.min(bytes, budget.capacity() / 4);
+    noteCallFor(table);
     Reservation reservation;
     synchronized (this) {
       boolean fair = !admittedByTable.containsKey(table) || roomFor(table) > 0;
@@ -78,7 +92,11 @@ public final class RequestScheduler {
    * that clients keep their backlogs to themselves before any of them has to be refused.
    */
   public synchronized int credit(long table) {
-    return Math.clamp(roomFor(table) / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, MOST_CREDIT_BYTES);
+    long room = roomFor(table);
+    if (shared) {
+      room = Math.min(room, SHARED_ROOM_BYTES - admittedByTable.getOrDefault(table, 0L));
+    }
+    return Math.clamp(room / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, MOST_CREDIT_BYTES);
   }
 
   /** The memory of a read, which waits for its share no longer than {@code deadline}. */
@@ -121,6 +139,26 @@ public final class RequestScheduler {
   /** Whether requests are queueing for storage, so that work which can wait should. */
   public boolean isStorageBusy() {
     return storage.depth() > 0;
+  }
+
+  /** The server counts as shared until its calls have all been for one table for a while. */
+  private void noteCallFor(long table) {
+    long now = environment.nanos();
+    synchronized (this) {
+      boolean another = table != lastTable && table != NO_TABLE && lastTable != NO_TABLE;
+      lastTable = table == NO_TABLE ? lastTable : table;
+      sharedUntilNanos = another ? now + Limits.CALL_TIMEOUT.toNanos() : sharedUntilNanos;
+      boolean isShared = another || (shared && now - sharedUntilNanos < 0);
+      if (isShared != shared) {
+        shared = isShared;
+        processors.resize(processorSlots(shared));
+      }
+    }
+  }
+
+  /** A table takes at most half of the slots: all processors if it is alone, and else half. */
+  private int processorSlots(boolean isShared) {
+    return isShared ? Math.max(environment.processors(), 2) : 2 * environment.processors();
   }
 
   private long roomFor(long table) {

@@ -1,5 +1,6 @@
 package io.refloat.server.serving;
 
+import static io.refloat.server.scheduling.RequestScheduler.NO_TABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
@@ -36,9 +37,6 @@ public final class DataService {
   private static final int HEAP_PER_ITEM = 1 << 10;
 
   private static final int HEAP_PER_PART = 128;
-
-  /** For a shard that is not here, whose requests are about to be refused. */
-  private static final long NO_TABLE = 0;
 
   private final Supplier<@Nullable Desk> current;
   private final RequestScheduler scheduler;
@@ -150,11 +148,9 @@ public final class DataService {
   }
 
   private static long heapBytes(Message request, RowOperations<?, ?> operations) {
-    long bytes = (long) HEAP_PER_WIRE_BYTE * request.getSerializedSize() + HEAP_PER_ITEM;
-    for (int index = 0; index < operations.count(); index++) {
-      bytes += HEAP_PER_ITEM + (long) HEAP_PER_PART * operations.item(index).parts();
-    }
-    return bytes;
+    return (long) HEAP_PER_WIRE_BYTE * request.getSerializedSize()
+        + HEAP_PER_ITEM * (operations.count() + 1L)
+        + HEAP_PER_PART * operations.parts();
   }
 
   private <A, R> R refuseAll(RowOperations<A, R> operations, Refusal refusal, long table) {

@@ -158,9 +158,14 @@ public final class Reads {
     }
 
     @Override
+    public long parts() {
+      return gets.stream().mapToLong(get -> partsOf(get.getSelection())).sum();
+    }
+
+    @Override
     public Item item(int index) {
       Get get = gets.get(index);
-      return new Item(get.getShardId(), get.getTimeoutMillis(), partsOf(get.getSelection()), null);
+      return new Item(get.getShardId(), get.getTimeoutMillis(), null);
     }
 
     @Override
@@ -203,9 +208,13 @@ public final class Reads {
     }
 
     @Override
+    public long parts() {
+      return partsOf(request.getSelection());
+    }
+
+    @Override
     public Item item(int index) {
-      int parts = partsOf(request.getSelection());
-      return new Item(request.getShardId(), request.getTimeoutMillis(), parts, null);
+      return new Item(request.getShardId(), request.getTimeoutMillis(), null);
     }
 
     @Override

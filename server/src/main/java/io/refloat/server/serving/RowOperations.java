@@ -19,12 +19,14 @@ interface RowOperations<A, R> {
    * What scheduling needs to know of an item.
    *
    * @param timeoutMillis as it is on the wire, where 0 means that none was given
-   * @param parts its mutations or selected columns, each far larger parsed than on the wire
    * @param orderKey items with the same one must begin in their order; null if that does not matter
    */
-  record Item(long shardId, int timeoutMillis, int parts, @Nullable ByteString orderKey) {}
+  record Item(long shardId, int timeoutMillis, @Nullable ByteString orderKey) {}
 
   int count();
+
+  /** All their mutations or selected columns, each far larger parsed than on the wire. */
+  long parts();
 
   Item item(int index);
 

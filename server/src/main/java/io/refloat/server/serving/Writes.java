@@ -151,13 +151,18 @@ public final class Writes {
     }
 
     @Override
+    public long parts() {
+      long parts = 0;
+      for (int index = 0; index < count(); index++) {
+        parts += request.getChanges(index).getMutationsCount();
+      }
+      return parts;
+    }
+
+    @Override
     public Item item(int index) {
       var change = request.getChanges(index);
-      return new Item(
-          change.getShardId(),
-          change.getTimeoutMillis(),
-          change.getMutationsCount(),
-          change.getRow());
+      return new Item(change.getShardId(), change.getTimeoutMillis(), change.getRow());
     }
 
     @Override
