@@ -106,7 +106,7 @@ final class Incarnation {
     desk =
         new DataService.Desk(
             shards,
-            new Writes(shards, host, upkeep, lease, settings.budgetBytes()),
+            new Writes(shards, host, upkeep, lease, process.budget().mostForOne()),
             new Reads(shards, lease));
     probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats =

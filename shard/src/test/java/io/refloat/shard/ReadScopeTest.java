@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import static io.refloat.shard.fixture.Words.EVERYTHING;
 import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.increment;
 import static io.refloat.shard.fixture.Words.put;
@@ -74,10 +75,18 @@ class ReadScopeTest {
     assertItNeedsALargeBudget(reopenCold(1 << 20), 200);
   }
 
-  private void assertItNeedsALargeBudget(HostedShard shard, int cells) {
-    assertThatThrownBy(() -> get(shard, ReadScope.waiting(meter(budget(SMALL_BUDGET)))))
-        .isInstanceOf(MemoryMeter.TooLargeException.class);
+  @Test
+  void aReadThatCouldNeverFitIsStopped() {
+    for (int i = 0; i < 2; i++) {
+      shard.write("r", put("f:a", "v".repeat(9 << 20)));
+    }
+    ReadScope scope = ReadScope.waiting(meter(budget(SMALL_BUDGET)));
 
+    assertThatThrownBy(() -> shard.shard().get(bytes("r"), EVERYTHING, 1 << 20, scope))
+        .isInstanceOf(MemoryMeter.TooLargeException.class);
+  }
+
+  private void assertItNeedsALargeBudget(HostedShard shard, int cells) {
     MemoryBudget large = budget(16 << 20);
     try (MemoryMeter meter = meter(large)) {
       assertThat(get(shard, ReadScope.waiting(meter)).cells()).hasSize(cells);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * reservation of each use may overdraw. It ends, and then another is the oldest. A small overdraft
  * is granted at once, and so is a recovery's. Of the others only one at a time may be large, so the
  * heap needs slack for one, and not for one of each use. Work must keep its reservation within
- * {@link #capacity}, and must never wait for other work of the same use while it holds one.
+ * {@link #mostForOne}, and must never wait for other work of the same use while it holds one.
  */
 public final class MemoryBudget {
   /** What memory is for, from the highest priority to the lowest. */
@@ -41,6 +41,8 @@ public final class MemoryBudget {
     /** The rest of a read. It is apart, so that small reads never queue behind large ones. */
     LARGE_READ
   }
+
+  private static final long ANY_HEAP_CAN_SPARE = 32 << 20;
 
   private final long capacity;
   private final long ownShare;
@@ -86,9 +88,13 @@ public final class MemoryBudget {
     }
   }
 
-  /** The whole budget, which is also the most that one piece of work should ask for. */
   public long capacity() {
     return capacity;
+  }
+
+  /** The most that one piece of work may hold: the whole budget, unless that is tiny. */
+  public long mostForOne() {
+    return Math.max(capacity, ANY_HEAP_CAN_SPARE);
   }
 
   /** A reservation that holds nothing yet. */

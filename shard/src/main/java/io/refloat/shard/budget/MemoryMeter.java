@@ -56,12 +56,12 @@ public final class MemoryMeter implements AutoCloseable {
 
   /** For reading on behalf of a client. */
   public static MemoryMeter forRead(MemoryBudget budget, Deadline deadline) {
-    return new MemoryMeter(budget, Use.READ, deadline, budget.capacity());
+    return new MemoryMeter(budget, Use.READ, deadline, budget.mostForOne());
   }
 
   /** For work that can be done in smaller pieces if it proves too large. */
   public static MemoryMeter limited(MemoryBudget budget, Use use) {
-    return new MemoryMeter(budget, use, null, budget.capacity());
+    return new MemoryMeter(budget, use, null, budget.mostForOne());
   }
 
   /** For work that has to be done whatever it takes, and whose input is bounded elsewhere. */
