@@ -93,6 +93,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [One drill on many machines](drill-members.md)
 - [Starting quickly, and building only when needed](cli-launcher.md)
 - [A release, and many nodes on a real machine](deploy-machines.md)
+- [Mutual TLS, and roles from certificates](security.md)
+- [Metrics, health checks and the configuration file](metrics.md)
 - [A local cluster: finding processes, choosing ports, leaving nothing behind](localcluster-processes.md)
 
 ## Checking, and what it found
