@@ -72,6 +72,7 @@ kept its shards offline. Storage is now full as soon as data cannot get three co
 which builds long logs on purpose, flushed them all and filled the disk. The largest reserve is 512 MB again, and logs are shortened from 4 GB free.
 That was not enough. The drill's twelve file nodes share one disk, so twelve servers flushed into the same 4 GB at once, and filled it before any log could go.
 A server cannot see that disks are shared, so a length that the operator has set with `--flush-log-mb` now stands until storage is really full.
+The drill then got through its fault, and filled the disk afterwards, since it needs more than 23 GB. No healthy server was evicted, and each file node kept its last 8 MB.
 
 ## What is still weak
 

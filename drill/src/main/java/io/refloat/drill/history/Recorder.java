@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -22,7 +24,7 @@ public final class Recorder {
   private final LongSupplier clock;
   private final AtomicLong latestReading = new AtomicLong();
   private final Sink sink;
-  private final Supplier<History> result = Suppliers.memoize(this::end);
+  private final Supplier<CompletableFuture<History>> result = Suppliers.memoize(this::endOnce);
   private final List<Partition> partitions =
       IntStream.rangeClosed(0, History.SCANS).mapToObj(Partition::new).toList();
 
@@ -85,12 +87,21 @@ public final class Recorder {
 
   /** Ends the recording, if it has not ended yet. Calls that are added later are dropped. */
   public History finish() {
-    return result.get();
+    try {
+      return result.get().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   /** How many calls were recorded. Called once the recording has ended. */
   public List<Long> callsByPartition() {
     return partitions.stream().map(partition -> partition.calls).toList();
+  }
+
+  /** A failure is remembered too: a sink that has been closed would never answer again. */
+  private CompletableFuture<History> endOnce() {
+    return CompletableFuture.supplyAsync(this::end, Runnable::run);
   }
 
   private History end() {
