@@ -28,5 +28,7 @@ Before the [memory budget](../docs/design.md), `large-reads` and `large-conditio
 | `many-shards` | by reading: the limit of 10,000 shards a server applied to each table alone | it applies to all tables together, and long keys count for more |
 | `many-parts` | 4 MB of empty changes were parsed on a network thread, and the server was evicted for silence | on a small heap shorter requests are screened too, and a batch of far too many items is refused there |
 | `unannounced-sizes` | each method had its own allowance for arriving bytes, and the coordinator's and the catalog's had none. A server was evicted | one allowance for each port. Requests that hold only names and numbers may have 16 KB |
-| `unfinished-requests` | by reading: gRPC keeps a parsed request until its caller ends the stream | the handler is given it at once |
+| `unfinished-requests` | gRPC keeps a whole request until its caller ends the stream, and nobody counted those. A server stalled for 15 s and was evicted | they count as arriving until the handler has them. Handing them over at once was tried first, and did nothing: gRPC holds them further down |
+| `unread-replies` | a server ran out of heap, just after it had inherited the shard of 10 MB values | the [budget](server-memory-budget.md) allows one large overdraft at a time |
+| `unread-replies` | 6,400 scans were still served after their connections had closed, and another table's scans were refused behind them | a call is dropped when its caller goes |
 | `damaged-messages` | 13,614 stack traces in the logs in five seconds, and the status `UNKNOWN` | `INVALID_ARGUMENT`, and no log line |

@@ -7,7 +7,9 @@ import io.grpc.StatusRuntimeException;
 import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -23,14 +25,15 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
   private final ServerCall<Supplier<Asked>, Answered> call;
   private final Routes.Route<Q, R> route;
 
-  /** Used only in gRPC's callbacks, which come one at a time. */
+  // Used only in gRPC's callbacks, which come one at a time.
   private boolean reading = true;
+  private long received;
 
   // Guarded by this, as is sending.
   private List<CompletableFuture<Boolean>> unsent = new ArrayList<>();
   private long unsentBytes;
   private boolean gone;
-  private int unanswered;
+  private final Map<Long, CompletableFuture<Boolean>> unanswered = new HashMap<>();
   private boolean allAsked;
   private boolean ended;
 
@@ -51,18 +54,19 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
       end(e.getStatus());
       return;
     }
-    synchronized (this) {
-      unanswered++;
-    }
     long number = asked.getNumber();
     CompletableFuture<R> answered =
         route.parseAndAnswer(
             () -> CallStreams.decode(route.method().getRequestMarshaller(), asked.getRequest()));
     CompletableFuture<Boolean> sent = StreamGuard.track(answered);
+    long serial = ++received; // not the caller's number, which it may have used twice
+    synchronized (this) {
+      unanswered.put(serial, sent);
+    }
     answered
         .thenApply(reply -> Answered.newBuilder().setReply(CallStreams.encode(reply)))
         .exceptionally(this::refusalFor)
-        .thenAccept(answer -> send(answer.setNumber(number).build(), sent));
+        .thenAccept(answer -> send(answer.setNumber(number).build(), serial, sent));
     reading = false;
     readIfAnswersAreTaken();
   }
@@ -76,6 +80,11 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
   @Override
   public void onCancel() {
     onComplete();
+    List<CompletableFuture<Boolean>> inVain;
+    synchronized (this) {
+      inVain = List.copyOf(unanswered.values());
+    }
+    inVain.forEach(sent -> sent.complete(true));
   }
 
   @Override
@@ -96,7 +105,7 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
         .setDescription(Objects.requireNonNullElse(status.getDescription(), ""));
   }
 
-  private void send(Answered answer, CompletableFuture<Boolean> sent) {
+  private void send(Answered answer, long serial, CompletableFuture<Boolean> sent) {
     boolean queued;
     synchronized (this) {
       queued = !ended && !gone;
@@ -105,7 +114,7 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
         unsent.add(sent);
         unsentBytes += answer.getSerializedSize();
       }
-      unanswered--;
+      unanswered.remove(serial);
       closeIfDone();
     }
     if (!queued) {
@@ -136,7 +145,7 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
   }
 
   private void closeIfDone() {
-    if (allAsked && unanswered == 0) {
+    if (allAsked && unanswered.isEmpty()) {
       end(Status.OK);
     }
   }

@@ -48,7 +48,7 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
     String announced = headers.get(SIZE);
     Integer bytes = announced == null ? null : Ints.tryParse(announced);
     if (bytes == null || bytes <= 0) {
-      return new Arrival(handler.startCall(call, headers), 0);
+      return handler.startCall(call, headers);
     }
     // Judged by what came before, so that smaller requests cannot starve the largest.
     if (arrivingBytes.getAndAdd(bytes) >= limitBytes) {
@@ -64,31 +64,16 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
   /** Holds its room until the handler has been given the request, or the call has ended. */
   private final class Arrival extends SimpleForwardingServerCallListener<Q> {
     private int heldBytes;
-    private boolean handedOver;
 
     Arrival(ServerCall.Listener<Q> listener, int bytes) {
       super(listener);
       this.heldBytes = bytes;
     }
 
-    /**
-     * gRPC would keep the request until the caller says that there is no other, if it ever does.
-     */
-    @Override
-    public void onMessage(Q request) {
-      if (!handedOver) {
-        super.onMessage(request);
-        onHalfClose();
-      }
-    }
-
     @Override
     public void onHalfClose() {
-      if (!handedOver) {
-        handedOver = true;
-        super.onHalfClose();
-        release();
-      }
+      super.onHalfClose();
+      release();
     }
 
     @Override

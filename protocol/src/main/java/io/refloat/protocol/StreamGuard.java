@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import com.google.common.collect.Sets;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
@@ -30,30 +31,33 @@ final class StreamGuard extends ServerStreamTracer {
   private record Arriving(AtomicLong bytes, long limit) {}
 
   private final Arriving arriving;
+  private final boolean unary;
   private final AtomicLong ownBytes = new AtomicLong();
   private volatile Context.@Nullable CancellableContext call;
   private volatile boolean closed;
 
-  private StreamGuard(Arriving arriving) {
+  private StreamGuard(Arriving arriving, boolean unary) {
+    this.unary = unary;
     this.arriving = arriving;
   }
 
   /** Guards the methods that clients may call, and leaves the others alone. */
   static ServerStreamTracer.Factory factoryFor(Routes routes) {
-    Set<String> guarded = new HashSet<>();
+    Set<String> unary = new HashSet<>();
+    Set<String> shared = new HashSet<>();
     long intakeBytes = 0;
     for (Routes.Route<?, ?> route : routes.all()) {
       boolean hasIntake = route.arrivingBytes() < Long.MAX_VALUE;
       intakeBytes = Math.max(intakeBytes, hasIntake ? route.arrivingBytes() : 0);
       if (hasIntake || !RequestLimit.of(route.method()).equals(RequestLimit.NONE)) {
-        guarded.add(route.method().getFullMethodName());
-        guarded.add(CallStreams.twinOf(route.method()).getFullMethodName());
+        unary.add(route.method().getFullMethodName());
+        shared.add(CallStreams.twinOf(route.method()).getFullMethodName());
       }
     }
     // Twice what an intake lets in, so that callers who announce their requests seldom meet it.
     var arriving = new Arriving(new AtomicLong(), 2 * (intakeBytes + Limits.MAX_REQUEST_BYTES));
     Map<String, Arriving> byMethod = new HashMap<>();
-    guarded.forEach(method -> byMethod.put(method, arriving));
+    Sets.union(unary, shared).forEach(method -> byMethod.put(method, arriving));
     // A relay's messages are all small, so no honest stream is ever reset for this.
     var relayed = new Arriving(new AtomicLong(), 0);
     RelayGrpc.getServiceDescriptor()
@@ -64,7 +68,7 @@ final class StreamGuard extends ServerStreamTracer {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
         Arriving counted = byMethod.get(method);
-        return counted == null ? unguarded : new StreamGuard(counted);
+        return counted == null ? unguarded : new StreamGuard(counted, unary.contains(method));
       }
     };
   }
@@ -76,6 +80,9 @@ final class StreamGuard extends ServerStreamTracer {
   static CompletableFuture<Boolean> track(CompletableFuture<?> reply) {
     var sent = TrackedReply.sentOf(reply);
     StreamGuard guard = CURRENT.get();
+    if (guard != null && guard.unary) {
+      guard.release();
+    }
     sent.thenAccept(
         gone -> {
           if (!gone && guard != null) {
@@ -106,9 +113,12 @@ final class StreamGuard extends ServerStreamTracer {
     }
   }
 
+  /** gRPC keeps a unary call's request until the caller ends the stream, if it ever does. */
   @Override
   public void inboundMessageRead(int number, long wireBytes, long bytes) {
-    release();
+    if (!unary) {
+      release();
+    }
   }
 
   @Override

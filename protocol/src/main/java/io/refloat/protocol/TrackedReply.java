@@ -14,7 +14,10 @@ public final class TrackedReply<R> extends CompletableFuture<R> {
     return reply instanceof TrackedReply<?> tracked ? tracked.sent : new CompletableFuture<>();
   }
 
-  /** True once the network holds it no longer, or false if it was abandoned first. */
+  /**
+   * True once the network holds it no longer, or false if it was abandoned first. If this comes
+   * before the reply, the caller has gone.
+   */
   public CompletableFuture<Boolean> sent() {
     return sent;
   }

@@ -7,6 +7,7 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ScanReply;
@@ -59,6 +60,43 @@ class StreamGuardTest {
     first.abandon();
 
     assertThat(second.sent().join()).isTrue();
+  }
+
+  @Test
+  void largeRequestsThatWereNotAnnouncedAndNeverEndCannotPileUp() {
+    // A unary call's message leaves only with its end, so these are made to look like streams.
+    var endless = SCAN.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build();
+    var request = ScanRequest.newBuilder();
+    request.getRangeBuilder().setStart(LARGE.getResumeAt());
+    var reset = new CompletableFuture<Status>();
+
+    for (int i = 0; i < 5; i++) {
+      var call = network.channel(server.address()).newCall(endless, CallOptions.DEFAULT);
+      call.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              reset.complete(status);
+            }
+          },
+          new Metadata());
+      call.sendMessage(request.build());
+    }
+
+    assertThat(reset.join().getCode()).isEqualTo(Status.Code.CANCELLED);
+  }
+
+  @Test
+  void aHandlerLearnsThatItsCallerHasGoneBeforeItHasAnswered() throws InterruptedException {
+    var stream =
+        network.channel(server.address()).newCall(CallStreams.twinOf(SCAN), CallOptions.DEFAULT);
+    stream.start(new ClientCall.Listener<>() {}, new Metadata());
+    stream.sendMessage(Asked.newBuilder().setNumber(1).setRequest(held()).build());
+    TrackedReply<ScanReply> reply = replies.take();
+
+    stream.cancel("gone", null);
+
+    assertThat(reply.sent().join()).isTrue();
   }
 
   private static ByteString held() {

@@ -94,6 +94,11 @@ class StoreDrillsTest {
     assertThat(result.get("operations").asInt()).isPositive();
   }
 
+  @Test
+  void aRoundOfEveryAttackEndsNoProcess() throws IOException {
+    assertThat(pass("drill hostile --each 0s --attackers 12").get("attacks")).isNotEmpty();
+  }
+
   private JsonNode pass(String command) throws IOException {
     Invocation drill = Invocation.inProcess((command + " --json --scratch " + scratch).split(" "));
     assertThat(drill.exitCode()).as(drill.out() + drill.err()).isZero();

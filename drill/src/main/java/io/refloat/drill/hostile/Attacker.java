@@ -19,8 +19,6 @@ import java.util.random.RandomGenerator;
 
 /** One hostile client, with connections of its own. It goes round the client library. */
 final class Attacker implements AutoCloseable {
-  static final Duration TIMEOUT = Duration.ofSeconds(5);
-
   private static final MethodDescriptor.Marshaller<ByteString> AS_IT_IS =
       new MethodDescriptor.Marshaller<>() {
         @Override
@@ -40,10 +38,12 @@ final class Attacker implements AutoCloseable {
 
   final Victim victim;
   final RandomGenerator random;
+  final Duration timeout;
   private final GrpcNetwork network = new GrpcNetwork();
   private final Consumer<Status> onAnswer;
 
-  Attacker(Victim victim, RandomGenerator random, Consumer<Status> onAnswer) {
+  Attacker(Victim victim, RandomGenerator random, Duration timeout, Consumer<Status> onAnswer) {
+    this.timeout = timeout;
     this.victim = victim;
     this.random = random;
     this.onAnswer = onAnswer;
@@ -51,7 +51,7 @@ final class Attacker implements AutoCloseable {
 
   /** As the client library would send it. */
   <Q, R> Future<R> call(Address to, MethodDescriptor<Q, R> method, Q request) {
-    return network.call(to, method, request, TIMEOUT);
+    return network.call(to, method, request, timeout);
   }
 
   /** As a call of its own, whose size is not announced, and which need not be a message at all. */
@@ -61,7 +61,7 @@ final class Attacker implements AutoCloseable {
         network
             .channel(to)
             .newCall(
-                method.toBuilder(AS_IT_IS, AS_IT_IS).build(), options.withDeadlineAfter(TIMEOUT));
+                method.toBuilder(AS_IT_IS, AS_IT_IS).build(), options.withDeadlineAfter(timeout));
     return ClientCalls.futureUnaryCall(call, request);
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.drill.hostile;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.client.ClientOptions;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
 public record HostileDrill(List<Attack> attacks, Duration length, int attackers, int heapMb)
     implements Drill {
   private static final ClusterShape SHAPE = new ClusterShape(3, 2, 3, 2);
+  private static final Duration SHORTEST_TIMEOUT = Duration.ofMillis(500);
   private static final int SHARDS = 8;
   private static final int WRITES_PER_SECOND = 200;
 
@@ -78,6 +80,7 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
     Consumer<Status> count =
         status -> answers.merge(status.getCode().name().toLowerCase(Locale.ROOT), 1L, Long::sum);
     List<SplittableRandom> randoms = Stream.generate(random::split).limit(attackers).toList();
+    Duration timeout = Comparators.max(length.dividedBy(2), SHORTEST_TIMEOUT);
     long end = System.nanoTime() + length.toNanos();
     Workers.run(
         Environment.system(),
@@ -85,7 +88,7 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
         attackers,
         attackers,
         number -> {
-          try (var attacker = new Attacker(victim, randoms.get(number), count)) {
+          try (var attacker = new Attacker(victim, randoms.get(number), timeout, count)) {
             do {
               runRound(attack, attacker, count);
             } while (System.nanoTime() - end < 0);

@@ -78,7 +78,7 @@ final class TransportAbuse {
       for (int call = 0; call < UNREAD_CALLS; call++) {
         connection.call(DataGrpc.getScanMethod(), scan);
       }
-      Thread.sleep(Attacker.TIMEOUT);
+      Thread.sleep(attacker.timeout);
     }
   }
 

@@ -142,6 +142,7 @@ public final class DataService {
     var reply = new TrackedReply<R>();
     var terms = new PendingCall.Terms<>(tickets, () -> scheduler.credit(table), release);
     var call = new PendingCall<>(operations, terms, environment, reply);
+    call.endWithTheCallerOf(reply);
     var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
     scheduler.compute(table, runner::beginFromMemory);
     return reply;

@@ -121,6 +121,7 @@ final class PendingCall<A, R> {
       asked = reply;
       cancelAlarm();
     }
+    endWithTheCallerOf(reply);
     environment.start("next part", () -> sendIfDue(false));
     return reply;
   }
@@ -227,6 +228,31 @@ final class PendingCall<A, R> {
               }
             });
     return ticket;
+  }
+
+  /** Gives the call up, if its caller leaves while it waits for {@code reply}. */
+  void endWithTheCallerOf(TrackedReply<R> reply) {
+    reply
+        .sent()
+        .thenRun(
+            () -> {
+              if (!reply.isDone() && withdraw(reply)) {
+                reply.completeExceptionally(
+                    Status.CANCELLED.withDescription("the caller has gone").asRuntimeException());
+                environment.start("abandon", this::abandon);
+              }
+            });
+  }
+
+  /** False if a part has been taken for it already. */
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized boolean withdraw(TrackedReply<R> reply) {
+    if (reply != asked) {
+      return false;
+    }
+    asked = null;
+    cancelAlarm();
+    return true;
   }
 
   /** Its items that have not begun never will. */
