@@ -63,7 +63,10 @@ public final class Frames {
         size = sizeAt(bytes, at)) {
       long number = bytes.getLong(at + NUMBER_AT);
       boolean inOrder = next == ANY_NUMBER ? number >= 0 : number == next;
-      if (!inOrder || bytes.getInt(at) != checksum.of(bytes, at, size)) {
+      // No frame can have the highest number, since its range must end after it.
+      if (!inOrder
+          || number == Long.MAX_VALUE
+          || bytes.getInt(at) != checksum.of(bytes, at, size)) {
         break;
       }
       next = number + 1;
