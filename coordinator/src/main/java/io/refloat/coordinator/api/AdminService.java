@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class AdminService {
   private static final int USUAL_PAGE = 1_000;
   private static final int LONGEST_PAGE = 10_000;
+  private static final int PAGE_BYTES = 2 << 20;
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   /** As they are on the wire or in the log. As objects, short split keys take ten times that. */
@@ -117,8 +118,15 @@ public final class AdminService {
     return engine.transact(
         view -> {
           var reply = ListOperationsReply.newBuilder();
-          view.procedures(after, limit, request.getOnlyLive())
-              .forEach(status -> reply.addOperations(Reports.operation(status)));
+          int bytes = 0;
+          for (ProcedureStatus status : view.procedures(after, limit, request.getOnlyLive())) {
+            Operation operation = Reports.operation(status);
+            reply.addOperations(operation);
+            bytes += operation.getSerializedSize();
+            if (bytes >= PAGE_BYTES) {
+              break;
+            }
+          }
           return reply.build();
         });
   }

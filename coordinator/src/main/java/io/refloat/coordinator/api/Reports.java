@@ -1,5 +1,6 @@
 package io.refloat.coordinator.api;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.state.ClusterState;
@@ -21,6 +22,9 @@ import java.util.List;
 
 /** What operators are shown. None of it looks at more than a few single shards. */
 final class Reports {
+  /** The name of a shard's lock holds a key, which may have kilobytes. */
+  private static final int RESOURCE_SHOWN = 300;
+
   private static final int MOST_QUARANTINED_LISTED = 100;
 
   private Reports() {}
@@ -91,7 +95,7 @@ final class Reports {
     for (ProcedureStatus.Blocker blocker : status.blockers()) {
       operation
           .addBlockersBuilder()
-          .setResource(blocker.resource().toString())
+          .setResource(Ascii.truncate(blocker.resource().toString(), RESOURCE_SHOWN, "..."))
           .setOperationId(blocker.procedure().value())
           .setHolds(blocker.holds());
     }
