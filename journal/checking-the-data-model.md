@@ -39,11 +39,16 @@ Before the three cures, the first seed failed after 1.4 s of virtual time, on a 
 | bug | first seed that shows it | as |
 |---|---|---|
 | `raised-limits-bring-back` | 1 | a version that the former limit had hidden |
-| `time-by-wall-clock` | 4 | a version that had been hidden, and came back |
-| `tombstone-cuts-row` | 4 | `ROW_TOO_LARGE` for a row that fits |
-| `expiry-by-wall-clock` | 6 | a counter that is missing |
-| `pieces-skip-a-family` | 7 | a cell of an untouched family that is missing |
-| `wide-row-torn` | 7 | a row that is neither from before a write nor from after it |
+| `time-by-wall-clock` | 1 | a row that fits the model neither before a write nor after it |
+| `pieces-skip-a-family` | 1 | a cell of an untouched family that is missing |
+| `wide-row-torn` | 8 | a row that is neither from before a write nor from after it |
+| `expiry-by-wall-clock` | 9 | a row that fits the model neither before a write nor after it |
+| `tombstone-cuts-row` | 18 | `ROW_TOO_LARGE` for a row that fits |
+
+Any change to the product shifts the seeds; on an earlier commit all six were caught within seven.
+
+It also found a bug that nobody had planted, in one of the first 630 seeds. A version that a read had found expired came back 0.3 s later, because the cluster's time had fallen
+three seconds behind. `drill failover` met the same loss of time, which came from [reports that reached a new coordinator late](cluster-time.md).
 
 One wrong guess: the first version drew heaps of 32 MB and changes with several large values. A server with such a heap refuses those with a clear error, as it should.
 

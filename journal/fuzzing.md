@@ -17,7 +17,7 @@ against a writer's bug, a later version's format or a client that lies. The rule
 
 ## What it found
 
-All lay behind a right checksum. Five took under five seconds, and the last under twenty.
+All lay behind a right checksum. Five took under five seconds, and the last two under a minute.
 
 | target | what happened | now |
 |---|---|---|
@@ -26,6 +26,7 @@ All lay behind a right checksum. Five took under five seconds, and the last unde
 | `run` | a file of 473 bytes said that a block had 168 MB, and got them. Up to 2 GB could have been asked for, which ends the process | a block is at most 255 times its stored length, as LZ4 guarantees |
 | `catalog-snapshot` | a bad address in it threw an exception that the member does not take for damage | it is an `IOException`, as other damage is |
 | `dedup-table` | a negative number replaced a pack of outcomes, and the count of memory went wrong until forgetting failed | it is refused as corrupt |
+| `frames` | a frame with the highest possible number gave a range whose end was negative | such a frame is not valid |
 
 Four more were seen by reading while the targets were written, and cured first: an empty Bloom filter, a block's end that overflows, a snapshot's count of names that sized a table, and a lock's
 resource that was read by unbounded recursion. A request that was no message at all was answered `UNKNOWN`, with a stack trace in the node's log; it is now `INVALID_ARGUMENT`.

@@ -26,6 +26,7 @@ Before the [memory budget](../docs/design.md), `large-reads` and `large-conditio
 | `many-shards` | a valid request for a million shards became 150 MB of objects in the coordinator, before anything looked at it | an operation may have a 64th of the heap on the wire, and is refused unparsed beyond that |
 | `queued-operations` | by reading: 100,000 operations may wait, whatever their size | large ones are pushed back once those waiting have a 128th of the heap |
 | `many-shards` | by reading: the limit of 10,000 shards a server applied to each table alone | it applies to all tables together, and long keys count for more |
+| `queued-operations` | a page of the list of operations had 88 MB, and no client could take it: each named eight blockers by their whole keys | a page ends at 2 MB, and the names are cut short |
 | `many-parts` | 4 MB of empty changes were parsed on a network thread, and the server was evicted for silence | on a small heap shorter requests are screened too, and a batch of far too many items is refused there |
 | `unannounced-sizes` | each method had its own allowance for arriving bytes, and the coordinator's and the catalog's had none. A server was evicted | one allowance for each port. Requests that hold only names and numbers may have 16 KB |
 | `unfinished-requests` | gRPC keeps a whole request until its caller ends the stream, and nobody counted those. A server stalled for 15 s and was evicted | they count as arriving until the handler has them. Handing them over at once was tried first, and did nothing: gRPC holds them further down |
