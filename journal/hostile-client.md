@@ -23,6 +23,7 @@ Before the [memory budget](../docs/design.md), `large-reads` and `large-conditio
 
 | attack | what happened | the cure |
 |---|---|---|
+| `large-conditions` after `large-writes`, on 512 MB | a server ran out of heap, three times of three. A dump showed 300 MB in the local variables of 30 threads: each had taken a block of 10 MB from the cache, and waited for the budget while the cache replaced it | a reader lets the block go, waits, and looks again |
 | `many-shards` | a valid request for a million shards became 150 MB of objects in the coordinator, before anything looked at it | an operation may have a 64th of the heap on the wire, and is refused unparsed beyond that |
 | `queued-operations` | by reading: 100,000 operations may wait, whatever their size | large ones are pushed back once those waiting have a 128th of the heap |
 | `many-shards` | by reading: the limit of 10,000 shards a server applied to each table alone | it applies to all tables together, and long keys count for more |

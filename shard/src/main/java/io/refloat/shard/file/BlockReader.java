@@ -55,17 +55,35 @@ final class BlockReader implements Function<Extent, byte[]> {
     if (block != null) {
       return block;
     }
-    block = cache == null ? null : cache.getIfPresent(path, extent.offset());
+    block = cache == null ? null : takeFrom(cache, extent);
     if (block == null) {
       block = checked(path, extent, () -> fetch(extent));
-    } else {
-      chargeForBlock(block.length > ORDINARY_BYTES ? block.length : 0);
     }
     if (cache != null && scope.pins(cells)) {
       scope.pin(path, extent.offset(), block, chargedForBlock);
       chargedForBlock = 0;
     }
     return block;
+  }
+
+  /**
+   * A large block is not held while its memory is waited for. The cache may let it go meanwhile,
+   * and every reader in the queue would then keep a copy that nobody has paid for.
+   */
+  @SuppressWarnings("UnusedVariable") // the null, without which the frame would keep the block
+  private byte @Nullable [] takeFrom(BlockCache cache, Extent extent) {
+    byte[] block = cache.getIfPresent(path, extent.offset());
+    if (block == null) {
+      return null;
+    }
+    int length = block.length;
+    if (length <= ORDINARY_BYTES) {
+      chargeForBlock(0);
+      return block;
+    }
+    block = null;
+    chargeForBlock(length);
+    return cache.getIfPresent(path, extent.offset());
   }
 
   private byte[] fetch(Extent extent) {
