@@ -31,6 +31,8 @@ All lay behind a right checksum. Five took under five seconds, and the last two 
 Four more were seen by reading while the targets were written, and cured first: an empty Bloom filter, a block's end that overflows, a snapshot's count of names that sized a table, and a lock's
 resource that was read by unbounded recursion. A request that was no message at all was answered `UNKNOWN`, with a stack trace in the node's log; it is now `INVALID_ARGUMENT`.
 
+After the cures, a minute on each target (half a minute on `frames`) tried 60 million inputs in all, and found nothing more. That is a short campaign: the slowest target, `catalog-snapshot`, saw 246,000.
+
 ## What it does not reach
 
 The procedure log takes any `RuntimeException` for damage, so its targets can find only an `Error`, a hang or a large allocation. Damage that decodes to another valid value cannot be seen. The targets for requests

@@ -19,7 +19,7 @@ A process that ends is a violation, and so is any that the recorded load shows. 
 
 ## What it found
 
-Before the [memory budget](../docs/design.md), `large-reads` and `large-conditions` each ended a server, and `many-shards` ended the coordinator. The first two were cured by the budget. The rest:
+Before the [memory budget](server-memory-budget.md), `large-reads` and `large-conditions` each ended a server, and `many-shards` ended the coordinator. The first two were cured by the budget. The rest:
 
 | attack | what happened | the cure |
 |---|---|---|
@@ -34,3 +34,10 @@ Before the [memory budget](../docs/design.md), `large-reads` and `large-conditio
 | `unread-replies` | a server ran out of heap, just after it had inherited the shard of 10 MB values | the [budget](server-memory-budget.md) allows one large overdraft at a time |
 | `unread-replies` | 6,400 scans were still served after their connections had closed, and another table's scans were refused behind them | a call is dropped when its caller goes |
 | `damaged-messages` | 13,614 stack traces in the logs in five seconds, and the status `UNKNOWN` | `INVALID_ARGUMENT`, and no log line |
+
+## What is left
+
+- An attack on the transport can still keep a server's network thread so busy that the server is evicted for silence, or a coordinator that it is replaced. That was seen with `unannounced-sizes`,
+  `unfinished-requests` and `held-calls`, about once or twice in a run. Clients and nodes share a port and its threads, and the cure is to part them.
+- Nothing caps the number of connections. The drill holds about 1,300 at once.
+- The drill speaks plain text, and does not attack TLS or the relay.
