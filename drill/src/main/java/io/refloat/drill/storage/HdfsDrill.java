@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * are not spoilt, since finding and mending those is Hadoop's own work.
  */
 public record HdfsDrill(StorageShape shape, int rounds) implements Drill {
-  /** On both sides of the three seconds after which the NameNode avoids a silent DataNode. */
+  /** On both sides of the two seconds after which the NameNode avoids a silent DataNode. */
   private static final Duration LONGEST_FAULT = Duration.ofSeconds(8);
 
   private static final Duration CALM = Duration.ofSeconds(2);

@@ -13,7 +13,7 @@ import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 
 /** Starts Hadoop's daemons in this process, with the settings in {@code daemons.xml}. */
 public final class LocalDaemons {
-  private static final long STALE_MILLIS = 3_000;
+  private static final long STALE_MILLIS = 2_000;
 
   private LocalDaemons() {}
 

@@ -3,7 +3,8 @@
 <configuration>
   <!-- What any HDFS needs, for a lost rack's logs to be fenced in seconds. -->
   <property><name>dfs.heartbeat.interval</name><value>1s</value></property>
-  <property><name>dfs.namenode.stale.datanode.interval</name><value>3000</value></property>
+  <property><name>dfs.namenode.stale.datanode.interval</name><value>2000</value></property>
+  <property><name>dfs.namenode.stale.datanode.minimum.interval</name><value>2</value></property>
   <property><name>dfs.namenode.avoid.read.stale.datanode</name><value>true</value></property>
   <property><name>dfs.namenode.avoid.write.stale.datanode</name><value>true</value></property>
   <property><name>dfs.block.replicator.classname</name><value>org.apache.hadoop.hdfs.server.blockmanagement.BlockPlacementPolicyRackFaultTolerant</value></property>
