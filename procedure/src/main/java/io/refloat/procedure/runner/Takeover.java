@@ -22,14 +22,14 @@ final class Takeover<S, C, E> {
   private final Archive<S, C, E> archive;
   private final Duration pause;
 
-  /** Making a log can take most of a second just after storage has lost a rack. */
+  /** Making a log can take over a second just after storage has lost a rack. */
   private final Duration rivalsTurn;
 
   Takeover(Context<S, C, E> context) {
     this.context = context;
     this.archive = context.archive();
     this.pause = context.settings().heartbeat();
-    this.rivalsTurn = context.settings().timeouts().takeover().dividedBy(2);
+    this.rivalsTurn = context.settings().timeouts().takeover();
   }
 
   /** Succeeds generation {@code latest}, unless another process does. */
