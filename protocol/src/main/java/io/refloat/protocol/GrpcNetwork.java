@@ -25,6 +25,11 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.paths.PeerPaths;
@@ -40,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +65,7 @@ public final class GrpcNetwork implements Network {
   private final Metrics metrics;
   private final ClusterGuard guard = new ClusterGuard();
   private final PeerPaths paths;
+  private volatile Set<Address> controlPeers = Set.of();
 
   /** With the {@link ProcessCredentials}, and no metrics. */
   public GrpcNetwork() {
@@ -155,8 +162,27 @@ public final class GrpcNetwork implements Network {
         .intercept(control);
   }
 
+  /**
+   * Gives the connections to {@code peers} a thread of their own, so that a heartbeat never waits
+   * behind a flood of requests. Called before the first call to any of them.
+   */
+  public void useControlLoopFor(List<Address> peers) {
+    controlPeers = Set.copyOf(peers);
+  }
+
+  /** Made on first use, and shared by the process. */
+  private static final class ControlLoop {
+    static final EventLoopGroup GROUP =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("control-loop", true), NioIoHandler.newFactory());
+  }
+
   private ManagedChannel openChannel(Address socket, Address peer) {
-    return channelFor(socket, tls)
+    NettyChannelBuilder builder = channelFor(socket, tls);
+    if (controlPeers.contains(peer)) {
+      builder.eventLoopGroup(ControlLoop.GROUP).channelType(NioSocketChannel.class);
+    }
+    return builder
         .directExecutor()
         .disableRetry()
         .intercept(guard.callsTo(peer))

@@ -103,6 +103,7 @@ final class ServerCommand extends NodeCommand {
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
+    network.useControlLoopFor(coordinators);
     ServerSettings settings = settings();
     SharedStorage storage =
         clusterId.check(
