@@ -124,6 +124,25 @@ class FailureDetectionTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aStarvedServerKeepsItsShardsButGetsNoOrphansUnlessMostAreStarved(int starved) {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer slow = cluster.servers.getFirst();
+          long before = slow.standIn().shardsServed();
+          cluster.servers.subList(0, starved).forEach(it -> it.overslept = Duration.ofMillis(250));
+          cluster.sleep(A_WHILE);
+          cluster.servers.getLast().node.kill();
+          cluster.awaitRecovered(1);
+          assertThat(cluster.recoveries()).hasSize(1);
+          assertThat(slow.standIn().shardsServed() > before).isEqualTo(starved > 1);
+        });
+  }
+
   /** Hazard 34: a server heartbeats but cannot write its log. */
   @Test
   void aServerThatCannotLogIsEvicted() {

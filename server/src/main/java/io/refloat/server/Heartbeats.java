@@ -9,6 +9,7 @@ import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.storage.StorageProbe;
+import java.time.Duration;
 
 /**
  * Tells the coordinator that an incarnation lives. Load must not pass for death, so this has a
@@ -55,10 +56,12 @@ final class Heartbeats {
   }
 
   void beatUntilOver() throws InterruptedException {
+    Duration overslept = Duration.ZERO;
     for (long beat = 1; !host.lifetime().isOver(); beat++) {
       var request =
           HeartbeatRequest.newBuilder()
               .setIncarnation(incarnation)
+              .setOversleptMillis(saturated(overslept.toMillis()))
               .setLogEditsEnd(host.log().editsEnd())
               .setClock(host.clock().report())
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
@@ -77,7 +80,9 @@ final class Heartbeats {
                 }
                 answeredNanos = environment.nanos();
               });
+      long asleepNanos = environment.nanos();
       environment.sleep(timeouts.heartbeat());
+      overslept = environment.since(asleepNanos).minus(timeouts.heartbeat());
     }
   }
 

@@ -133,6 +133,7 @@ public final class MembershipService {
       shards.put(new ShardId(load.getShardId()), loadOf(load));
     }
     var stalled = Duration.ofMillis(Integer.toUnsignedLong(request.getLogStalledMillis()));
+    var overslept = Duration.ofMillis(Integer.toUnsignedLong(request.getOversleptMillis()));
     var unanswered =
         Duration.ofMillis(Integer.toUnsignedLong(request.getCatalogUnansweredMillis()));
     var usual = new CompletableFuture<Optional<HeartbeatReply>>();
@@ -142,7 +143,7 @@ public final class MembershipService {
           if (transaction.state().servers().isLiving(server)) {
             loads.reportLogEnd(server, request.getLogEditsEnd());
           }
-          detector.heartbeat(server, stalled, unanswered);
+          detector.heartbeat(server, stalled, unanswered, overslept);
           usual.complete(
               heard(transaction, server, shards)
                   ? Optional.of(replyWithTime(transaction.state(), server, request.getClock()))

@@ -15,7 +15,9 @@ public enum Cause {
   NO_HEARTBEATS("it sends no heartbeats"),
   NO_CATALOG("cannot reach the catalog"),
   CANNOT_CLOSE("could not close a shard"),
-  NOT_JOINED("never finished joining");
+  NOT_JOINED("never finished joining"),
+  /** This one only keeps new shards away. What the server has, it may still be able to serve. */
+  STARVED("gets too little processor time");
 
   /** As the procedure log records it, and as an operator reads it. */
   final String text;

@@ -6,6 +6,7 @@ import static io.refloat.coordinator.detection.Cause.NOT_JOINED;
 import static io.refloat.coordinator.detection.Cause.NO_CATALOG;
 import static io.refloat.coordinator.detection.Cause.NO_HEARTBEATS;
 import static io.refloat.coordinator.detection.Cause.SILENT;
+import static io.refloat.coordinator.detection.Cause.STARVED;
 import static io.refloat.coordinator.detection.Symptom.Quorum.COORDINATOR;
 import static io.refloat.coordinator.detection.Symptom.Quorum.HALF;
 import static java.util.Objects.requireNonNull;
@@ -79,6 +80,7 @@ public final class FailureDetector {
     warnings =
         List.of(
             symptom(LOG_STALLED, Duration.ZERO, HALF),
+            symptom(STARVED, timeouts.heartbeat(), HALF),
             symptom(NO_CATALOG, timeouts.late(), COORDINATOR));
     silentWithItsRack = symptom(SILENT, silence.multipliedBy(4).dividedBy(5), HALF);
     survey(Duration.ZERO, Duration.ZERO);
@@ -116,9 +118,13 @@ public final class FailureDetector {
     update(server, ServerHealth::hungUp);
   }
 
-  /** It says how long its oldest append has waited, and how overdue the catalog's answer is. */
-  public void heartbeat(Incarnation server, Duration logStalled, Duration catalogUnanswered) {
-    update(server, health -> health.heartbeat(logStalled, catalogUnanswered, clock));
+  /**
+   * It says how long its oldest append has waited, how overdue the catalog's answer is, and how
+   * late it woke.
+   */
+  public void heartbeat(
+      Incarnation server, Duration logStalled, Duration catalogUnanswered, Duration overslept) {
+    update(server, health -> health.heartbeat(logStalled, catalogUnanswered, overslept, clock));
   }
 
   /** Says which server owes a close of this shard now: {@link Incarnation#NONE} if none does. */
@@ -181,6 +187,7 @@ public final class FailureDetector {
     boolean mostHeartbeat = tally(NO_HEARTBEATS, heard, !mostLog);
     boolean mostHaveCatalog = tally(NO_CATALOG, heard, !mostLog || isLate(ownCatalogUnanswered));
     tally(CANNOT_CLOSE, heard, !mostHeartbeat || !mostHaveCatalog);
+    tally(STARVED, heard, false);
     tally(NOT_JOINED, servers.size(), !mostLog);
   }
 

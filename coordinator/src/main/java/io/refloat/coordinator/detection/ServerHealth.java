@@ -14,10 +14,12 @@ final class ServerHealth {
   private final boolean joining;
   private final long late;
   private final long silence;
+  private final long heartbeat;
   private final SequencedMap<ShardId, Long> closingSince = new LinkedHashMap<>();
   private long lastHeard;
   private long lastHeartbeat;
   private long lastClosedInOrder;
+  private long starvedSince = NEVER;
   private long stalledSince = NEVER;
   private long withoutCatalogSince = NEVER;
   private boolean everHeard;
@@ -29,6 +31,7 @@ final class ServerHealth {
     this.joining = joining;
     late = timeouts.late().toNanos();
     silence = timeouts.silence().toNanos();
+    heartbeat = timeouts.heartbeat().toNanos();
     lastHeard = now;
     lastHeartbeat = now;
   }
@@ -43,9 +46,10 @@ final class ServerHealth {
     hungUp = true;
   }
 
-  void heartbeat(Duration logStalled, Duration catalogUnanswered, long now) {
+  void heartbeat(Duration logStalled, Duration catalogUnanswered, Duration overslept, long now) {
     heard(now);
     lastHeartbeat = now;
+    starvedSince = 2 * overslept.toNanos() >= heartbeat ? Math.min(starvedSince, now) : NEVER;
     stalledSince = logStalled.toNanos() >= late ? Math.min(stalledSince, now) : NEVER;
     withoutCatalogSince =
         catalogUnanswered.toNanos() >= late ? Math.min(withoutCatalogSince, now) : NEVER;
@@ -98,6 +102,7 @@ final class ServerHealth {
       case SILENT -> lastHeard;
       case LOG_STALLED -> stalledSince;
       case NO_HEARTBEATS -> lastHeartbeat + silence;
+      case STARVED -> starvedSince;
       case NO_CATALOG -> withoutCatalogSince;
       case CANNOT_CLOSE ->
           closingSince.isEmpty()

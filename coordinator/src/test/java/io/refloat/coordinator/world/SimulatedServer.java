@@ -37,6 +37,9 @@ public final class SimulatedServer {
   /** What its heartbeats say of its log. */
   public Duration logStalled = Duration.ZERO;
 
+  /** How late its heartbeats say that they are. */
+  public Duration overslept = Duration.ZERO;
+
   /** What its heartbeats say of the catalog. */
   public Duration catalogUnanswered = Duration.ZERO;
 
@@ -85,6 +88,7 @@ public final class SimulatedServer {
               MembershipGrpc.getHeartbeatMethod(),
               () ->
                   heartbeat
+                      .setOversleptMillis((int) overslept.toMillis())
                       .setLogStalledMillis((int) logStalled.toMillis())
                       .setCatalogUnansweredMillis((int) catalogUnanswered.toMillis())
                       .build())
