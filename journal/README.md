@@ -110,6 +110,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Can the checks fail? Planted bugs](planted-bugs.md)
 - [Why shards stayed away after faults had healed](liveness-after-faults.md)
 - [One link at a time: four partial faults that stalled recovery](liveness-one-link-at-a-time.md)
+- [The failover table: cases that can fail](drill-failover.md)
 - [An independent review of the file service](storage-review.md)
 - [An independent review of the store](store-review.md)
 - [Limits before parsing](protocol-screening-requests.md)

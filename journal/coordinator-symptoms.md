@@ -14,29 +14,43 @@ of it all that while. The quorum is the coordinator and half of the servers, or 
 |---|---|---|---|---|
 | silence | | 2 s | half | 2 s |
 | a stalled log | 1 s | 3 s | half | 4 s |
-| no heartbeats, though it answers calls | 2 s | 3 s | half | 17 s |
-| no catalog | up to 3.5 s, most of it the probe's | 3 s | half | about 15 s |
+| no heartbeats, though it answers calls | 2 s | 10 s | half | 17 s |
+| no catalog | up to 3.5 s, most of it the probe's | 10 s | half | about 15 s |
 | a shard that it does not close | 1 s | 6 s | half | 15 s, whatever the others did |
 | silence | | 6 s | the coordinator | 7 s |
 | a shard that it does not close | 1 s | 30 s | the coordinator | |
 | joining, and never asking for shards | | 30 s | the coordinator | 30 s |
 
-Two more rows only keep new shards away from a server, and one takes a nearly silent server along with a dead neighbour in its rack.
+Three more rows only keep new shards away from a server: for a stalled log, a lost catalog, and a starved processor. One more takes a nearly silent server along with a dead neighbour in its rack.
 A trouble that most servers have also excuses those that it could cause. Nobody can close a shard while the catalog is away, for example.
 
 **What made shorter limits possible was the grace, which only silence had.** When a trouble that most servers shared comes to an end, they get
-over it one by one. Once half have, the rest look guilty. The limits of 15 s were long mainly to outlast that. Now the stragglers get as long
-again as the common trouble lasted, up to 5 s, and the limit itself has to cover only a server that is alone in its trouble. The tests in which
-servers come back 2 s apart pass unchanged, with limits a third as long.
+over it one by one. Once half have, the rest look guilty. Long limits were the only defence against that. Now the stragglers get as long
+again as the common trouble lasted, up to 5 s, and the limit itself has to cover only a server that is alone in its trouble.
 
 **Closing gained a quorum.** Before, a burst of splits that slowed every server's closes got one of them evicted, which only added work.
 
+## Three wrong guesses, from chaos on two cores
+
+We ran `taskset -c 0-1 ./refloat drill chaos --minutes 4` and matched each eviction with a fault. The machine was busy with other work, so
+the drill had less than those two cores. These are few runs, and they show causes, not rates.
+
+1. **"Every limit must fit in 10 s."** We first gave a lost catalog and missing heartbeats 3 s, like a stalled log. In one of two runs that
+   evicted a server that was only overloaded and had a link with 2% loss. But no client waits for either trouble. A server without the catalog
+   goes on serving, and [loses the shards that it cannot open](coordinator-slow-opens.md) by another rule. So both have 10 s, and the probe of
+   the catalog has a thread of its own.
+2. **"On a starved host most servers are late, so limits should stretch with the median."** Two later runs evicted five healthy servers for
+   silence, while they worked off a backlog. We built the stretch: three times the median server's recent lateness. The next run evicted one all the
+   same, and logged that the median server had been late by 64 ms. We removed it.
+3. **"Then it is the collector."** But that server had written a line to its log in the middle of its silence. Its one network thread was busy
+   refusing a flood of requests, and the heartbeats, though made on a thread of their own, left through that one. A server's connections
+   to the coordinators now have their own network thread. That follows from one log, and we have no series of runs that shows it cured.
+   Collections did also take up to 1 s there, with 13 MB of heap in use.
+
 ## Options that we did not take
 
-- *Limits that adapt to the machine* (phi accrual, or a multiple of the median). The goal is in seconds, and the quorum already adapts in the
-  way that matters: on a starved host most servers are late together, and then nobody is blamed.
 - *Counting a close as stuck only when the server finishes no close at all.* That forgives a busy server, but one shard that never closes would
-  stay offline for as long as other operations kept coming. Each close has its own clock instead.
+  stay offline for as long as other operations kept coming. The clock restarts only when the *oldest* close ends.
 - *One limit for everything, as Kafka has.* Silence must be found in 2 s, and a close includes a flush, which can honestly take longer.
 
 ## The server's side
