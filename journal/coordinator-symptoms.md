@@ -16,6 +16,7 @@ of it all that while. The quorum is the coordinator and half of the servers, or 
 | a stalled log | 1 s | 3 s | half | 4 s |
 | no heartbeats, though it answers calls | 2 s | 10 s | half | 17 s |
 | no catalog | up to 3.5 s, most of it the probe's | 10 s | half | about 15 s |
+| a starved processor: every heartbeat is 125 ms late or more | | 5 s, if it has shards | half | never |
 | a shard that it does not close | 1 s | 6 s | half | 15 s, whatever the others did |
 | silence | | 6 s | the coordinator | 7 s |
 | a shard that it does not close | 1 s | 30 s | the coordinator | |

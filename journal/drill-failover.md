@@ -43,6 +43,7 @@ do their harm only once they have lasted: a catalog leader that hears no file no
 - **A slow server was made an heir.** With a whole rack running a tenth of the time, the coordinator took 3 s to fence a dead server, and the shards
   then needed nearly 8 s to open: a request waited 13.5 s. Nothing told the coordinator that one heir was slow, and being stopped at the same moments it could not
   have seen that. So a heartbeat now says how late its thread woke, and a server that is always late, unlike most, gets no new shards.
+  That was not enough. In the next run a slow server could not keep up with what it had already, and a request waited just over 10 s. So it is also evicted after 5 s.
 
 ## What is still slow
 

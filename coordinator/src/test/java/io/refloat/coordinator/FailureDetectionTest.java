@@ -126,7 +126,7 @@ class FailureDetectionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void aStarvedServerKeepsItsShardsButGetsNoOrphansUnlessMostAreStarved(int starved) {
+  void aStarvedServerGetsNoOrphansAndIsSoonEvictedOnceUnlessMostAreStarved(int starved) {
     SimulatedCluster.run(
         1,
         1,
@@ -135,11 +135,15 @@ class FailureDetectionTest {
           SimulatedServer slow = cluster.servers.getFirst();
           long before = slow.standIn().shardsServed();
           cluster.servers.subList(0, starved).forEach(it -> it.overslept = Duration.ofMillis(250));
-          cluster.sleep(A_WHILE);
+          cluster.sleep(Duration.ofSeconds(1));
           cluster.servers.getLast().node.kill();
           cluster.awaitRecovered(1);
           assertThat(cluster.recoveries()).hasSize(1);
           assertThat(slow.standIn().shardsServed() > before).isEqualTo(starved > 1);
+          cluster.sleep(Duration.ofSeconds(5));
+          assertThat(cluster.recoveries()).hasSize(starved > 1 ? 1 : 2);
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).hasSize(starved > 1 ? 1 : 2);
         });
   }
 

@@ -16,7 +16,6 @@ public enum Cause {
   NO_CATALOG("cannot reach the catalog"),
   CANNOT_CLOSE("could not close a shard"),
   NOT_JOINED("never finished joining"),
-  /** This one only keeps new shards away. What the server has, it may still be able to serve. */
   STARVED("gets too little processor time");
 
   /** As the procedure log records it, and as an operator reads it. */

@@ -20,7 +20,7 @@ public final class Evictions {
 
   public Evictions(Metrics metrics) {
     this.metrics = metrics;
-    Stream.of(Cause.values()).filter(cause -> cause != Cause.STARVED).forEach(this::counterOf);
+    Stream.of(Cause.values()).forEach(this::counterOf);
   }
 
   /** Does nothing if the server is dead already. */

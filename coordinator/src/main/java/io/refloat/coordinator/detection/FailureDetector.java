@@ -68,6 +68,7 @@ public final class FailureDetector {
         List.of(
             symptom(SILENT, silence, HALF),
             symptom(LOG_STALLED, timeouts.stall(), HALF),
+            symptom(STARVED, timeouts.stall().plus(silence), HALF),
             // Only a fence can take the place of a confirmed close, which includes a flush.
             symptom(CANNOT_CLOSE, timeouts.stall().multipliedBy(2), HALF),
             // No client waits for these two. What the server cannot open is given to another.

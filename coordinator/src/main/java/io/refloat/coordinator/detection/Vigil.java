@@ -47,7 +47,13 @@ public final class Vigil {
     verdict
         .dead()
         .forEach(
-            (server, why) -> evictions.evict(transaction, server, why.cause(), why.evidence()));
+            (server, why) -> {
+              // A starved server with no shards harms nobody, and would only join and be evicted
+              // again.
+              if (why.cause() != Cause.STARVED || !transaction.state().shardsOn(server).isEmpty()) {
+                evictions.evict(transaction, server, why.cause(), why.evidence());
+              }
+            });
     if (verdict.cutOff()) {
       term.engine().resign("it cannot hear most of the servers");
     }
