@@ -18,7 +18,8 @@ failure detection has nothing to say, and the wait lasts as long as the cut does
 ## How it works (`protocol/paths`)
 
 1. A connection on which a call is open and nothing has come back for half a second gets a ping. A busy connection therefore needs none.
-2. After a second of silence, the caller tries a new direct connection and tunnels through three of its other peers, all at once. It tries again after 2, 4 and then every 8 s.
+2. After a second of silence, the caller asks three of its other peers, over the connections that it has, whether the silent one answers *them* within half a second. It asks again after 2, 4 and then every 8 s.
+   If one says yes, it tries a tunnel through that one, and a new direct connection.
 3. The first way on which the peer answers two pings, while the old connection has stayed silent, replaces it. The calls that were open fail as on any broken connection, and are sent again.
    A peer that is dead, paused or overloaded is silent on every way alike, so nothing changes for it.
 4. Once a direct connection has answered for ten seconds without a break, it replaces the tunnel.
@@ -31,6 +32,14 @@ an address that has just answered the relay's own ping as a member of its cluste
 ## What it does not do
 
 It takes one hop, through a peer that the caller has already talked to. A client that can reach no node at all, or a node that is cut off from everybody, is simply cut off.
+
+## A first version that made starvation worse
+
+The first version asked nobody. After a second of silence it simply tried a new connection and three tunnels, and we reasoned that a busy peer would be silent on those too, so that nothing would change.
+But the trying is itself work: four handshakes for the peer that is already short of time, from every node that waits for it. With sixteen nodes on two cores, chaos failed four runs of four. In one, a single
+catalog member was restarted, and the catalog then had no usable leader for 44 s. It was the very fault that we were removing elsewhere, overload that sustains itself.
+
+Two things changed. A search now costs only three small calls until somebody vouches for the peer. And it begins only after four times as long as answers have lately taken, from this peer or from any two others.
 
 ## What we had not expected
 

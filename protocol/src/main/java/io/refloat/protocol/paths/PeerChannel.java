@@ -88,6 +88,10 @@ final class PeerChannel implements AutoCloseable {
 
   /** A ping is no call: it does not make the peer wanted. */
   CompletableFuture<Echo> ping(Duration timeout) {
+    return ping(PingMessage.getDefaultInstance(), timeout);
+  }
+
+  CompletableFuture<Echo> ping(PingMessage message, Duration timeout) {
     reconnectIfDue();
     var echo = new CompletableFuture<Echo>();
     ClientCall<PingMessage, PingMessage> call =
@@ -105,7 +109,7 @@ final class PeerChannel implements AutoCloseable {
         },
         new Metadata());
     call.request(1);
-    call.sendMessage(PingMessage.getDefaultInstance());
+    call.sendMessage(message);
     call.halfClose();
     return echo;
   }

@@ -6,8 +6,10 @@ import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.paths.PeerChannel.Echo;
+import io.refloat.protocol.relay.PingMessage;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,8 +18,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence is counted in ticks during which a call was open and nothing came back, so this
  * process's own pauses do not count. A little of it brings a ping, and more a search for another
- * way. The connection is replaced only when another has answered twice while it stayed silent. A
- * peer that is dead, paused or busy is silent on all ways alike, so nothing changes for it.
+ * way. The connection is replaced only when another has answered twice while it stayed silent.
+ *
+ * <p>Silence mostly means a busy machine, and new connections would make that busier. So a search
+ * waits several times as long as answers have lately taken, and makes no connection until some
+ * other node says that the peer answers it promptly.
  */
 final class PeerPath extends Channel {
   private static final Logger log = LoggerFactory.getLogger(PeerPath.class);
@@ -25,6 +30,10 @@ final class PeerPath extends Channel {
   private static final int TICKS_UNTIL_PING = 2;
   private static final int TICKS_UNTIL_SEARCH = 4;
   private static final int MOST_TICKS_BETWEEN_SEARCHES = 32;
+  private static final int TIMES_THE_SLOWNESS = 4;
+
+  /** For each tick, so that a slow answer counts half after 35 of them. */
+  private static final double SLOWNESS_KEPT = 0.98;
 
   /** A change of way breaks every open call, so a link that comes and goes is left alone. */
   private static final int TICKS_UNTIL_TRUSTED = 40;
@@ -40,6 +49,11 @@ final class PeerPath extends Channel {
   // Guarded by this.
   private CompletableFuture<Echo> ping = CompletableFuture.completedFuture(Echo.NONE);
   private int silentTicks;
+  private int searchedAtTicks;
+
+  /** The most ticks that the peer has lately taken to answer after a ping. */
+  private double slowness;
+
   private long signsOfLife;
   private boolean closed;
 
@@ -67,7 +81,8 @@ final class PeerPath extends Channel {
   private synchronized PeerChannel afterTunnel() {
     if (current.isClosed() && !closed) {
       current = paths.direct(address);
-      silentTicks = TICKS_UNTIL_SEARCH - 1;
+      silentTicks = TICKS_UNTIL_PING;
+      searchedAtTicks = 0;
     }
     return current;
   }
@@ -84,19 +99,25 @@ final class PeerPath extends Channel {
         && !current.cannotConnect();
   }
 
-  void tick() {
+  synchronized double slowness() {
+    return slowness;
+  }
+
+  void tick(double commonSlowness) {
     PeerChannel channel = channel();
     boolean wanted = channel.takeWanted();
     boolean pingDue;
-    int ticks;
+    boolean searchDue;
     long signs;
     synchronized (this) {
+      slowness *= SLOWNESS_KEPT;
       if (hasHeard(channel) || !wanted) {
         return;
       }
-      ticks = ++silentTicks;
+      silentTicks++;
       signs = signsOfLife;
-      pingDue = ticks >= TICKS_UNTIL_PING && ping.isDone();
+      pingDue = silentTicks >= TICKS_UNTIL_PING && ping.isDone();
+      searchDue = beginsSearch(Math.max(slowness, commonSlowness));
     }
     if (pingDue) {
       CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
@@ -104,26 +125,54 @@ final class PeerPath extends Channel {
         ping = sent;
       }
     }
-    if (ticks >= TICKS_UNTIL_SEARCH
-        && (Integer.bitCount(ticks) == 1 || ticks % MOST_TICKS_BETWEEN_SEARCHES == 0)) {
+    if (searchDue) {
       search(channel, signs);
     }
+  }
+
+  private synchronized boolean beginsSearch(double usualTicks) {
+    int gap = Math.max(TICKS_UNTIL_SEARCH, Math.min(searchedAtTicks, MOST_TICKS_BETWEEN_SEARCHES));
+    double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_BETWEEN_SEARCHES);
+    if (silentTicks < searchedAtTicks + gap || silentTicks < patience) {
+      return false;
+    }
+    searchedAtTicks = silentTicks;
+    return true;
   }
 
   private synchronized boolean hasHeard(PeerChannel channel) {
     boolean heard = channel.takeHeard();
     if (heard) {
+      // After a longer silence than this, the peer was not slow but away.
+      if (silentTicks < MOST_TICKS_BETWEEN_SEARCHES) {
+        slowness = Math.max(slowness, silentTicks - TICKS_UNTIL_PING);
+      }
       signsOfLife++;
       silentTicks = 0;
+      searchedAtTicks = 0;
     }
     return heard;
   }
 
   /** A new direct connection is tried too: TCP may be backing off from a loss that is over. */
   private void search(PeerChannel silent, long signs) {
-    attempt("a new connection", () -> paths.direct(address), silent, signs);
+    var question = PingMessage.newBuilder().setTarget(address.toString()).build();
+    var first = new AtomicBoolean(true);
     for (PeerPath relay : paths.chooseRelays()) {
-      attempt(relay.address.toString(), () -> Tunnel.open(paths, relay, address), silent, signs);
+      relay
+          .channel()
+          .ping(question, paths.prompt())
+          .thenAccept(
+              echo -> {
+                if (echo == Echo.ANSWERED && first.getAndSet(false)) {
+                  attempt("a new connection", () -> paths.direct(address), silent, signs);
+                  attempt(
+                      relay.address.toString(),
+                      () -> Tunnel.open(paths, relay, address),
+                      silent,
+                      signs);
+                }
+              });
     }
   }
 
@@ -132,6 +181,9 @@ final class PeerPath extends Channel {
         "find-path",
         () -> {
           try {
+            if (!isStillSilent(silent, signs)) {
+              return;
+            }
             PeerChannel found = way.open();
             if (works(found, 2, silent) && replaceIfStillSilent(silent, signs, found)) {
               log.warn("{} was silent, and is now reached through {}", address, name);
@@ -174,9 +226,13 @@ final class PeerPath extends Channel {
     }
   }
 
+  private synchronized boolean isStillSilent(PeerChannel silent, long signs) {
+    return isInUse(silent) && !hasHeard(silent) && signsOfLife == signs;
+  }
+
   private boolean replaceIfStillSilent(PeerChannel silent, long signs, PeerChannel found) {
     synchronized (this) {
-      if (hasHeard(silent) || signsOfLife != signs || !replace(silent, found)) {
+      if (!isStillSilent(silent, signs) || !replace(silent, found)) {
         return false;
       }
     }
@@ -190,6 +246,7 @@ final class PeerPath extends Channel {
     }
     current = found;
     silentTicks = 0;
+    searchedAtTicks = 0;
     paths.changes.increment();
     return true;
   }

@@ -80,15 +80,33 @@ public final class PeerPaths implements AutoCloseable {
     return timeouts.heartbeat();
   }
 
+  /** A peer that takes longer than this over a ping is busy, and no other way would be quicker. */
+  Duration prompt() {
+    return tick().multipliedBy(2);
+  }
+
   private void tickUntilClosed() {
     try {
       while (!closed) {
         environment.sleep(tick());
-        oldestFirst.forEach(PeerPath::tick);
+        double common = commonSlowness();
+        oldestFirst.forEach(path -> path.tick(common));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** The second slowest peer's: one may be slow by itself, but two suggest a busy machine. */
+  private double commonSlowness() {
+    double first = 0;
+    double second = 0;
+    for (PeerPath path : oldestFirst) {
+      double slowness = path.slowness();
+      second = Math.max(second, Math.min(first, slowness));
+      first = Math.max(first, slowness);
+    }
+    return second;
   }
 
   PeerChannel direct(Address peer) {
@@ -112,13 +130,13 @@ public final class PeerPaths implements AutoCloseable {
   /**
    * Blocks. Whatever else listens at an address gets a ping from us, and none of a caller's bytes.
    */
-  boolean reachesMemberAt(Address target) {
+  boolean reachesMemberAt(Address target, Duration timeout) {
     PeerPath known = byAddress.get(target);
     if (known != null && !known.isRelayed()) {
-      return known.channel().ping(timeouts.call()).join() == Echo.ANSWERED;
+      return known.channel().ping(timeout).join() == Echo.ANSWERED;
     }
     try (PeerChannel channel = direct(target)) {
-      return channel.ping(timeouts.call()).join() == Echo.ANSWERED;
+      return channel.ping(timeout).join() == Echo.ANSWERED;
     }
   }
 

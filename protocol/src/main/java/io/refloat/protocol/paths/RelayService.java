@@ -35,7 +35,7 @@ final class RelayService {
 
   ServerServiceDefinition definition() {
     return ServerServiceDefinition.builder(RelayGrpc.SERVICE_NAME)
-        .addMethod(RelayGrpc.getPingMethod(), ServerCalls.asyncUnaryCall(RelayService::echo))
+        .addMethod(RelayGrpc.getPingMethod(), ServerCalls.asyncUnaryCall(this::echo))
         .addMethod(RelayGrpc.getTunnelMethod(), this::accept)
         .build();
   }
@@ -44,10 +44,34 @@ final class RelayService {
     return MAX_TUNNELS - room.availablePermits();
   }
 
-  private static void echo(PingMessage ping, StreamObserver<PingMessage> caller) {
+  private void echo(PingMessage ping, StreamObserver<PingMessage> caller) {
     ((ServerCallStreamObserver<PingMessage>) caller).setOnCancelHandler(() -> {});
-    caller.onNext(PingMessage.getDefaultInstance());
-    caller.onCompleted();
+    if (ping.getTarget().isEmpty()) {
+      answer(caller, true);
+    } else if (room.tryAcquire()) {
+      paths.environment.start("pass-on-ping", () -> answer(caller, hears(ping.getTarget())));
+    } else {
+      answer(caller, false);
+    }
+  }
+
+  private boolean hears(String target) {
+    try {
+      return paths.reachesMemberAt(Address.parse(target), paths.prompt());
+    } catch (IllegalArgumentException e) {
+      return false;
+    } finally {
+      room.release();
+    }
+  }
+
+  private static void answer(StreamObserver<PingMessage> caller, boolean heard) {
+    if (heard) {
+      caller.onNext(PingMessage.getDefaultInstance());
+      caller.onCompleted();
+    } else {
+      caller.onError(Status.UNAVAILABLE.asException());
+    }
   }
 
   private ServerCall.Listener<TunnelChunk> accept(
@@ -81,7 +105,7 @@ final class RelayService {
 
   private void relay(TunnelEnd end, Address target) {
     try {
-      if (paths.reachesMemberAt(target)) {
+      if (paths.reachesMemberAt(target, paths.timeouts.call())) {
         Socket socket = end.own(new Socket(Proxy.NO_PROXY));
         var address = new InetSocketAddress(target.host(), target.port());
         socket.connect(address, Math.toIntExact(paths.timeouts.call().toMillis()));
