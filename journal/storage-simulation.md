@@ -50,9 +50,11 @@ The third was **missed** by twenty seeds at first. Writers were awake when the o
   repairing. The timeout is now in proportion to the size.
 - **A spare that was not needed held up those that were.** A log's spares are made by one thread. When a *refuge* had to lie on two particular nodes and one was silent, that thread waited
   for its call to time out, and the writer had nowhere to go. This showed in one seed of 490. A refuge is now given up under [the rule for stragglers](storage-peer-health.md).
+- **Two more seeds of 600 kept a writer waiting for just over a second**, each after two faults in quick succession. In one, as we read it, a new segment waited out the timeout of a lost call, having nobody else to ask; it now asks
+  again. In the other a rack was lost while a disk elsewhere was still shunned for a failure that was over. A log that cannot get two copies otherwise now tries such a disk.
 - **One map was ordered by identity hashes**, as we believe: a seed failed differently on its second run, and no seed has since that map was replaced.
 
 Three kinds of failure were the simulation's own fault. It rolled back the disks of a whole rack, and with three racks a refuge can have two copies in one, which is more than the
 fault model allows; it now spoils one disk at a time. It blamed a fence, in one seed of 600, that waited for a rack which held two copies of a segment while the third was on a disk that had just gone back in time.
 Waiting is the only safe answer there, so fences are not timed under a fault that begins before repair has dealt with the last restart. And it judged waits from 5 s after a total outage, though a call that the outage had lost was only made again after 10 s. It now allows for that one timeout,
-which has become 6 s. So the service can stay slow for some seconds after all its nodes are back. Real TCP would mostly resend or reset such a call sooner, and we left it.
+which has become 6 s.

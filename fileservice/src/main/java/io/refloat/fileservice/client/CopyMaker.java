@@ -119,17 +119,20 @@ final class CopyMaker {
     return succeeded;
   }
 
+  private record Ask(Node node, int repeat) {}
+
   /** Asks three nodes at once, and a further one for each that fails or falls behind the others. */
   private final class Creation {
     private final SegmentId id;
     private final Purpose purpose;
     private final Predicate<Node> allowed;
     private final long startNanos = environment.nanos();
-    private final Answers<Node, CreateReply> answers = new Answers<>(environment);
+    private final Answers<Ask, CreateReply> answers = new Answers<>(environment);
     private final Set<String> asked = new HashSet<>();
     private final List<Node> countedOn = new ArrayList<>();
     private final List<Grant> grants = new ArrayList<>();
     private Duration quickest = Duration.ZERO;
+    private int repeats;
 
     Creation(SegmentId id, Purpose purpose, Predicate<Node> allowed) {
       this.id = id;
@@ -152,12 +155,14 @@ final class CopyMaker {
 
     private void gather() {
       for (askMore(); grants.size() < Placement.COPIES && !answers.isExhausted(); askMore()) {
-        Optional<Answer<Node, CreateReply>> answer = answers.next(patience());
+        Optional<Answer<Ask, CreateReply>> answer = answers.next(patience());
         if (answer.isPresent()) {
           take(answer.get());
         } else if (countedOn.isEmpty()
             && (grants.size() >= Placement.MIN_COPIES || purpose == Purpose.REFUGE)) {
           return;
+        } else if (countedOn.isEmpty()) {
+          askAgain();
         } else {
           countedOn.forEach(nodes.health()::suspect);
           countedOn.clear();
@@ -193,32 +198,57 @@ final class CopyMaker {
         Node node = next.get();
         asked.add(node.name());
         countedOn.add(node);
-        var request =
-            CreateRequest.newBuilder()
-                .setNode(node.name())
-                .setSegment(id.toProto())
-                .setForLog(purpose != Purpose.FILE);
-        answers.expect(
-            node,
-            nodes.call(
-                node, CopiesGrpc.getCreateMethod(), request.build(), nodes.timeouts().diskCall()));
+        ask(new Ask(node, 0));
       }
     }
 
-    private void take(Answer<Node, CreateReply> answer) {
-      countedOn.remove(answer.from());
+    /**
+     * With nobody left to turn to, a call that was lost must not cost its whole timeout. A node
+     * that is only slow refuses the repeat, since it has the copy, and its first answer still
+     * counts.
+     */
+    private void askAgain() {
+      if (environment.since(startNanos).compareTo(nodes.timeouts().diskCall()) < 0) {
+        repeats++;
+        answers.awaited().stream()
+            .filter(first -> first.repeat == 0 && !hasGranted(first.node))
+            .forEach(first -> ask(new Ask(first.node, repeats)));
+      }
+    }
+
+    private void ask(Ask ask) {
+      var request =
+          CreateRequest.newBuilder()
+              .setNode(ask.node.name())
+              .setSegment(id.toProto())
+              .setForLog(purpose != Purpose.FILE);
+      Duration timeout = ask.repeat == 0 ? nodes.timeouts().diskCall() : nodes.timeouts().late();
+      answers.expect(
+          ask, nodes.call(ask.node, CopiesGrpc.getCreateMethod(), request.build(), timeout));
+    }
+
+    private boolean hasGranted(Node node) {
+      return grants.stream().anyMatch(grant -> grant.node().equals(node));
+    }
+
+    private void take(Answer<Ask, CreateReply> answer) {
+      Node node = answer.from().node;
       CreateReply reply = answer.reply();
+      if (hasGranted(node) || (reply == null && answer.from().repeat > 0)) {
+        return;
+      }
+      countedOn.remove(node);
       if (reply == null) {
-        nodes.health().suspect(answer.from());
+        nodes.health().suspect(node);
         return;
       }
       if (grants.isEmpty()) {
         quickest = environment.since(startNanos);
       }
       if (purpose != Purpose.FILE) {
-        nodes.health().clear(answer.from()); // it has just synced
+        nodes.health().clear(node); // it has just synced
       }
-      grants.add(new Grant(answer.from(), reply.getToken()));
+      grants.add(new Grant(node, reply.getToken()));
     }
   }
 }

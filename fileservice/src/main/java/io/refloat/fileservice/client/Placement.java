@@ -64,10 +64,17 @@ record Placement(NodeDirectory nodes) {
     return bestOf(candidates(allowed), chosen);
   }
 
-  /** The same among full nodes too, for a log's segment that would otherwise lack a copy. */
+  /**
+   * The same among full nodes too, for a log's segment that would otherwise lack a copy. If it
+   * would not even have two, a disk that has lately failed is worth trying: making the copy tests
+   * it.
+   */
   Optional<Node> lastResort(List<Node> chosen, Predicate<Node> allowed) {
-    return bestOf(
-        nodes.all().stream().filter(allowed.and(nodes.freeSpace()::takesLastCopy)), chosen);
+    FreeSpace space = nodes.freeSpace();
+    boolean desperate = chosen.size() < MIN_COPIES;
+    Predicate<Node> worthTrying =
+        node -> space.takesLastCopy(node) || (desperate && node.alive() && !space.isFull(node));
+    return bestOf(nodes.all().stream().filter(allowed.and(worthTrying)), chosen);
   }
 
   private Optional<Node> bestOf(Stream<Node> candidates, List<Node> chosen) {
