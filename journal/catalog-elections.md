@@ -28,23 +28,27 @@ member fails to start and every test of the catalog says so. The alternative was
 
 ## Figures
 
-Each line is one run, on a machine that others were using.
+The runs are from several versions of the rule, on a machine that others were using.
 
-| busy loops | code | new terms | commits | longest commit |
-|---|---|---|---|---|
-| 30 | before | 7 | 102 | 5.9 s |
-| 30 | after | 0 | 95 | 1.8 s |
-| 30 | after, with a small earlier difference in what a follower counts | 3 | 95 | 7.7 s |
-| 80 | before | 167 | 1 | 293 s |
-| 80 | after | 0 | 13 | 27 s |
-| 80 | after, with that difference | 4 | 8 | 30 s |
+| busy loops | code | runs | new terms | commits in 45 s | longest commit |
+|---|---|---|---|---|---|
+| 30 | before | 1 | 7 | 102 | 5.9 s |
+| 30 | after | 5 | 0, and once 3 | 88 to 100 | 1.5 to 2.0 s, and once 7.7 |
+| 80 | before | 1 | 167 | 1 | 293 s |
+| 80 | after | 6 | 0 to 4 | 3 to 13 | 27 to 37 s |
 
-A few elections can remain when starvation begins suddenly, since the timeout needs a stall for each doubling. The 27 s passed without any election. Each member then has about a
-hundredth of a core, and we did not find out where that time went.
+A few elections can remain when starvation begins suddenly, since the timeout needs a stall for each doubling. The 27 s also pass in runs without any election. Each thread then has about a
+hundredth of a core, and we did not find out where that time goes. The table has only runs without the search that the last section describes.
 
-On a healthy machine, `./refloat bench catalog --files 2000` freezes five leaders in a row, and wakes each as soon as it is replaced. The time until the next commit was 0.50 to 0.88 s before
-(median 0.62, ten failovers) and 0.40 to 1.54 s after (median 0.73, ten). The first failover of a run was no slower (0.40 and 0.49 s, against 0.63 and 0.50). Later ones are a little slower, probably because
-a leader that wakes after half a second looks just like a starved one.
+On a healthy machine, `./refloat bench catalog` freezes five leaders in a row, and wakes each as soon as it is replaced. Until the next commit it took 0.50 to 0.88 s before
+(median 0.62, twenty failovers) and takes 0.36 to 0.98 s now (median 0.68, twenty).
 
-**Our first version was wrong about this.** It counted every late message. The woken leader's late replies then doubled everybody's timeout at each failover, and the five took 0.7, 1.1,
-2.5, 1.8 and 2.1 s. Hence the rule that only a wait for a majority counts.
+**It took four versions to get there**, since a leader that wakes after half a second looks much like a starved one. The first counted every late message, and five failovers took 0.7, 1.1, 2.5, 1.8 and 2.1 s.
+Hence the rule that only a wait for a majority counts. Some still took 1.2 to 3.4 s. A trace of every rise showed two more causes: votes that a woken member sent for an election long decided, and replies
+that had waited in the socket of the frozen leader itself. So a vote counts only while there is still no leader, and a leader believes a delay only when the next reply shows that it still leads.
+
+## The search for another way
+
+Meanwhile connections had learnt to [look for another way](relay.md) to a peer that is silent for a second. With that, none of four runs with 80 loops got a commit within a minute (the one that we let finish took 244 s),
+and one of two with 30 loops waited 44 s. With the search disabled, two runs of two were as before. Each search costs the slow peer up to four handshakes. In a trial, a search waited longer for a peer that had lately been slow and had
+then answered, and two runs with 80 loops took 27 and 28 s. [The relay's own page](relay.md) says what became of the search.

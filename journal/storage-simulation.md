@@ -50,7 +50,7 @@ The third was **missed** by twenty seeds at first. Writers were awake when the o
   repairing. The timeout is now in proportion to the size.
 - **A spare that was not needed held up those that were.** A log's spares are made by one thread. When a *refuge* had to lie on two particular nodes and one was silent, that thread waited
   for its call to time out, and the writer had nowhere to go. This showed in one seed of 490. A refuge is now given up under [the rule for stragglers](storage-peer-health.md).
-- **Two more seeds of 600 kept a writer waiting for just over a second**, each after two faults in quick succession. In one, as we read it, a new segment waited out the timeout of a lost call, having nobody else to ask; it now asks
+- **Two more seeds of 600 kept a writer waiting for just over a second**, each after two faults in quick succession. In one a new segment waited out the timeout of a lost call, having nobody else to ask; it now asks
   again. In the other a rack was lost while a disk elsewhere was still shunned for a failure that was over. A log that cannot get two copies otherwise now tries such a disk.
 - **One map was ordered by identity hashes**, as we believe: a seed failed differently on its second run, and no seed has since that map was replaced.
 

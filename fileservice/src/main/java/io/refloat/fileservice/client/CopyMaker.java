@@ -161,9 +161,10 @@ final class CopyMaker {
         } else if (countedOn.isEmpty()
             && (grants.size() >= Placement.MIN_COPIES || purpose == Purpose.REFUGE)) {
           return;
-        } else if (countedOn.isEmpty()) {
-          askAgain();
         } else {
+          if (grants.isEmpty() || countedOn.isEmpty()) {
+            askAgain();
+          }
           countedOn.forEach(nodes.health()::suspect);
           countedOn.clear();
         }
@@ -203,17 +204,15 @@ final class CopyMaker {
     }
 
     /**
-     * With nobody left to turn to, a call that was lost must not cost its whole timeout. A node
-     * that is only slow refuses the repeat, since it has the copy, and its first answer still
-     * counts.
+     * When nobody answers, or nobody is left to turn to, a call that was lost must not cost its
+     * whole timeout. A node that is only slow refuses the repeat, since it has the copy, and its
+     * first answer still counts.
      */
     private void askAgain() {
-      if (environment.since(startNanos).compareTo(nodes.timeouts().diskCall()) < 0) {
-        repeats++;
-        answers.awaited().stream()
-            .filter(first -> first.repeat == 0 && !hasGranted(first.node))
-            .forEach(first -> ask(new Ask(first.node, repeats)));
-      }
+      repeats++;
+      answers.awaited().stream()
+          .filter(first -> first.repeat == 0 && !hasGranted(first.node))
+          .forEach(first -> ask(new Ask(first.node, repeats)));
     }
 
     private void ask(Ask ask) {
