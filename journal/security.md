@@ -51,6 +51,9 @@ and a recovery is just when cold code runs. So nodes ship with BoringSSL, and wa
 TLS therefore added 0.2 to 0.6 s to the blackout, spread over every phase, on a machine with 8 cores for 12 servers. It cost batched writes between nothing and a fifth of their processor time,
 and single writes about a quarter. The runs differ from each other by nearly as much. We have not measured it on separate machines, where handshakes would also cost round trips.
 
+With `--tls`, two runs of `drill chaos --minutes 2`, four cases of `drill failover`, and `zombie`, `coordinator-restart`, `storage` and a small `fleet` passed. One run of `drill overload --tls` on that machine did not:
+its goodput was 67% of the capacity, where 80% is required (seed 749009951). We have no run without TLS on the same machine to set beside it.
+
 ## What went wrong
 
 - **Every command became 250 ms slower,** with or without TLS. Bouncy Castle, which makes the certificates, comes in signed jars. One class that mentioned it was in the start-up cache,
