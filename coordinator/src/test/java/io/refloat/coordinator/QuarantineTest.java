@@ -70,6 +70,29 @@ class QuarantineTest {
   }
 
   @Test
+  void everyEmptyServerGetsATurn() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          long poison = poison(cluster);
+          for (int deaths = 0; deaths < 4; deaths++) {
+            cluster.restartServer(awaitHeir(cluster, poison));
+          }
+          IntStream.range(1, 4).forEach(cluster::restartServer);
+          var tried = new ArrayList<Integer>();
+          while (tried.size() < 4) {
+            tried.add(awaitHeir(cluster, poison));
+            cluster.restartServer(tried.getLast());
+          }
+
+          assertThat(tried.stream().distinct()).hasSizeGreaterThan(2);
+          cluster.world.stalling = _ -> false;
+        });
+  }
+
+  @Test
   void theTableOfAQuarantinedShardCanBeDropped() {
     SimulatedCluster.run(
         1,

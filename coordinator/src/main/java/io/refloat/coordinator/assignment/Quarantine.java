@@ -121,7 +121,10 @@ final class Quarantine {
     }
 
     var others = new ArrayList<>(servers.stream().filter(it -> !isHost(it.incarnation())).toList());
-    others.sort(Comparator.comparingInt(server -> state.shardsOn(server.incarnation()).size()));
+    // Among equals the oldest, so that every empty server gets a turn: one may have a larger heap.
+    others.sort(
+        Comparator.comparingInt((Server server) -> state.shardsOn(server.incarnation()).size())
+            .thenComparing(Server::incarnation));
     long wanted = Math.ceilDiv((long) servers.size() * count, state.shards().size());
     int needed = count < state.shards().size() ? 1 : 0;
     while (hosts.size() < wanted && others.size() > needed && mayHost(state, others.getFirst())) {
