@@ -41,6 +41,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Coordinator: how long a restart takes](coordinator-restart.md)
 - [The coordinator under 600 and 2,000 servers](coordinator-at-scale.md)
 - [Opens that take long: what the coordinator sends, and when it gives up](coordinator-slow-opens.md)
+- [A burst of splits: admitting operations](coordinator-admission.md)
 - [The coordinator's state](coordinator-state.md)
 
 ## Servers, shards and the client
@@ -74,6 +75,9 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Straight to the heirs (design B)](recovery-heirs.md)
 - [A wholly unsplit log](recovery-unsplit.md)
 - [One shard that holds most of a log](recovery-hot-shard.md)
+- [A log that killed every heir: replay within its memory](recovery-memory.md)
+- [Quarantine for a shard that kills its heirs](recovery-quarantine.md)
+- [Heirs and splitters that creep: one rule](recovery-stragglers.md)
 - [Splitting the log ahead of the death (design C)](recovery-splitting-ahead.md)
 - [The first run at `twentieth` broke the 60 s promise](recovery-first-twentieth.md)
 - [From the death to the last open](recovery-opening.md)

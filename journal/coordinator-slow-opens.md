@@ -29,6 +29,7 @@ for its turn stands still through no fault of its own. `RecoveryTest` has the th
 
 **The excuse has no ceiling**, as an independent review pointed out. If over a third of the servers creep (two racks are left
 and one has a slow link; or there are two servers), they keep their shards past 60 s, where they used to lose them at 30.
+The rule has since been replaced by [a comparison with the median server](recovery-stragglers.md).
 
 ## Splitters
 

@@ -19,7 +19,9 @@ The 818 MB of log cross the network nearly twice, which should take some 35 s be
 One run each, with no write lost. Both came before the limit on hedged reads (`cf59a41`), which may have had a part. The
 third run was stopped to free the machine, so the present rule is shown only in virtual time, by `InheritanceTest`.
 
-## The rule now
+## The rule that followed
+
+It has since been replaced by [a simpler one](recovery-stragglers.md).
 
 `SplitterWatch` judges splitters against each other. The *usual* time is the median, over the others, of their last
 fetch or of one still under way.

@@ -206,7 +206,7 @@ class RecoveryTest {
           server.node().kill();
 
           bed.orphan(server.incarnation());
-          var request = heir.request().setWaitMillis(60_000);
+          var request = heir.request();
           shards.forEach(shard -> request.addCommands(bed.assign(shard, heir).open()));
 
           assertThat(heir.command(request)).containsOnly(State.DONE);

@@ -31,9 +31,17 @@ import java.util.TreeSet;
  *
  * <p>A shard is <em>busy</em> from then until it, or what has replaced it, serves again. One that
  * stays busy for long no longer counts, so operations that are stuck starve no others.
+ *
+ * <p>On a server that is short of processors each shard is offline the longer, the more are busy.
+ * So a server's limit falls while its shards are slow to come back, and rises again when they are
+ * quick.
  */
 final class OperationAdmission {
   static final int MOST_PER_SERVER = 16;
+  private static final int LEAST_PER_SERVER = 4;
+
+  /** The limit settles where one shard in this many is slow. */
+  private static final double QUICK_FOR_ONE_SLOW = 10;
 
   /** The catalog and the procedure log are shared, and so are the clients' queues. */
   private static final int SHARDS_PER_BUSY_ONE = 100;
@@ -41,12 +49,16 @@ final class OperationAdmission {
   private static final int LEAST_IN_CLUSTER = 64;
 
   private final Environment environment;
+  private final Duration slowAfter;
   private final Duration stuckAfter;
 
   /** Oldest first. */
   private final SequencedMap<ShardId, Busy> busy = new LinkedHashMap<>();
 
   private final Map<Incarnation, Integer> busyOn = new HashMap<>();
+
+  /** Forgotten whenever nothing is busy or waiting. */
+  private final Map<Incarnation, Double> limits = new HashMap<>();
 
   /** The operation whose flush each shard has been allowed. */
   private final Map<ShardId, Long> allowed = new HashMap<>();
@@ -69,6 +81,7 @@ final class OperationAdmission {
 
   OperationAdmission(Term term) {
     environment = term.environment();
+    slowAfter = term.timeouts().heartbeat();
     stuckAfter = term.timeouts().openGrace();
     term.metrics()
         .gauge(
@@ -108,6 +121,12 @@ final class OperationAdmission {
   void forget(ShardId shard) {
     stopWaiting(shard);
     allowed.remove(shard);
+    Busy was = busy.get(shard);
+    if (was != null) {
+      boolean slow = environment.since(was.sinceNanos()).compareTo(slowAfter) > 0;
+      double next = limitOf(was.server()) + (slow ? -1 : 1 / QUICK_FOR_ONE_SLOW);
+      limits.put(was.server(), Math.clamp(next, LEAST_PER_SERVER, MOST_PER_SERVER));
+    }
     release(shard);
   }
 
@@ -127,6 +146,9 @@ final class OperationAdmission {
         admitted.addAll(admitOrPassOn(queue.removeFirst()));
         toLookAt.add(server);
       }
+    }
+    if (busy.isEmpty() && waiting.isEmpty()) {
+      limits.clear();
     }
     busyCount = busy.size();
     waitingCount = waiting.size();
@@ -191,7 +213,11 @@ final class OperationAdmission {
   }
 
   private boolean hasRoom(Incarnation server) {
-    return busyOn.getOrDefault(server, 0) < MOST_PER_SERVER;
+    return busyOn.getOrDefault(server, 0) + 1 <= limitOf(server);
+  }
+
+  private double limitOf(Incarnation server) {
+    return limits.getOrDefault(server, (double) MOST_PER_SERVER);
   }
 
   private boolean isStuck(Busy shard) {
