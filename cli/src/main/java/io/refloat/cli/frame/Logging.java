@@ -70,6 +70,10 @@ public final class Logging {
           .getLogger("org.apache.hadoop.hdfs." + name)
           .setLevel(ours.isGreaterOrEqual(Level.INFO) ? Level.ERROR : null);
     }
+    // gRPC prints a stack for each reply whose caller has given up, when time is shortest anyway.
+    context
+        .getLogger("io.grpc.netty.NettyServerHandler")
+        .setLevel(ours.isGreaterOrEqual(Level.INFO) ? Level.ERROR : null);
     // Detached but not stopped, which would close standard error.
     root.iteratorForAppenders().forEachRemaining(root::detachAppender);
     if (!ours.equals(Level.OFF)) {
