@@ -49,6 +49,21 @@ final class Link {
     return lanes.computeIfAbsent(request.laneKey, Lane::new);
   }
 
+  /**
+   * Notes a new request, and returns how long it would wait if the server is overloaded. When that
+   * is for want of processors, a table's lanes all share the longest wait. Otherwise its few scans
+   * would all get in, however many times the usual there were, at the cost of far more puts.
+   */
+  Duration offer(Request request, long nowNanos, long windowNanos) {
+    Lane own = laneFor(request);
+    long wait = own.estimate.offer(own.backlog(), nowNanos, windowNanos).toNanos();
+    for (Lane lane : lanes.values()) {
+      long ofLane = lane.estimate.waitForProcessorsNanos(lane.backlog(), nowNanos, windowNanos);
+      wait = ofLane > wait && lane.key.table().equals(request.table) ? ofLane : wait;
+    }
+    return Duration.ofNanos(wait);
+  }
+
   /** The calls to make now, each of which counts until its lanes have heard of it. */
   List<Call> takeCalls(long nowNanos, Pace pace) {
     if (!isDue(nowNanos, pace)) {

@@ -24,14 +24,17 @@ final class Links {
   private final Set<Link> withNews = new LinkedHashSet<>();
   private long lastArrivalNanos;
 
-  /**
-   * The lane for a request that is about to be queued, unless that shows that it had better not.
-   */
+  /** The lane in which to queue a request now. */
   Lane laneFor(Address server, Request request, long nowNanos) {
     Link link = byServer.computeIfAbsent(server, Link::new);
     withNews.add(link);
     lastArrivalNanos = nowNanos;
     return link.laneFor(request);
+  }
+
+  /** See {@link Link#offer}. */
+  Duration offer(Address server, Request request, long nowNanos, long windowNanos) {
+    return byServer.computeIfAbsent(server, Link::new).offer(request, nowNanos, windowNanos);
   }
 
   /** A reply, or its loss, may have made room in the lanes of {@code call}. */

@@ -151,8 +151,7 @@ public final class Router implements AutoCloseable {
    */
   private void attemptUnlessHopeless(Request request, Route route, long now) {
     if (route.server != null) {
-      Lane lane = links.laneFor(route.server, request, now);
-      Duration wait = lane.estimate.offer(lane.backlog(), now, timeout.toNanos() / 4);
+      Duration wait = links.offer(route.server, request, now, timeout.toNanos() / 4);
       if (wait.toNanos() > timeout.toNanos() / 2) {
         shed(request, "its server is offered more than it can do, and has a backlog", wait);
         return;

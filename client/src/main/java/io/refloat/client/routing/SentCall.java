@@ -31,6 +31,7 @@ final class SentCall {
       return false;
     }
     hear();
+    call.lanes().get(0).estimate.replied(progress.getShortOfProcessors());
     if (progress.getCreditBytes() > 0) {
       call.lanes().get(0).setCredit(progress.getCreditBytes());
     }

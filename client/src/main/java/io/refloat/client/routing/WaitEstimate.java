@@ -17,11 +17,16 @@ final class WaitEstimate {
   private long windowStartNanos;
   private long offered;
   private long answered;
+  private long replies;
+  private long repliesShortOfProcessors;
   private boolean hasNewAnswers;
   private long lastAnswerNanos;
 
   /** Zero unless the last window showed overload. */
   private double nanosPerAnswer;
+
+  /** Whether the server was short of processors for much of that window. */
+  private boolean byProcessors;
 
   /**
    * Notes a new request, and returns how long it would wait behind {@code backlog} others if the
@@ -38,6 +43,9 @@ final class WaitEstimate {
       boolean whole = measuring && !stalled && backlog >= FEWEST && elapsed < 2 * windowNanos;
       boolean overloaded = whole && answered >= FEWEST && offered > answered;
       nanosPerAnswer = overloaded ? (double) elapsed / answered : 0;
+      byProcessors = repliesShortOfProcessors > replies / 4;
+      replies = 0;
+      repliesShortOfProcessors = 0;
       measuring = true;
       windowStartNanos = nowNanos;
       offered = 0;
@@ -47,6 +55,19 @@ final class WaitEstimate {
     return nanosPerAnswer == 0
         ? Duration.ZERO
         : Duration.ofNanos((long) (nanosPerAnswer * backlog));
+  }
+
+  /**
+   * The wait behind {@code backlog}, if it is for processors that other lanes need too; or zero.
+   */
+  long waitForProcessorsNanos(int backlog, long nowNanos, long windowNanos) {
+    boolean current = measuring && nowNanos - windowStartNanos < 2 * windowNanos;
+    return byProcessors && current ? (long) (nanosPerAnswer * backlog) : 0;
+  }
+
+  void replied(boolean shortOfProcessors) {
+    replies++;
+    repliesShortOfProcessors += shortOfProcessors ? 1 : 0;
   }
 
   void answered() {

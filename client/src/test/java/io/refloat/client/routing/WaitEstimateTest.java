@@ -31,6 +31,20 @@ class WaitEstimateTest {
     assertThat(estimate.offer(500, 3 * WINDOW, WINDOW)).isZero();
   }
 
+  @Test
+  void otherLanesShareTheWaitOnlyIfTheServerIsShortOfProcessors() {
+    pass(300, 100, 100);
+    estimate.replied(true);
+    estimate.offer(500, WINDOW, WINDOW);
+    assertThat(estimate.waitForProcessorsNanos(500, WINDOW, WINDOW)).isEqualTo(5 * WINDOW);
+
+    estimate.reset();
+    pass(300, 100, 100);
+    estimate.replied(false);
+    estimate.offer(500, WINDOW, WINDOW);
+    assertThat(estimate.waitForProcessorsNanos(500, WINDOW, WINDOW)).isZero();
+  }
+
   private void pass(int offered, int answered, int backlog) {
     for (int i = 0; i < offered; i++) {
       estimate.offer(backlog, 0, WINDOW);

@@ -91,6 +91,11 @@ final class FairQueue {
     takeWhatFits().forEach(this::startQueued);
   }
 
+  synchronized boolean hasWaiting(long tableId) {
+    Table table = tables.get(tableId);
+    return table != null && !table.waiting.isEmpty();
+  }
+
   synchronized int depth() {
     return waiting;
   }

@@ -99,6 +99,10 @@ public final class RequestScheduler {
     return Math.clamp(room / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, MOST_CREDIT_BYTES);
   }
 
+  public boolean isShortOfProcessors(long table) {
+    return processors.hasWaiting(table);
+  }
+
   /** The memory of a read, which waits for its share no longer than {@code deadline}. */
   public MemoryMeter meter(Deadline deadline) {
     return MemoryMeter.forRead(budget, deadline);

@@ -140,12 +140,18 @@ public final class DataService {
       return completedFuture(refuseAll(operations, Refusals.BUSY, table));
     }
     var reply = new TrackedReply<R>();
-    var terms = new PendingCall.Terms<>(tickets, () -> scheduler.credit(table), release);
+    var terms = new PendingCall.Terms<>(tickets, () -> loadOf(table), release);
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);
     var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
     scheduler.compute(table, runner::beginFromMemory);
     return reply;
+  }
+
+  private Progress.Builder loadOf(long table) {
+    return Progress.newBuilder()
+        .setCreditBytes(scheduler.credit(table))
+        .setShortOfProcessors(scheduler.isShortOfProcessors(table));
   }
 
   private static long heapBytes(Message request, RowOperations<?, ?> operations) {
@@ -157,6 +163,6 @@ public final class DataService {
   private <A, R> R refuseAll(RowOperations<A, R> operations, Refusal refusal, long table) {
     return operations.reply(
         Collections.nCopies(operations.count(), operations.refused(refusal)),
-        Progress.newBuilder().setCreditBytes(scheduler.credit(table)).build());
+        loadOf(table).build());
   }
 }

@@ -16,7 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +50,11 @@ final class PendingCall<A, R> {
    * What the call was admitted with.
    *
    * @param tickets null if the caller wants one whole reply
+   * @param load begins a part's progress with what the caller should know of the server's load
    * @param release gives back the memory of the request
    */
-  record Terms<R>(@Nullable Tickets<R> tickets, IntSupplier credit, Runnable release) {}
+  record Terms<R>(
+      @Nullable Tickets<R> tickets, Supplier<Progress.Builder> load, Runnable release) {}
 
   private record Answers<A>(List<Integer> indexes, List<A> values, long bytes, MemoryMeter meter) {}
 
@@ -200,7 +202,7 @@ final class PendingCall<A, R> {
   }
 
   private R inPart(Part<A, R> part, Tickets<R> tickets) {
-    var progress = Progress.newBuilder().setCreditBytes(terms.credit().getAsInt());
+    var progress = terms.load().get();
     if (!part.last()) {
       progress.setTicket(issue(tickets));
     }
