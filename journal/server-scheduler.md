@@ -52,6 +52,25 @@ timeout in which its server answered all along, and answered less than it was of
 | in the rest of it | most puts and increments wait 65 s or fail | 0.6 s; 3.1 s |
 | 20 to 40 s after storage has healed | puts 67 s; over a quarter of increments fail | 0.6 s; 0.8 s |
 
+Chaos on two processors (`REFLOAT_JAVA_OPTS=-Xmx1g taskset -c 0-1 ./refloat drill chaos --minutes 8`) had failed with the seeds 361161, 11627574 and 1084549.
+At `21b7a56`, which has the scheduler, all three passed, with longest waits of 45, 40 and 45 s. At `269c6e6`, which has much else besides, all three failed again.
+
+`./refloat drill overload` **does not meet all its targets at once.** These runs were on eight cores, four of them for the cluster. In each, nobody was evicted, every answer
+was right, 97% or more of the excess was refused at once with a hint, and latency was normal within 8 s.
+
+| design | capacity, writes a second | goodput (target 0.8) | quiet table's p99, usual and overloaded (target 3 times) |
+|---|---|---|---|
+| a credit of 4 MB, backlog on virtual threads | 38,812 | 1.14 | 68 and 1,057 ms |
+| while tables share a server, each gets half the processors and about 512 KB of credit | 53,156 | 0.66 | 73 and 176 ms |
+| the same, and a table's lanes are shed alike when the server is short of processors (kept) | 75,937 | 0.70 | 122 and 225 ms |
+
+The capacity that the search finds differs by a factor of two from run to run, which moves the ratio more than these designs do. It is found in steps of 10 s, so it
+may be more than the cluster can keep up once it flushes and compacts. A small credit also makes the busy client's own pauses cost throughput. We have not told these apart.
+
+Against the commit before the scheduler, `drill rack-loss --shape small` on 32 cores had the same blackout from detection (0.31 to 0.41 s before, 0.31 to 0.38 after).
+`drill steady --shape tiny --only batched` on eight cores lost about a tenth: 211, 236 and 240 thousand writes a second before, and 225, 181 and 205 after. A larger
+credit did not bring it back, and a profile puts only a few percent in the new code.
+
 ## Wrong guesses
 
 - **We held a call's first part for up to 2 s, like the others.** A client allows only 64 scans of which it has heard nothing, so slow storage limited scans to 32 a
@@ -60,7 +79,9 @@ timeout in which its server answered all along, and answered less than it was of
   carrier which keeps starting the next queued call never looks at threads woken from outside. A backlog is now worked off by threads that the system schedules, and the p99 fell to 432 ms.
 - **Most of the rest was the drill's own.** Its JVM holds the busy client's backlog, and stopped for 100 to 276 ms every second to collect, with the quiet client inside it.
   A collector that should not pause (ZGC) made it far worse. The quiet client is now a process of its own.
-- **A smaller credit did not buy latency.** With 512 KB instead of 4 MB, goodput fell from 1.15 to 0.86 of capacity, and the ratio of the p99s was no better.
+- **Neither a smaller credit nor fewer processors bought latency alone.** In short runs the quiet p99 was 432 ms with neither, 329 with a credit of 512 KB, 445 with half
+  the processors, and 193 with both.
+- **Two requests behind a lost message looked like overload**, and the simulation's last scan was refused. An estimate now needs 32 requests, and a window with no stall in it.
 
 ## What it cost
 
