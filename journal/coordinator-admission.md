@@ -50,3 +50,4 @@ On a still slower machine it gave 0.90, 0.75 and 0.84 s, and the splits took 150
 - `drill fleet`, with 600 servers, did 663 operations a second with admission and 516 without, in one run each on eight cores.
 - In `drill stuck-lock` on eight overloaded cores, operations on other tables had a p99 of 0.29 s against 0.35 s before. But working off the 10,000 queued operations took 218 s with the fixed limit, against 152 and 160 s
   with none. We guessed that the cluster's limit of 64 was the cause, and raised it to 256. That gave 239 s on a like machine, so the guess was wrong and the limit stayed. Smaller batches are the likelier cause.
+  With the limit that follows the server it took 343 s, and the other tables had a p99 of 0.45 s. So on an overloaded machine a backlog of operations now takes about twice as long.
