@@ -75,6 +75,8 @@ With the catalog's leader cut off from the servers, the coordinators or the file
 
 ## Still open, from reading
 
+[The failover table](drill-failover.md) has since reproduced these three, and [the relay](relay.md) cured them.
+
 - **A client that is cut off from one server, or from the active coordinator alone,** waits until its timeout. Nothing
   relays for it, and nobody is evicted on a client's word. Chaos never cuts a client's links.
 - **A file node that is cut off from the other file nodes** can block a fence, if every copy's node has restarted and it
