@@ -17,7 +17,7 @@ of it all that while. The quorum is the coordinator and half of the servers, or 
 | no heartbeats, though it answers calls | 2 s | 10 s | half | 17 s |
 | no catalog | up to 3.5 s, most of it the probe's | 10 s | half | about 15 s |
 | a starved processor: every heartbeat is 125 ms late or more | | 5 s, if it has shards | half | never |
-| a shard that it does not close | 1 s | 6 s | half | 15 s, whatever the others did |
+| a shard that it does not close | 1 s | 10 s | half | 15 s, whatever the others did |
 | silence | | 6 s | the coordinator | 7 s |
 | a shard that it does not close | 1 s | 30 s | the coordinator | |
 | joining, and never asking for shards | | 30 s | the coordinator | 30 s |
@@ -39,7 +39,8 @@ the drill had less than those two cores. These are few runs, and they show cause
 1. **"Every limit must fit in 10 s."** We first gave a lost catalog and missing heartbeats 3 s, like a stalled log. In one of two runs that
    evicted a server that was only overloaded and had a link with 2% loss. But no client waits for either trouble. A server without the catalog
    goes on serving, and [loses the shards that it cannot open](coordinator-slow-opens.md) by another rule. So both have 10 s, and the probe of
-   the catalog has a thread of its own.
+   the catalog has a thread of its own. A close had 6 s for a while, and a later run evicted an overloaded server for that too. No fault in
+   [the failover table](drill-failover.md) depends on that limit, so it is 10 s as well. A close that is truly stuck therefore costs its shard 11 s.
 2. **"On a starved host most servers are late, so limits should stretch with the median."** Two later runs evicted five healthy servers for
    silence, while they worked off a backlog. We built the stretch: three times the median server's recent lateness. The next run evicted one all the
    same, and logged that the median server had been late by 64 ms. We removed it.
@@ -47,6 +48,9 @@ the drill had less than those two cores. These are few runs, and they show cause
    refusing a flood of requests, and the heartbeats, though made on a thread of their own, left through that one. A server's connections
    to the coordinators now have their own network thread. That follows from one log, and we have no series of runs that shows it cured.
    Collections did also take up to 1 s there, with 13 MB of heap in use.
+
+**Not cured.** The last of these runs evicted nobody wrongly for silence, but evicted one healthy server for a stalled log, which two of the four had.
+With so few servers, half is a weak quorum. That run and two before it missed the limit of 60 s.
 
 ## Options that we did not take
 

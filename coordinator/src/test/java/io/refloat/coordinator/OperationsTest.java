@@ -186,7 +186,7 @@ class OperationsTest {
           SimulatedServer source = cluster.ownerOf("m");
           source.standIn().failing = ShardCommand::hasClose;
           long move = cluster.submit(Ask.move("t", "m", cluster.otherThan(source).name));
-          cluster.sleep(Duration.ofMillis(6_500));
+          cluster.sleep(Duration.ofSeconds(10));
           assertThat(cluster.shardAt("m").getState()).isEqualTo(ShardLocation.State.CLOSING);
           assertThat(awaitState(cluster, "m", ShardLocation.State.OPEN))
               .isLessThan(Duration.ofSeconds(2));

@@ -70,7 +70,7 @@ public final class FailureDetector {
             symptom(LOG_STALLED, timeouts.stall(), HALF),
             symptom(STARVED, timeouts.stall().plus(silence), HALF),
             // Only a fence can take the place of a confirmed close, which includes a flush.
-            symptom(CANNOT_CLOSE, timeouts.stall().multipliedBy(2), HALF),
+            symptom(CANNOT_CLOSE, timeouts.giveUp(), HALF),
             // No client waits for these two. What the server cannot open is given to another.
             symptom(NO_HEARTBEATS, timeouts.giveUp(), HALF),
             symptom(NO_CATALOG, timeouts.giveUp(), HALF),
