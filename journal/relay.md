@@ -18,7 +18,7 @@ failure detection has nothing to say, and the wait lasts as long as the cut does
 ## How it works (`protocol/paths`)
 
 1. A connection on which a call is open and nothing has come back for half a second gets a ping. A busy connection therefore needs none.
-2. After a second of silence, the caller asks three of its other peers, over the connections that it has, whether the silent one answers *them* within half a second. It asks again after 2, 4 and then every 8 s.
+2. After a second of silence, the caller asks three of its other peers, over the connections that it has, whether the silent one answers *them* within half a second. It asks again at growing intervals, of 8 s at most.
    If one says yes, it tries a tunnel through that one, and a new direct connection.
 3. The first way on which the peer answers two pings, while the old connection has stayed silent, replaces it. The calls that were open fail as on any broken connection, and are sent again.
    A peer that is dead, paused or overloaded is silent on every way alike, so nothing changes for it.
@@ -39,7 +39,8 @@ The first version asked nobody. After a second of silence it simply tried a new 
 But the trying is itself work: four handshakes for the peer that is already short of time, from every node that waits for it. With sixteen nodes on two cores, chaos failed four runs of four. In one, a single
 catalog member was restarted, and the catalog then had no usable leader for 44 s. It was the very fault that we were removing elsewhere, overload that sustains itself.
 
-Two things changed. A search now costs only three small calls until somebody vouches for the peer. And it begins only after four times as long as answers have lately taken, from this peer or from any two others.
+Two things changed. A search now costs only three small calls until somebody vouches for the peer. And it begins only after twice as long as answers have lately taken, from this peer or from any two others, though within 3 s.
+We first made that four times, and up to 8 s. A cluster that had just started was then still so patient that two cuts in `drill failover` took over 9 s.
 
 ## What we had not expected
 

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * way. The connection is replaced only when another has answered twice while it stayed silent.
  *
  * <p>Silence mostly means a busy machine, and new connections would make that busier. So a search
- * waits several times as long as answers have lately taken, and makes no connection until some
- * other node says that the peer answers it promptly.
+ * waits twice as long as answers have lately taken, and makes no connection until some other node
+ * says that the peer answers it promptly.
  */
 final class PeerPath extends Channel {
   private static final Logger log = LoggerFactory.getLogger(PeerPath.class);
@@ -30,7 +30,8 @@ final class PeerPath extends Channel {
   private static final int TICKS_UNTIL_PING = 2;
   private static final int TICKS_UNTIL_SEARCH = 4;
   private static final int MOST_TICKS_BETWEEN_SEARCHES = 32;
-  private static final int TIMES_THE_SLOWNESS = 4;
+  private static final int MOST_TICKS_UNTIL_SEARCH = 12;
+  private static final int TIMES_THE_SLOWNESS = 2;
 
   /** For each tick, so that a slow answer counts half after 35 of them. */
   private static final double SLOWNESS_KEPT = 0.98;
@@ -131,8 +132,9 @@ final class PeerPath extends Channel {
   }
 
   private synchronized boolean beginsSearch(double usualTicks) {
-    int gap = Math.max(TICKS_UNTIL_SEARCH, Math.min(searchedAtTicks, MOST_TICKS_BETWEEN_SEARCHES));
-    double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_BETWEEN_SEARCHES);
+    int gap =
+        Math.max(TICKS_UNTIL_SEARCH, Math.min(searchedAtTicks / 2, MOST_TICKS_BETWEEN_SEARCHES));
+    double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_UNTIL_SEARCH);
     if (silentTicks < searchedAtTicks + gap || silentTicks < patience) {
       return false;
     }
