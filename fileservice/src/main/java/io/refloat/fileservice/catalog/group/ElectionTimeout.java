@@ -13,6 +13,10 @@ import java.util.Optional;
  * timeout, it follows the delays that are really seen: a message that comes late raises it, and it
  * then decays. A peer that is dead sends nothing late, so losing leaders does not make the next
  * failover slower. Thread-safe.
+ *
+ * <p>A late leader teaches its followers nothing, or they would learn to put up with one that is
+ * slow alone. They stand for election, and the time that their votes take shows whether the rest
+ * are too.
  */
 final class ElectionTimeout {
   static final Duration SHORTEST = Duration.ofMillis(250);
@@ -28,7 +32,7 @@ final class ElectionTimeout {
 
   private final Environment environment;
   private final Map<Address, Wait> waits = new HashMap<>();
-  private long heardUnderLeaders;
+  private long repliesAsLeader;
   private long peakNanos;
   private long peakAtNanos;
 
@@ -63,20 +67,14 @@ final class ElectionTimeout {
    */
   synchronized Runnable expectVote(Address peer, int needed) {
     expect(peer);
-    long before = heardUnderLeaders;
+    long before = repliesAsLeader;
     return () -> {
       synchronized (this) {
-        if (heardUnderLeaders == before) {
+        if (repliesAsLeader == before) {
           raiseTo(measure(peer, needed));
         }
       }
     };
-  }
-
-  /** Takes in a message from our leader. */
-  synchronized void heard(Address leader) {
-    heardUnderLeaders++;
-    raiseTo(measure(leader, 1));
   }
 
   /**
@@ -84,7 +82,7 @@ final class ElectionTimeout {
    * leader that was frozen finds late replies too, but has been replaced, and was slow alone.
    */
   synchronized Runnable answered(Address follower, int needed) {
-    heardUnderLeaders++;
+    repliesAsLeader++;
     long wantedNanos = measure(follower, needed);
     return () -> raiseTo(wantedNanos);
   }

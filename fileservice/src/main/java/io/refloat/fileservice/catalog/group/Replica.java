@@ -47,8 +47,6 @@ final class Replica implements AutoCloseable {
   /** Of the latest entry that it has vouched for. Ratis cannot be asked once its log has failed. */
   private final AtomicLong syncedTerm;
 
-  private final AtomicLong followedTerm = new AtomicLong();
-
   /**
    * Ratis checks a leader's term and appends its entries in two steps. Taking turns keeps a vote
    * from coming between them, where it would be cast on a log that is about to grow.
@@ -151,12 +149,6 @@ final class Replica implements AutoCloseable {
   }
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-    Address leader = senderOf(request.getServerRequest());
-    // Only a leader that we have been following can be late.
-    if (followedTerm.getAndSet(request.getLeaderTerm()) == request.getLeaderTerm()
-        && request.getLeaderTerm() == term()) {
-      peers.electionTimeout().heard(leader);
-    }
     return inTurn(
         () -> {
           AppendEntriesReplyProto reply = server.appendEntries(request);
@@ -164,7 +156,7 @@ final class Replica implements AutoCloseable {
             makeSureOf(lastIndexOf(request));
           }
           requireSound();
-          peers.electionTimeout().expect(leader);
+          peers.electionTimeout().expect(senderOf(request.getServerRequest()));
           return reply;
         });
   }

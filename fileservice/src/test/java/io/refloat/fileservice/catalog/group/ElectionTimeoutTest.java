@@ -45,7 +45,7 @@ class ElectionTimeoutTest {
   }
 
   @Test
-  void aLateVoteCountsOnlyWhileThereIsStillNoLeader() {
+  void aLateVoteCountsOnlyUntilTheCandidateHasLed() {
     Simulation.run(
         1,
         simulation -> {
@@ -85,6 +85,6 @@ class ElectionTimeoutTest {
       throws InterruptedException {
     PEERS.forEach(timeout::expect);
     environment.sleep(gap);
-    PEERS.forEach(timeout::heard);
+    PEERS.forEach(peer -> timeout.answered(peer, 1).run());
   }
 }
