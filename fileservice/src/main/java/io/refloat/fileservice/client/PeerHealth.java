@@ -56,6 +56,10 @@ final class PeerHealth {
 
   /** A smoothed mean and deviation, as TCP keeps of round trips. */
   private record Latency(long meanNanos, long deviationNanos, long atNanos) {
+    long expectedNanos() {
+      return meanNanos + deviationNanos;
+    }
+
     Latency with(long sampleNanos, long nowNanos) {
       long error = sampleNanos - meanNanos;
       return new Latency(
@@ -83,10 +87,15 @@ final class PeerHealth {
     return peersTook.multipliedBy(2).plusNanos((long) (timeouts.lag().toNanos() * cost.lags));
   }
 
-  /** How long a read may take before {@code next}, if there is another copy, would do better. */
+  /**
+   * How long a read may take before {@code next}, if there is another copy, would do better. No
+   * node is expected to beat the average, which has far more samples and so is first to see a rise
+   * in load.
+   */
   Duration readLimit(@Nullable Node next, long bytes) {
-    Latency usual = latencyOf(next == null ? null : readsByNode.get(next.name()));
-    return limit(Duration.ofNanos(usual.meanNanos + usual.deviationNanos), Cost.EXTRA_CALL)
+    Latency own = latencyOf(next == null ? null : readsByNode.get(next.name()));
+    long expectedNanos = Math.max(own.expectedNanos(), latencyOf(null).expectedNanos());
+    return limit(Duration.ofNanos(expectedNanos), Cost.EXTRA_CALL)
         .plusNanos(READ_NANOS_PER_BYTE * bytes);
   }
 

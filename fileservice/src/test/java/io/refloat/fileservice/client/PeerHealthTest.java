@@ -38,17 +38,24 @@ class PeerHealthTest {
   }
 
   @Test
-  void aReadTurnsSoonToAQuickCopyAndLateToASlowOne() {
+  void aReadTurnsSoonToAQuickCopyAndLateToASlowOneOrWhenMostReadsAreSlow() {
     run(
         (health, _) -> {
           for (int reads = 0; reads < 50; reads++) {
-            health.recordRead(QUICK, Duration.ofMillis(1));
             health.recordRead(SLOW, Duration.ofMillis(200));
+          }
+          assertThat(health.readLimit(QUICK, 0)).isGreaterThan(Duration.ofMillis(400));
+
+          for (int reads = 0; reads < 100; reads++) {
+            health.recordRead(QUICK, Duration.ofMillis(1));
           }
           assertThat(health.readLimit(QUICK, 0)).isLessThan(Duration.ofMillis(30));
           assertThat(health.readLimit(SLOW, 0)).isGreaterThan(Duration.ofMillis(400));
-          assertThat(health.readLimit(NEIGHBOUR, 0))
-              .isBetween(health.readLimit(QUICK, 0), health.readLimit(SLOW, 0).multipliedBy(2));
+
+          for (int reads = 0; reads < 50; reads++) {
+            health.recordRead(NEIGHBOUR, Duration.ofMillis(200));
+          }
+          assertThat(health.readLimit(QUICK, 0)).isGreaterThan(Duration.ofMillis(400));
         });
   }
 
