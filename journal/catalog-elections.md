@@ -19,7 +19,7 @@ reply for 600 ms.
   failover after the first. Not built.
 - **Following the delays that are really seen**, as TCP does, can tell them apart, since a dead peer sends nothing late. We built this (`ElectionTimeout`).
 
-A member notes how long it went without hearing those whom it needs: its leader, or as a leader or candidate, half of the others. The timeout becomes four times
+A member notes how long it went without hearing those whom it needs as a leader or candidate, which is half of the others. The timeout becomes four times
 the part of that wait which a heartbeat does not explain. One stall at most doubles it, it never passes 3 s, and it halves every 15 s. A vote that comes after
 its election has been given up counts too, which is how the next election learns to wait. Heartbeats stay at 125 ms.
 
@@ -45,7 +45,12 @@ On a healthy machine, `./refloat bench catalog` freezes five leaders in a row, a
 
 **It took four versions to get there**, since a leader that wakes after half a second looks much like a starved one. The first counted every late message, and five failovers took 0.7, 1.1, 2.5, 1.8 and 2.1 s.
 Hence the rule that only a wait for a majority counts. Some still took 1.2 to 3.4 s. A trace of every rise showed two more causes: votes that a woken member sent for an election long decided, and replies
-that had waited in the socket of the frozen leader itself. So a vote counts only while there is still no leader, and a leader believes a delay only when the next reply shows that it still leads.
+that had waited in the socket of the frozen leader itself. So a vote counts only until its candidate has led, and a leader believes a delay only when the next reply shows that it still leads.
+
+**The fourth version broke another promise.** Followers also learnt from their leader's late heartbeats. `drill failover --only catalog-leader/slow-processor` stops the leader alone for 450 ms of every 500, and in
+one run of five its followers learnt to put up with that, and a request waited 33 s. Followers now learn nothing from their leader. They stand for election, and the time that their votes take shows whether the others are slow
+too. The figures above are from before this change. After it, one run with 30 loops had no new term and a longest commit of 1.2 s, and one with 80 loops had four terms and **69 s**. We accepted that, since one slow machine is far
+likelier than five that each get a hundredth of a core.
 
 ## The search for another way
 

@@ -17,7 +17,7 @@ The grace depends only on what it costs to do without the node, and is a multipl
 | a whole copy | 300 ms | a file's writer, and settling for two copies |
 
 For a write, the peers' time is that of the quickest copy of the same bytes. A read has no such twin, so each node has an estimate of its latency, a smoothed mean plus a deviation as in TCP. A read turns
-to the next copy when it has taken twice what *that* copy is expected to need. So it does not pile onto a node that is known to be slower still.
+to the next copy when it has taken twice what *that* copy is expected to need. So it does not pile onto a node that is known to be slower still. No node is expected to beat the average of all reads.
 
 There is one budget, which earns a log one early move in 5 s and saves up three. "Unrest" is no longer a state: when many nodes are overdue, the budget is emptied. Only the first writer to suspect a node
 pays, so the writers of one process now learn from each other. A node that the catalog calls overdue is left early whatever the budget.
@@ -37,4 +37,19 @@ existed. A reader now asks in the background, at most once a second, as soon as 
 
 ## Is it any slower?
 
-The comparison is being run.
+Old and new took turns on eight-core machines, which these drills overload, so only the pairs can be compared. No run had a violation.
+
+| | before | after |
+|---|---|---|
+| `drill storage --seed 11`, two runs each: fence p99 | 439 and 316 ms | 239 and 270 ms |
+| append p99 | 126 and 101 ms | 72 and 83 ms |
+| longest stall | 914 and 874 ms | 800 and 746 ms |
+| `drill rack-loss --shape small --log-mb 64`, three pairs: blackout from detection | 0.70, 0.82, 0.66 s | 1.14, 1.14, 0.77 s |
+| bystanders' p99 | 238, 228, 177 ms | 301, 281, 283 ms |
+| five more pairs on a slower machine, with suspects no longer left early during a recovery | 1.62, 1.59, 2.33, 1.83, 1.98 s | 1.75, 1.62, 2.87, 1.71, 2.37 s |
+| bystanders' p99 | 532, 457, 598, 477, 664 ms | 661, 476, 945, 660, 766 ms |
+
+**So the first version was slower in a recovery**, in seven pairs of eight. We think that the estimate for each node was to blame. It has a ninth of the samples that the old single average had, so it saw the
+recovery's load late, and reads were hedged just when that hurt most. That is why no node is now expected to beat the average.
+
+That change has yet to be measured.
