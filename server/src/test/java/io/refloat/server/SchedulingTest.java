@@ -20,6 +20,8 @@ import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.protocol.table.KeyRange;
 import io.refloat.protocol.table.TableSchema;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +70,22 @@ class SchedulingTest {
               .hasSize(400)
               .allMatch(outcome -> outcome.getCountersList().equals(List.of(1L)));
           assertThat(server.inspect().getRequestsRefused()).isZero();
+        });
+  }
+
+  @Test
+  void aCallThatWaitsLongForTheLogIsHeardOfBeforeItWouldBeTakenForLost() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, shard) -> {
+          var slowly = new Fate.Succeed(ofSeconds(2), ofSeconds(2));
+          server.storage().inject((call, _) -> call == Call.APPEND ? slowly : Fate.PROMPT);
+          Duration sent = bed.simulation.elapsed();
+
+          WriteReply first = write(server, List.of(put(bed, shard)));
+
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(2_100));
+          assertThat(remainingParts(server, first).getLast().getOutcomes(0).hasRefusal()).isFalse();
         });
   }
 

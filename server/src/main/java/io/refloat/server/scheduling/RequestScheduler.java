@@ -38,10 +38,11 @@ public final class RequestScheduler {
   private static final int ROOM_PER_CREDIT = 8;
 
   /**
-   * While tables share the server, credit is given as if each had only this much room. What one has
-   * in flight lies ahead of the others all the way: in the network, the log and the file nodes.
+   * The most while tables share the server. What one has in flight lies ahead of the others all the
+   * way: in the network, the log and the file nodes. It does not shrink with the table's backlog,
+   * or a few thousand reads that wait for storage would slow its puts to a trickle.
    */
-  private static final int SHARED_ROOM_BYTES = 8 << 20;
+  private static final int MOST_SHARED_CREDIT_BYTES = 768 << 10;
 
   /** The weight of the past in {@link #usualWaitNanos}. */
   private static final int SMOOTHING = 16;
@@ -92,11 +93,8 @@ public final class RequestScheduler {
    * that clients keep their backlogs to themselves before any of them has to be refused.
    */
   public synchronized int credit(long table) {
-    long room = roomFor(table);
-    if (shared) {
-      room = Math.min(room, SHARED_ROOM_BYTES - admittedByTable.getOrDefault(table, 0L));
-    }
-    return Math.clamp(room / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, MOST_CREDIT_BYTES);
+    int most = shared ? MOST_SHARED_CREDIT_BYTES : MOST_CREDIT_BYTES;
+    return Math.clamp(roomFor(table) / ROOM_PER_CREDIT, LEAST_CREDIT_BYTES, most);
   }
 
   public boolean isShortOfProcessors(long table) {

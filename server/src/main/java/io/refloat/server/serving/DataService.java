@@ -143,6 +143,7 @@ public final class DataService {
     var terms = new PendingCall.Terms<>(tickets, () -> loadOf(table), release);
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);
+    call.keepCallerWaiting();
     var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
     scheduler.compute(table, runner::beginFromMemory);
     return reply;

@@ -88,6 +88,16 @@ final class PendingCall<A, R> {
     this.itemsLeft = operations.count();
   }
 
+  /**
+   * Sees to it that the caller hears of the call in time, however long it waits for a processor or
+   * the log. Otherwise it would be taken for lost, and sent again to the back of the queue.
+   */
+  synchronized void keepCallerWaiting() {
+    if (terms.tickets() != null) {
+      alarm = environment.after(HOLD, this::sayStillAtWork);
+    }
+  }
+
   /** So many more groups will be answered, besides the first. */
   void expect(int groups) {
     holds.addAndGet(groups);
@@ -167,6 +177,9 @@ final class PendingCall<A, R> {
       return null;
     }
     if (ready.isEmpty() && itemsLeft > 0 && !evenIfEmpty) {
+      if (!hasReplied) {
+        cancelAlarm();
+      }
       Duration hold = hasReplied ? HOLD : FIRST_HOLD;
       alarm = alarm != null ? alarm : environment.after(hold, this::sayStillAtWork);
       return null;
