@@ -52,4 +52,6 @@ Old and new took turns on eight-core machines, which these drills overload, so o
 **So the first version was slower in a recovery**, in seven pairs of eight. We think that the estimate for each node was to blame. It has a ninth of the samples that the old single average had, so it saw the
 recovery's load late, and reads were hedged just when that hurt most. That is why no node is now expected to beat the average.
 
-That change has yet to be measured.
+In two more pairs with that change the blackout was 0.93 and 1.13 s before, and 0.91 and 1.31 s after. The bystanders' p99 was 237 and 385 ms before, and 357 and 510 ms after.
+**So that was not the whole cause, and bystanders still wait longer than they did**, in all ten pairs. Still to be ruled out are the background lookups of readers that find a silent copy, and the hedge's margin of twice
+the mean and deviation, where it was three times the mean.
