@@ -70,15 +70,23 @@ public final class DeadLogs {
         .anyMatch(orphan -> !(state.shard(orphan).goal() instanceof Goal.Discarded));
   }
 
-  private static void complain(StoragePath path, Throwable cause, int attempt) {
+  private void complain(StoragePath path, Throwable cause, int attempt) {
     if (!(cause instanceof StorageException e && e.reason() == StorageException.Reason.NOT_FOUND)) {
       log.warn("Cannot fence {} yet: {}", path, cause.toString());
     } else if (Integer.bitCount(attempt) == 1) {
-      log.error(
+      alarm(
           "The log {} is missing, and may have held acknowledged writes. Its shards stay offline"
               + " until it is restored, or their tables are dropped",
           path);
     }
+  }
+
+  /**
+   * Logs an error once this coordinator has proved to be still active. One that was deposed may be
+   * looking at a log that its successor has recovered and rightly deleted.
+   */
+  private void alarm(String format, Object... arguments) {
+    term.engine().transact(_ -> true).thenRun(() -> log.error(format, arguments));
   }
 
   /**
@@ -90,7 +98,7 @@ public final class DeadLogs {
     if (owed <= fenced.end()) {
       return fenced.spans();
     }
-    log.error(
+    alarm(
         "The log of {} ends at entry {}, but its server had acknowledged writes up to entry {}."
             + " Shards that may have had writes in between will not open",
         server,

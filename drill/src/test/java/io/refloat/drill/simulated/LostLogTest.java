@@ -1,17 +1,23 @@
 package io.refloat.drill.simulated;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.client.Admin;
+import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.simulation.Simulation;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +31,30 @@ class LostLogTest {
   @Test
   void soDoThoseOfALogWhoseEndIsMissing() {
     afterLosing((storage, log) -> storage.loseEnd(log, 1));
+  }
+
+  @Test
+  void aDeposedCoordinatorDoesNotReportALogThatItsSuccessorHasDeleted() {
+    try (var errors = new LoggedBugs()) {
+      Simulation.run(
+          1,
+          simulation -> {
+            errors.watch(simulation.driver());
+            var store = new SimulatedStore(simulation, Knobs.draw(simulation.random()));
+            Admin admin = store.connect(PlainCluster.PATIENCE).admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            ServerLocation owner = requireNonNull(admin.shards("t").getFirst().server());
+            var log = new StoragePath(StorageLayout.serverLog(owner.getIncarnation()));
+
+            Member<?> deposed = store.active().getFirst();
+            deposed.trap = new Member.Trap(Faults.Call.LIST, false, deposed.process()::pause);
+            store.server(owner.getName()).kill();
+            simulation.driver().sleep(Duration.ofSeconds(20));
+            assertThat(store.storage.list(log.name(), "", 1)).doesNotContain(log);
+            deposed.revive();
+            simulation.driver().sleep(Duration.ofSeconds(2));
+          });
+    }
   }
 
   private static void afterLosing(BiConsumer<MemoryStorage, StoragePath> loss) {
