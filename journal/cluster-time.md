@@ -37,7 +37,7 @@ the time needs a better source.
 ## What it cannot do
 
 If every coordinator and every server starts afresh while most wall clocks are wrong, there is nothing left to say so. With two machines that disagree at such a start,
-each uses its own clock, the coordinator warns, and nothing is deleted.
+the coordinator warns, servers get no shards for 10 s and then use their own clocks, and nothing is deleted. [A later review](independent-hunt-answers.md) added that wait, and closed two ways for a wrong time to spread.
 
 ## Wrong guesses
 

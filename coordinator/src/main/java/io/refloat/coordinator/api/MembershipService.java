@@ -145,7 +145,7 @@ public final class MembershipService {
           }
           detector.heartbeat(server, stalled, unanswered, overslept);
           usual.complete(
-              heard(transaction, server, shards)
+              heard(transaction, server, shards, request.getClock())
                   ? Optional.of(replyWithTime(transaction.state(), server, request.getClock()))
                   : Optional.empty());
         });
@@ -181,12 +181,13 @@ public final class MembershipService {
   private boolean heard(
       Transaction<ClusterState, Change, Effect> transaction,
       Incarnation server,
-      Map<ShardId, Loads.Load> shards) {
+      Map<ShardId, Loads.Load> shards,
+      ClockReport report) {
     Servers servers = transaction.state().servers();
     if (!servers.isLiving(server)) {
       return false;
     }
-    if (servers.get(server).stage() == Server.Stage.JOINING) {
+    if (servers.get(server).stage() == Server.Stage.JOINING && !clock.isAwaitedBy(report)) {
       transaction.change(new Change.ServerReady(server));
     }
     if (!shards.isEmpty()) {

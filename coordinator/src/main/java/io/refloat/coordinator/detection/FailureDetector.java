@@ -141,7 +141,11 @@ public final class FailureDetector {
   /** Whether it has been heard from lately, and can use storage. Only such servers get work. */
   public boolean isResponsive(Incarnation server) {
     ServerHealth health = servers.get(server);
-    return health != null && health.isHeard(clock) && !health.hasHungUp() && !isAiling(health);
+    return health != null
+        && !health.isJoining()
+        && health.isHeard(clock)
+        && !health.hasHungUp()
+        && !isAiling(health);
   }
 
   /** Whether it is gone, or well on its way to being declared dead. */

@@ -20,7 +20,7 @@ public record Server(
 
   /** A server only ever goes down this list. */
   public enum Stage {
-    /** It may not have created its log yet, and so gets no shards. */
+    /** It may not have created its log or been told the time yet, and so gets no shards. */
     JOINING,
     LIVE,
     DEAD

@@ -40,16 +40,22 @@ public final class ClusterClock {
   private final long toleranceMicros;
   private final long settlingMicros;
   private final long recountMicros;
+  private final long patienceMicros;
   private final long startedMicros;
   private final Map<Address, Vote> votes = new HashMap<>();
 
   private final Set<Address> heardFrom = new HashSet<>();
+
+  /** Told a time that came from votes, which says nothing about an earlier coordinator's. */
+  private final Set<Address> toldByVotes = new HashSet<>();
+
   private Source source = Source.GUESS;
   private long offsetMicros;
 
   /** The most machines that have agreed with the present time. */
   private int backers;
 
+  private long firstHeardMicros;
   private long countedMicros;
 
   /** Since when most machines have agreed on another time, without a break. */
@@ -72,6 +78,7 @@ public final class ClusterClock {
     toleranceMicros = micros(timeouts.clockSkew());
     settlingMicros = micros(timeouts.clockSettling());
     recountMicros = micros(timeouts.heartbeat());
+    patienceMicros = micros(timeouts.giveUp());
     startedMicros = monotonicMicros();
     countedMicros = startedMicros;
     outvotedSinceMicros = countedMicros;
@@ -86,8 +93,11 @@ public final class ClusterClock {
   public ClusterTime heard(Address server, ClockReport report, Supplier<Stream<Address>> known) {
     long now = monotonicMicros();
     if (report.getWallMicros() != 0) {
+      firstHeardMicros = heardFrom.isEmpty() ? now : firstHeardMicros;
       boolean first = heardFrom.add(server);
-      if (report.getClusterMicros() != 0 && mayInherit(now, first)) {
+      if (report.getClusterMicros() != 0
+          && !toldByVotes.contains(server)
+          && mayInherit(now, first)) {
         inherit(report.getClusterMicros() - now);
       }
       votes.put(server, new Vote(offsetOf(report, now), now));
@@ -95,10 +105,25 @@ public final class ClusterClock {
     if (!votes.isEmpty() && (source == Source.GUESS || now - countedMicros >= recountMicros)) {
       count(now, known);
     }
+    if (source == Source.VOTES && report.getClusterMicros() == 0) {
+      toldByVotes.add(server);
+    }
     return ClusterTime.newBuilder()
         .setNowMicros(source == Source.GUESS ? 0 : now + offsetMicros)
         .setAgreedMicros(agreedMicros)
         .build();
+  }
+
+  /**
+   * Whether a server that has joined must be told the time before it is given shards. If the
+   * machines do not come to agree, it is in the end left to its own clock.
+   */
+  public boolean isAwaitedBy(ClockReport report) {
+    return report.getWallMicros() != 0
+        && report.getClusterMicros() == 0
+        && (source != Source.GUESS
+            || heardFrom.isEmpty()
+            || monotonicMicros() - firstHeardMicros < patienceMicros);
   }
 
   /** Not for ever, or the server with the fastest monotonic clock would drag the time along. */
@@ -137,6 +162,9 @@ public final class ClusterClock {
       return;
     }
     Consensus most = found.get();
+    if (source == Source.GUESS && !isEnough(most, known)) {
+      return; // a server that was told this would pass it on to the next coordinator
+    }
     long ahead = most.offsetMicros() - offsetMicros;
     if (source != Source.GUESS && Math.abs(ahead) <= toleranceMicros) {
       offsetMicros += Math.clamp(ahead, -elapsed / SLEW_DIVISOR, elapsed / SLEW_DIVISOR);

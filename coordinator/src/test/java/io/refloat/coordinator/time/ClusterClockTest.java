@@ -79,6 +79,18 @@ class ClusterClockTest {
     }
   }
 
+  @Test
+  void oneOfSeveralMachinesIsNotToldItsOwnTimeWhichItWouldPassOnToTheNextCoordinator() {
+    run(
+        cluster -> {
+          cluster.everSeen.put(Address.parse("b:1"), 0L);
+          cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
+          cluster.set("a:1", HOUR).beat(5);
+
+          assertThat(cluster.last.getNowMicros()).isZero();
+        });
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }

@@ -30,8 +30,8 @@ import java.util.function.BooleanSupplier;
 /** Three servers and a coordinator with the shipped settings, for a script in virtual time. */
 final class PlainCluster {
   static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final Address COORDINATOR = new Address("coordinator", 1);
 
-  private static final Address COORDINATOR = new Address("coordinator", 1);
   private static final List<String> SERVERS = List.of("server-1", "server-2", "server-3");
 
   final Simulation simulation;
@@ -65,12 +65,16 @@ final class PlainCluster {
   /** Kills every node, and starts a coordinator and three servers on {@code shared}. */
   void restartAll(MemoryStorage shared) {
     nodes.values().forEach(SimulatedNode::kill);
+    startCoordinator(shared);
+    SERVERS.forEach(name -> startServer(name, shared));
+  }
+
+  void startCoordinator(MemoryStorage shared) {
     SimulatedNode node = simulation.node(COORDINATOR.host());
     var settings = CoordinatorSettings.of(node.host(), "rack", COORDINATOR);
     nodes.put(node.host(), node);
     node.start(
         "main", () -> Coordinator.start(settings, node, node.network(), shared.connect(node)));
-    SERVERS.forEach(name -> startServer(name, shared));
   }
 
   void startServer(String name, MemoryStorage shared) {

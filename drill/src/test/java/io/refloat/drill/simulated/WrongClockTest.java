@@ -12,6 +12,7 @@ import io.refloat.client.Table;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +60,63 @@ class WrongClockTest {
           assertThat(cluster.read()).isEqualTo("before");
           cluster.write("after");
           assertThat(cluster.read()).isEqualTo("after");
+        });
+  }
+
+  @Test
+  void aRackThatRestartsWithWrongClocksAndIsHeardFirstDoesNotSetTheClustersTime() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.startServer("server-4", cluster.storage);
+          cluster.client.admin().run(OperationRequest.createTable("t", List.of(FAMILY), List.of()));
+          Table table = cluster.client.table("t");
+          table.increment(copyFromUtf8("r"), "f", copyFromUtf8("n"), 20);
+          cluster.sleep(Duration.ofSeconds(1));
+
+          List<String> others = List.of("server-2", "server-3", "server-4");
+          others.forEach(name -> cluster.node(name).pause());
+          cluster.kill("coordinator");
+          cluster.kill("server-1");
+          cluster.startCoordinator(cluster.storage);
+          cluster.startServer("server-1", cluster.storage);
+          cluster.node("coordinator").jumpClock(Duration.ofHours(2));
+          cluster.node("server-1").jumpClock(Duration.ofHours(2));
+          cluster.status();
+          cluster.sleep(Duration.ofSeconds(1));
+          others.forEach(name -> cluster.node(name).resume());
+          cluster.sleep(Duration.ofSeconds(10));
+
+          assertThat(table.increment(copyFromUtf8("r"), "f", copyFromUtf8("n"), 1)).isEqualTo(21);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 4_000})
+  void aServerThatIsFirstUpAfterAPowerCutDoesNotServeByItsOwnWrongClock(int aheadMillis) {
+    PlainCluster.run(
+        cluster -> {
+          var splits = OperationRequest.evenHexSplits(6);
+          cluster.client.admin().run(OperationRequest.createTable("t", List.of(FAMILY), splits));
+          Table table = cluster.client.table("t");
+          List<RowChange> increments =
+              splits.stream()
+                  .map(row -> RowChange.of(row).increment("f", copyFromUtf8("n"), 1))
+                  .toList();
+          table.writeAll(increments);
+
+          List.of("coordinator", "server-1", "server-2", "server-3").forEach(cluster::kill);
+          cluster.startCoordinator(cluster.storage);
+          cluster.status();
+          var again = table.writeAllAsync(increments);
+          cluster.startServer("server-1", cluster.storage);
+          cluster.node("server-1").jumpClock(Duration.ofHours(2));
+          cluster.sleep(Duration.ofMillis(aheadMillis));
+          cluster.startServer("server-2", cluster.storage);
+          cluster.startServer("server-3", cluster.storage);
+
+          for (var result : again) {
+            assertThat(result.get().counters()).containsExactly(2L);
+          }
         });
   }
 
