@@ -32,3 +32,5 @@ changed, and the client begins it again, ten times at most. The client puts the 
 We first thought that it was enough to look for later cells. But a delete followed by a full compaction leaves no cell at all, and the rest of the row would silently be missing.
 `ScanInstant` therefore also looks at the files: if one that is older than the first piece still exists, no full compaction has run. `CutRowTest` writes, deletes, seals, compacts and
 crashes between the pieces of 1,500 reads.
+
+We also forgot that a row changes without any edit when its cells expire or its family is dropped. [A later review](independent-hunt-answers.md) found that, and the position now holds the time and the schema too.

@@ -5,6 +5,9 @@ import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.Scan;
+import io.refloat.shard.model.Schema;
+import io.refloat.shard.model.Selection;
+import io.refloat.shard.read.ReadPlan;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +16,21 @@ import org.jspecify.annotations.Nullable;
  * The edit as of which one page is read: the latest durable one, or for the rest of a cut row the
  * one that its first piece saw. Nothing is pinned between pieces. Memtables can leave later edits
  * out, and a reader that meets one anywhere else reports that the row has changed.
+ *
+ * <p>A row also loses cells without any edit, when they expire or its table is altered or dropped.
+ * So the rest is read at the first piece's time too, and only under its schema.
  */
 final class ScanInstant {
   private final long epoch;
   private final LongSupplier durableThrough;
   private final byte[] row;
+  private final Selection selection;
   private final @Nullable Sequence firstPiece;
+  private final long firstMicros;
+  private final long firstSchema;
   private long counter;
+  private boolean altered;
+  private boolean expires;
 
   ScanInstant(Epoch epoch, LongSupplier durableThrough, Scan scan) {
     RowPosition after = scan.after();
@@ -28,6 +39,9 @@ final class ScanInstant {
     row = scan.range().start();
     firstPiece =
         after == null || after.epoch() == 0 ? null : new Sequence(after.epoch(), after.counter());
+    selection = scan.selection();
+    firstMicros = after == null ? 0 : after.micros();
+    firstSchema = after == null ? 0 : after.schema();
   }
 
   /** Chooses the last counter that memtables show, once the read holds its sources. */
@@ -43,12 +57,35 @@ final class ScanInstant {
     return new Sequence(epoch, counter);
   }
 
+  /** Made once the read has chosen its edits, so that none was written under a later schema. */
+  ReadPlan plan(ShardHost host) {
+    Schema schema = host.schema();
+    if (firstPiece == null) {
+      return new ReadPlan(selection, schema, host.nowMicros());
+    }
+    altered = schema.fingerprint() != firstSchema;
+    expires = schema.families().stream().anyMatch(family -> family.maxAgeMicros() > 0);
+    return new ReadPlan(selection, schema, firstMicros);
+  }
+
+  /** Whether the page, now that it has been read, may lack cells that the first piece could see. */
+  boolean isSpoiled(List<SortedFile> files, long agreedMicros) {
+    return altered || mayHaveDroppedExpiredCells(agreedMicros) || mayHaveMissedADelete(files);
+  }
+
+  /** Rewrites go by the agreed time, and that of an earlier owner is not known. */
+  private boolean mayHaveDroppedExpiredCells(long agreedMicros) {
+    return expires
+        && firstPiece != null
+        && (agreedMicros > firstMicros || firstPiece.epoch() != epoch);
+  }
+
   /**
    * Whether a delete since the first piece may have left no trace. Only a compaction from the start
    * drops tombstones, and that would have taken in every file of cells that is older than the
    * piece.
    */
-  boolean mayHaveMissedADelete(List<SortedFile> files) {
+  private boolean mayHaveMissedADelete(List<SortedFile> files) {
     if (firstPiece == null) {
       return false;
     }

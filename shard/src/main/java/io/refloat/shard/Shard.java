@@ -106,8 +106,10 @@ public final class Shard {
             scope,
             cursors ->
                 Reads.page(
-                    cursors, instant.chosen(), range, scan, plan(scan.selection()), work, scope));
-    return instant.mayHaveMissedADelete(contents.current().files()) ? Page.ROW_CHANGED : page;
+                    cursors, instant.chosen(), range, scan, instant.plan(host), work, scope));
+    return instant.isSpoiled(contents.current().files(), host.agreedMicros())
+        ? Page.ROW_CHANGED
+        : page;
   }
 
   /** The same for a caller that has no deadline. */

@@ -5,6 +5,7 @@ import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.put;
 import static io.refloat.shard.fixture.Words.show;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.shard.fixture.HostedShard;
@@ -39,10 +40,12 @@ class CutRowTest {
   @Test
   void aFamilyThatIsDroppedAndAddedAgainMakesAScanSkipNoOther() {
     shard.write("row", put("f:1", "x"), put("f:2", "x"), put("g:keep", "untouched"));
-    RowPosition after = piece(null).cut();
+    RowPosition after = requireNonNull(piece(null).cut());
     cluster.alter(TestCluster.G, new Family(300, "f", 1, 0));
 
-    assertThat(show(piece(after).rows().getFirst())).containsExactly("g:keep=untouched");
+    assertThat(piece(after).rowChanged()).isTrue();
+    var inPieces = new RowPosition(after.family(), after.qualifier(), 0, 0, 0, 0);
+    assertThat(show(piece(inPieces).rows().getFirst())).containsExactly("g:keep=untouched");
   }
 
   @Test

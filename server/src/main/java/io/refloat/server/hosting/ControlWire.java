@@ -52,6 +52,7 @@ public final class ControlWire {
   /** A limit on age that is still being raised is taken to have ended at {@code nowMicros}. */
   static Schema decodeSchema(TableSchema table, long nowMicros) {
     return new Schema(
+        table.getId(),
         table.getFamiliesList().stream().map(family -> decodeFamily(family, nowMicros)).toList());
   }
 

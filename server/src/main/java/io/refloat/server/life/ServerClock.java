@@ -77,7 +77,8 @@ public final class ServerClock {
             time.getNowMicros() - micros(sentNanos));
     boolean wasFarAhead = before - (received + offset) > toleranceMicros;
     setting = new Setting(offset, wasFarAhead ? 0 : before, true);
-    agreedMicros = time.getAgreedMicros();
+    // A new coordinator knows of no agreed time at first, but what had passed has passed.
+    agreedMicros = Math.max(wasFarAhead ? 0 : agreedMicros, time.getAgreedMicros());
     sayIfWallIsOff();
   }
 

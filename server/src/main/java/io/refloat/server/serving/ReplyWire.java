@@ -69,7 +69,9 @@ final class ReplyWire {
           .setFamilyId(cut.family())
           .setQualifier(unsafeWrap(cut.qualifier()))
           .setEpoch(cut.epoch())
-          .setCounter(cut.counter());
+          .setCounter(cut.counter())
+          .setMicros(cut.micros())
+          .setSchema(cut.schema());
     }
     return reply.setRowChanged(page.rowChanged()).build();
   }

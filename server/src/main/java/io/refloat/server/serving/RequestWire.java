@@ -84,14 +84,17 @@ final class RequestWire {
     if (position.getFamilyId() < 0
         || position.getFamilyId() == Integer.MAX_VALUE
         || position.getEpoch() < 0
-        || position.getCounter() < 0) {
+        || position.getCounter() < 0
+        || position.getMicros() < 0) {
       throw new InvalidRequestException("no scan was ever cut at that position");
     }
     return new RowPosition(
         position.getFamilyId(),
         position.getQualifier().toByteArray(),
         position.getEpoch(),
-        position.getCounter());
+        position.getCounter(),
+        position.getMicros(),
+        position.getSchema());
   }
 
   private static List<Mutation> mutations(ChangeOrBuilder change) {

@@ -1,10 +1,12 @@
 package io.refloat.shard.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The families of a table. Cells of any other family are taken to have been dropped. */
@@ -12,11 +14,20 @@ public final class Schema {
   private final NavigableMap<Integer, Family> byId = new TreeMap<>();
   private final Map<String, Family> byName = new HashMap<>();
 
-  public Schema(List<Family> families) {
+  private final long table;
+
+  public Schema(long table, List<Family> families) {
+    this.table = table;
     for (Family family : families) {
       byId.put(family.id(), family);
       byName.put(family.name(), family);
     }
+  }
+
+  /** Differs between tables, and whenever a family or a limit does. Not cheap. */
+  public long fingerprint() {
+    byte[] description = (table + " " + families()).getBytes(StandardCharsets.UTF_8);
+    return UUID.nameUUIDFromBytes(description).getMostSignificantBits();
   }
 
   /** Every family, in order of id. */

@@ -24,11 +24,13 @@ public final class ReadPlan {
 
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
   private final Selection selection;
+  private final Schema schema;
   private final long nowMicros;
 
   /** An unknown family is an {@link InvalidRequestException}. */
   public ReadPlan(Selection selection, Schema schema, long nowMicros) {
     this.selection = selection;
+    this.schema = schema;
     this.nowMicros = nowMicros;
     if (selection.families().isEmpty() && selection.columns().isEmpty()) {
       schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
@@ -57,6 +59,10 @@ public final class ReadPlan {
   @Nullable Part partFrom(int family) {
     Map.Entry<Integer, Part> entry = parts.ceilingEntry(family);
     return entry == null ? null : entry.getValue();
+  }
+
+  Schema schema() {
+    return schema;
   }
 
   long nowMicros() {

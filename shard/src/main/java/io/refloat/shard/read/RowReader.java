@@ -78,7 +78,13 @@ final class RowReader {
   RowPosition cutAt(Sequence visible) {
     Sequence first = asOf.min(visible);
     byte[] qualifier = cells.getLast().column().qualifier();
-    return new RowPosition(lastFamily, qualifier, first.epoch(), first.counter());
+    return new RowPosition(
+        lastFamily,
+        qualifier,
+        first.epoch(),
+        first.counter(),
+        plan.nowMicros(),
+        plan.schema().fingerprint());
   }
 
   Row read() {
