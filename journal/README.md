@@ -106,6 +106,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The history checker: make the workload easy, so that the check can be exact](checker-design.md)
 - [Checking the whole data model against a simple one](checking-the-data-model.md)
 - [A hostile client](hostile-client.md)
+- [An independent hunt for wrong answers](independent-hunt-answers.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [The storage drill: checking the file service from outside](storage-drill.md)
 - [The file service in virtual time](storage-simulation.md)
