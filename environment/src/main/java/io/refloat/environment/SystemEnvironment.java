@@ -3,7 +3,6 @@ package io.refloat.environment;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -15,14 +14,12 @@ final class SystemEnvironment implements Environment {
   static final SystemEnvironment INSTANCE = new SystemEnvironment(Metrics.NONE);
 
   private final ThreadFactory cheapThreads = virtualThreadsIfPresent();
-  private final ScheduledThreadPoolExecutor alarms =
-      new ScheduledThreadPoolExecutor(1, work -> named("refloat-alarms", daemon(work)));
+  private final AlarmQueue alarms = new AlarmQueue(work -> named("refloat-alarms", daemon(work)));
 
   private final Metrics metrics;
 
   SystemEnvironment(Metrics metrics) {
     this.metrics = metrics;
-    alarms.setRemoveOnCancelPolicy(true);
   }
 
   @Override
@@ -52,10 +49,7 @@ final class SystemEnvironment implements Environment {
 
   @Override
   public Alarm after(Duration delay, Runnable action) {
-    var scheduled =
-        alarms.schedule(
-            () -> runLoudly(action), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
-    return () -> scheduled.cancel(false);
+    return alarms.add(TimeUnit.NANOSECONDS.convert(delay), () -> runLoudly(action));
   }
 
   @Override
@@ -72,7 +66,7 @@ final class SystemEnvironment implements Environment {
     return thread;
   }
 
-  /** An executor would keep the failure in a future that nobody reads. */
+  /** A failure must not end the thread that runs every alarm. */
   private static void runLoudly(Runnable action) {
     try {
       action.run();
