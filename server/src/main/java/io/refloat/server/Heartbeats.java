@@ -1,15 +1,21 @@
 package io.refloat.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.ShardLoad;
 import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.storage.StorageProbe;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Tells the coordinator that an incarnation lives. Load must not pass for death, so this has a
@@ -25,7 +31,8 @@ final class Heartbeats {
   private final StorageProbe probe;
   private final Environment environment;
   private final Timeouts timeouts;
-  private long loadsReportedNanos;
+  private final AtomicReference<List<ShardLoad>> loads = new AtomicReference<>(List.of());
+  private volatile long loadsReportedNanos;
   private volatile long answeredNanos;
 
   Heartbeats(
@@ -67,8 +74,10 @@ final class Heartbeats {
               .setLogStalledMillis(saturated(host.log().stalledFor().toMillis()))
               .setCatalogUnansweredMillis(saturated(probe.unansweredFor().toMillis()));
       if (beat % BEATS_PER_LOAD_REPORT == 0) {
-        addLoads(request);
+        // Elsewhere, since it takes locks that busy requests hold.
+        environment.start("measure-loads", () -> loads.set(measureLoads()));
       }
+      request.addAllLoads(requireNonNull(loads.getAndSet(List.of())));
       long sentNanos = environment.nanos();
       coordinator
           .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
@@ -86,16 +95,20 @@ final class Heartbeats {
     }
   }
 
-  private void addLoads(HeartbeatRequest.Builder request) {
+  private List<ShardLoad> measureLoads() {
+    var measured = new ArrayList<ShardLoad>();
     long millis = Math.max(environment.since(loadsReportedNanos).toMillis(), 1);
     loadsReportedNanos = environment.nanos();
     for (HostedShard shard : shards.all()) {
-      request
-          .addLoadsBuilder()
-          .setShardId(shard.id().value())
-          .setRequestsPerSecond(saturated(Math.ceilDiv(shard.takeRequestCount() * 1000, millis)))
-          .setUnflushedBytes(shard.ledger().unrecordedBytes());
+      measured.add(
+          ShardLoad.newBuilder()
+              .setShardId(shard.id().value())
+              .setRequestsPerSecond(
+                  saturated(Math.ceilDiv(shard.takeRequestCount() * 1000, millis)))
+              .setUnflushedBytes(shard.ledger().unrecordedBytes())
+              .build());
     }
+    return measured;
   }
 
   private static int saturated(long value) {
