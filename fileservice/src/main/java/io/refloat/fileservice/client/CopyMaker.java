@@ -150,7 +150,18 @@ final class CopyMaker {
         throw new StorageException(
             Reason.UNAVAILABLE, "fewer than two file nodes are alive and have room");
       }
+      if (isNeedlesslyInOneRack()) {
+        discard(segment);
+        throw new StorageException(Reason.UNAVAILABLE, "only one rack's file nodes answered");
+      }
       return segment;
+    }
+
+    /** Such a segment would go with its rack, and then its log could never be fenced. */
+    private boolean isNeedlesslyInOneRack() {
+      Stream<Node> heard = placement.candidates(allowed.and(node -> !nodes.isSilent(node)));
+      return Placement.Spread.of(grants.stream().map(Grant::node)).racks() == 1
+          && Placement.Spread.of(heard).racks() > 1;
     }
 
     private void gather() {
@@ -159,7 +170,8 @@ final class CopyMaker {
         if (answer.isPresent()) {
           take(answer.get());
         } else if (countedOn.isEmpty()
-            && (grants.size() >= Placement.MIN_COPIES || purpose == Purpose.REFUGE)) {
+            && ((grants.size() >= Placement.MIN_COPIES && !isNeedlesslyInOneRack())
+                || purpose == Purpose.REFUGE)) {
           return;
         } else {
           if (grants.isEmpty() || countedOn.isEmpty()) {
