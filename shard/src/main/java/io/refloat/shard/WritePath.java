@@ -104,6 +104,11 @@ final class WritePath {
       }
       check(change);
       Outcome known = history.recall(change.id());
+      if (known instanceof Outcome.Applied(List<Long> counters)
+          && counters.size() > change.mutations().size()) {
+        // Not a retry. A batch of such changes would get a reply far larger than was paid for.
+        throw new InvalidRequestException("the change has the number of a different change");
+      }
       if (known instanceof Outcome.Decided) {
         // The first attempt may be in flight. It is durable once the newest edit is.
         return lastEdit.thenApply(last -> last instanceof Outcome.Decided ? known : last);

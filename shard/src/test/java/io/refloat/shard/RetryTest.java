@@ -59,6 +59,15 @@ class RetryTest {
   }
 
   @Test
+  void aSmallChangeCannotFetchTheCountersOfALargeOneByUsingItsNumber() {
+    Change small = addOne("r", 1, 0);
+    List<Mutation> two = List.of(increment("g:n", 1), increment("g:m", 1));
+    shard.write(new Change(small.id(), small.row(), null, two));
+
+    assertThat(shard.write(small)).isInstanceOf(Outcome.Invalid.class);
+  }
+
+  @Test
   void anUnmetConditionStaysUnmet() {
     Change swap = cluster.change("r", new Condition(column("g:a"), bytes("1")), put("g:a", "2"));
     shard.write(swap);
