@@ -83,7 +83,11 @@ final class Upkeep {
   }
 
   @Nullable CompactionPlan compactionPlan() {
-    return CompactionPlan.of(contents.current().files(), files.blockBytes());
+    List<SortedFile> present = contents.current().files();
+    CompactionPlan usual = CompactionPlan.of(present, files.blockBytes());
+    return usual == null && contents.areTooManyToRead(present)
+        ? CompactionPlan.ofNewest(present)
+        : usual;
   }
 
   void compact(BooleanSupplier cancelled) throws InterruptedException {

@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import static io.refloat.shard.fixture.Words.EVERYTHING;
 import static io.refloat.shard.fixture.Words.bytes;
+import static io.refloat.shard.fixture.Words.column;
 import static io.refloat.shard.fixture.Words.increment;
 import static io.refloat.shard.fixture.Words.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Selection;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A read is charged for all that it holds, and waits only where it is allowed to. */
@@ -84,6 +86,39 @@ class ReadScopeTest {
 
     assertThatThrownBy(() -> shard.shard().get(bytes("r"), EVERYTHING, 1 << 20, scope))
         .isInstanceOf(MemoryMeter.TooLargeException.class);
+  }
+
+  @Test
+  void filesWhoseBlocksAreTooLargeToReadTogetherAreMerged() throws InterruptedException {
+    for (int i = 0; i < 3; i++) {
+      shard.write("r", put("f:a", "small"), put("f:b" + i, "v".repeat(12 << 20)));
+      shard.flush();
+    }
+    var first = new Selection(List.of(), List.of(column("f:a")), 1, 0, 0, 0);
+    Supplier<Row> read =
+        () ->
+            shard
+                .shard()
+                .get(bytes("r"), first, 1 << 20, ReadScope.waiting(meter(budget(30 << 20))));
+    assertThat(shard.shard().needsCompaction()).isFalse();
+    assertThatThrownBy(read::get).isInstanceOf(MemoryMeter.TooLargeException.class);
+
+    shard.shard().compact(() -> false);
+
+    assertThat(read.get().cells()).hasSize(1);
+    assertThat(shard.shard().needsCompaction()).isFalse();
+  }
+
+  @Test
+  void longKeysDoNotMakeIndexesAsLargeAsTheData() throws InterruptedException {
+    shard.write("r", put("f:a", "v"));
+    for (int i = 0; i < 200; i++) {
+      shard.write("s" + i, put("f:" + "q".repeat(16 << 10), "v"));
+    }
+    MemoryBudget budget = budget(16 << 20);
+
+    assertThat(get(reopenCold(0), ReadScope.waiting(meter(budget))).cells()).hasSize(1);
+    assertThat(budget.used(Use.READ) + budget.used(Use.LARGE_READ)).isLessThan(1 << 20);
   }
 
   private void assertItNeedsALargeBudget(HostedShard shard, int cells) {

@@ -42,6 +42,14 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
     return null;
   }
 
+  /** The newer half of at least two files, whatever their sizes. Those are the cheapest. */
+  public static CompactionPlan ofNewest(List<SortedFile> files) {
+    List<SortedFile> byAge =
+        files.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
+    List<SortedFile> inputs = byAge.subList((byAge.size() - 1) / 2, byAge.size());
+    return new CompactionPlan(inputs, Reach.of(inputs, files));
+  }
+
   public boolean canBeHalved() {
     return inputs.size() > 2;
   }

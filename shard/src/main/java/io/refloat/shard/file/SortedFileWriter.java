@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Writes cells, in order, as a sorted file. It holds one section's index and filter at a time. */
 public final class SortedFileWriter {
   private static final int BLOCKS_PER_SECTION = 128;
+  private static final int LONG_KEY_BYTES = 1 << 10;
+  private static final int LONG_KEYS_PER_BLOCK = 16;
 
   private final Consumer<ByteBuffer> file;
   private final int blockBytes;
@@ -37,7 +39,7 @@ public final class SortedFileWriter {
     }
     oldest = oldest.min(cell.sequence());
     newest = newest.max(cell.sequence());
-    if (cells.size() >= blockBytes) {
+    if (cells.size() >= blockBytes && isWorthAnIndexEntry(cell)) {
       endBlock();
       if (index.cells() == BLOCKS_PER_SECTION) {
         endSection();
@@ -72,6 +74,15 @@ public final class SortedFileWriter {
 
   Footer footer() {
     return requireNonNull(footer, "the file is not finished");
+  }
+
+  /**
+   * The indexes repeat the key of a block's last cell, and every read holds the whole top index. So
+   * long keys get larger blocks.
+   */
+  private boolean isWorthAnIndexEntry(StoredCell last) {
+    int keyBytes = last.rowTo() - last.rowFrom() + last.columnBytes() - last.value().remaining();
+    return keyBytes < LONG_KEY_BYTES || cells.size() >= LONG_KEYS_PER_BLOCK * keyBytes;
   }
 
   private void endBlock() {
