@@ -81,6 +81,38 @@ class OperationsTest {
         });
   }
 
+  @Test
+  void theFamiliesOfAllTablesTogetherAreBounded() {
+    SimulatedCluster.run(
+        1,
+        1,
+        1,
+        cluster -> {
+          assertThatThrownBy(
+                  () -> {
+                    for (int table = 0; table < 1_000; table++) {
+                      cluster.complete(withLongFamilies("u" + table));
+                    }
+                  })
+              .hasMessageContaining("no room for more families");
+
+          cluster.complete(Ask.drop("u0"));
+          cluster.complete(withLongFamilies("v"));
+        });
+  }
+
+  private static SubmitRequest.Builder withLongFamilies(String table) {
+    SubmitRequest.Builder request = Ask.create(table, "");
+    for (int family = 1; family < 100; family++) {
+      request
+          .getCreateTableBuilder()
+          .addFamiliesBuilder()
+          .setName("f".repeat(125) + family)
+          .setMaxVersions(1);
+    }
+    return request;
+  }
+
   private static SubmitRequest.Builder withLongKeys(String table) {
     SubmitRequest.Builder request = Ask.create(table, "");
     for (int key = 0; key < 700; key++) {

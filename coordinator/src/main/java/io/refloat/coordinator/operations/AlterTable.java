@@ -39,7 +39,14 @@ public record AlterTable(String table, List<Family> set, List<String> dropped)
 
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
-    return Refusal.unlessTableExists(state, table).or(() -> refusal(tableIn(state).schema()));
+    return Refusal.unlessTableExists(state, table)
+        .or(() -> refusal(tableIn(state).schema()))
+        .or(() -> tooLarge(state));
+  }
+
+  private Optional<Refusal> tooLarge(ClusterState state) {
+    Schema schema = tableIn(state).schema();
+    return FamilyLimit.refusal(state, schema.families(), schema.altered(set, dropped).families());
   }
 
   private Optional<Refusal> refusal(Schema schema) {

@@ -59,10 +59,11 @@ public record CreateTable(String table, List<Family> families, List<RowKey> spli
     long taken = state.shards().stream().mapToLong(it -> weightOf(it.range().start())).sum();
     long wanted = 1 + splitKeys.stream().mapToLong(CreateTable::weightOf).sum();
     return Refusal.when(
-        taken + wanted > most,
-        Refusal.Kind.INVALID,
-        "this many servers hold at most %d shards, or fewer with long keys, and have room for %d"
-            .formatted(most, Math.max(most - taken, 0)));
+            taken + wanted > most,
+            Refusal.Kind.INVALID,
+            "this many servers hold at most %d shards, or fewer with long keys, and have room for %d"
+                .formatted(most, Math.max(most - taken, 0)))
+        .or(() -> FamilyLimit.refusal(state, List.of(), families));
   }
 
   private static long weightOf(RowKey key) {

@@ -1,0 +1,40 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Family;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Bounds the families of all tables together. Every coordinator holds them, and the list of tables
+ * carries them in one reply.
+ */
+final class FamilyLimit {
+  /** About a quarter of a million families with short names. */
+  private static final long MOST_BYTES = 16 << 20;
+
+  private static final int BYTES_BESIDE_NAME = 64;
+
+  private FamilyLimit() {}
+
+  /** For a table whose families are to change. What does not grow is always allowed. */
+  static Optional<Refusal> refusal(ClusterState state, List<Family> before, List<Family> after) {
+    long growth = bytesOf(after) - bytesOf(before);
+    return Refusal.when(
+        growth > 0 && growth + takenIn(state) > MOST_BYTES,
+        Refusal.Kind.INVALID,
+        "the cluster has no room for more families; drop some, or use shorter names");
+  }
+
+  private static long takenIn(ClusterState state) {
+    return state.tables().stream().mapToLong(table -> bytesOf(table.schema().families())).sum();
+  }
+
+  private static long bytesOf(List<Family> families) {
+    long bytes = 0;
+    for (Family family : families) {
+      bytes += BYTES_BESIDE_NAME + family.name().length();
+    }
+    return bytes;
+  }
+}
