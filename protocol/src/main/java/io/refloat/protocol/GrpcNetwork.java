@@ -8,7 +8,6 @@ import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.InsecureChannelCredentials;
-import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -17,10 +16,10 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.NettySslContextChannelCredentials;
-import io.grpc.netty.NettySslContextServerCredentials;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -138,7 +137,7 @@ public final class GrpcNetwork implements Network {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .intercept(guard)
             .addStreamTracerFactory(StreamGuard.factoryFor(routes))
-            .addService(paths.service())
+            .addService(RequestScreen.guardService(paths.service(), RequestLimit.RELAYED))
             .addServices(streaming)
             .fallbackHandlerRegistry(registryOf(routes))
             .build();
@@ -152,10 +151,13 @@ public final class GrpcNetwork implements Network {
   }
 
   private NettyServerBuilder serverFor(InetSocketAddress address) {
+    var limit = ConnectionLimit.forHeap(MAX_CALLS_PER_CONNECTION);
     if (tls.isEmpty()) {
-      return NettyServerBuilder.forAddress(address, InsecureServerCredentials.create());
+      return NettyServerBuilder.forAddress(
+          address, limit.around(InternalProtocolNegotiators.serverPlaintext()));
     }
-    ServerCredentials credentials = NettySslContextServerCredentials.create(tls.get().forServing());
+    ServerCredentials credentials =
+        limit.around(InternalProtocolNegotiators.serverTls(tls.get().forServing()));
     var control = new AccessControl(metrics);
     return NettyServerBuilder.forAddress(address, credentials)
         .addTransportFilter(control)

@@ -16,6 +16,9 @@ record RequestLimit(int bytes, int parts) {
   /** A request that holds only a few names and numbers. */
   static final RequestLimit QUESTION = new RequestLimit(16 << 10, 1 << 10);
 
+  /** A ping, or a chunk of a tunnel. */
+  static final RequestLimit RELAYED = new RequestLimit(Intake.LARGE_BYTES, Intake.LARGE_BYTES);
+
   /** An operation is copied several times on its way into the log, so it must suit the heap. */
   static final RequestLimit OPERATION =
       new RequestLimit(

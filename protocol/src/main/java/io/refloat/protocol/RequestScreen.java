@@ -10,6 +10,9 @@ import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.ByteArrayInputStream;
@@ -46,6 +49,23 @@ final class RequestScreen<Q> implements Marshaller<Supplier<Q>> {
 
   static <Q, R> MethodDescriptor<Supplier<Q>, R> guard(MethodDescriptor<Q, R> method) {
     return guard(method, RequestLimit.of(method));
+  }
+
+  /** For a service with handlers of its own. A refusal ends the call, and they never see it. */
+  static ServerServiceDefinition guardService(ServerServiceDefinition service, RequestLimit limit) {
+    var guarded = ServerServiceDefinition.builder(service.getServiceDescriptor().getName());
+    service.getMethods().forEach(method -> guarded.addMethod(guardHandler(method, limit)));
+    return guarded.build();
+  }
+
+  @SuppressWarnings("unchecked") // a call has the type of its requests only in its descriptor
+  private static <Q, R> ServerMethodDefinition<Supplier<Q>, R> guardHandler(
+      ServerMethodDefinition<Q, R> method, RequestLimit limit) {
+    return ServerMethodDefinition.create(
+        guard(method.getMethodDescriptor(), limit),
+        (call, headers) ->
+            new ScreenedListener<>(
+                method.getServerCallHandler().startCall((ServerCall<Q, R>) call, headers)));
   }
 
   /** For a stream whose messages hold requests as plain bytes, in which nothing can be counted. */

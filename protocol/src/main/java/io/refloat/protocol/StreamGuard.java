@@ -9,6 +9,7 @@ import io.refloat.protocol.relay.RelayGrpc;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -90,6 +91,11 @@ final class StreamGuard extends ServerStreamTracer {
           }
         });
     return sent;
+  }
+
+  /** Called in one of a guarded call's callbacks. */
+  static void resetCurrent(String why) {
+    Objects.requireNonNull(CURRENT.get()).reset(why);
   }
 
   @Override

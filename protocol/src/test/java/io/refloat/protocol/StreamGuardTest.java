@@ -1,8 +1,10 @@
 package io.refloat.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -12,6 +14,8 @@ import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.relay.PingMessage;
+import io.refloat.protocol.relay.RelayGrpc;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +101,18 @@ class StreamGuardTest {
     stream.cancel("gone", null);
 
     assertThat(reply.sent().join()).isTrue();
+  }
+
+  @Test
+  void aPingThatIsLargeOnlyOnceUnpackedIsNotParsed() {
+    var padding = UnknownFieldSet.Field.newBuilder().addLengthDelimited(LARGE.getResumeAt());
+    var unknown = UnknownFieldSet.newBuilder().addField(1_000, padding.build()).build();
+    var relay =
+        RelayGrpc.newBlockingStub(network.channel(server.address())).withCompression("gzip");
+
+    assertThatThrownBy(() -> relay.ping(PingMessage.newBuilder().setUnknownFields(unknown).build()))
+        .hasMessageContaining("CANCELLED");
+    assertThat(relay.ping(PingMessage.getDefaultInstance())).isNotNull();
   }
 
   private static ByteString held() {

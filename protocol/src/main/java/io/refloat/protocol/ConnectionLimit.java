@@ -1,0 +1,159 @@
+package io.refloat.protocol;
+
+import static java.util.Comparator.comparingInt;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.grpc.ServerCredentials;
+import io.grpc.netty.GrpcHttp2ConnectionHandler;
+import io.grpc.netty.InternalNettyServerCredentials;
+import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Bounds the connections to one port, and their open streams together. Both cost memory before any
+ * request has arrived, and gRPC limits only the streams of each connection.
+ *
+ * <p>Refusing whoever comes last would let one caller keep all others out. So one connection too
+ * many closes the one that has been idle for longest, and one stream too many closes the connection
+ * that has the most. To its caller that is a broken connection like any other.
+ */
+final class ConnectionLimit {
+  /** Several times what a connection or a stream holds, so that they take a part of the heap. */
+  private static final int HEAP_PER_CONNECTION = 64 << 10;
+
+  private static final int HEAP_PER_STREAM = 32 << 10;
+
+  /** Asking the system is slow beside a node's start, and it never allows fewer files than this. */
+  private static final int ALWAYS_ALLOWED = 256;
+
+  private final long mostConnections;
+  private final long mostStreams;
+
+  // Guarded by this, as are the connections' counts.
+  private final Set<Connection> open = new LinkedHashSet<>();
+  private final Set<Connection> idle = new LinkedHashSet<>();
+  private long streams;
+
+  ConnectionLimit(long mostConnections, long mostStreams) {
+    this.mostConnections = mostConnections;
+    this.mostStreams = mostStreams;
+  }
+
+  /** What suits this process's heap, but never less than one connection may have. */
+  static ConnectionLimit forHeap(int streamsOfOne) {
+    long heap = Runtime.getRuntime().maxMemory();
+    return new ConnectionLimit(
+        heap / HEAP_PER_CONNECTION, Math.max(heap / HEAP_PER_STREAM, streamsOfOne));
+  }
+
+  /** A negotiator is the only part of a gRPC server that is shown its connections. */
+  ServerCredentials around(ProtocolNegotiator negotiator) {
+    return InternalNettyServerCredentials.create(
+        new ProtocolNegotiator() {
+          @Override
+          public AsciiString scheme() {
+            return negotiator.scheme();
+          }
+
+          @Override
+          public ChannelHandler newHandler(GrpcHttp2ConnectionHandler http2) {
+            return watching(http2, negotiator.newHandler(http2));
+          }
+
+          @Override
+          public void close() {
+            negotiator.close();
+          }
+        });
+  }
+
+  private ChannelHandler watching(GrpcHttp2ConnectionHandler http2, ChannelHandler negotiation) {
+    return new ChannelHandlerAdapter() {
+      @Override
+      public void handlerAdded(ChannelHandlerContext context) {
+        var connection = new Connection(context.channel());
+        http2.connection().addListener(connection);
+        context.pipeline().replace(this, null, negotiation);
+        admit(connection);
+        context.channel().closeFuture().addListener(closed -> forget(connection));
+      }
+    };
+  }
+
+  private synchronized void admit(Connection connection) {
+    open.add(connection);
+    idle.add(connection);
+    if (open.size() > mostConnections
+        || (open.size() > ALWAYS_ALLOWED && open.size() > Descriptors.FOR_CONNECTIONS)) {
+      evict(idle.iterator().next());
+    }
+  }
+
+  private synchronized void count(Connection connection, int change) {
+    if (!open.contains(connection)) {
+      return;
+    }
+    connection.streams += change;
+    streams += change;
+    if (connection.streams == 0) {
+      idle.add(connection);
+    } else {
+      idle.remove(connection);
+    }
+    if (streams > mostStreams) {
+      evict(Collections.max(open, comparingInt(it -> it.streams)));
+    }
+  }
+
+  /** The closing is a task of its own, since the connection may be in the middle of a frame. */
+  private void evict(Connection connection) {
+    forget(connection);
+    Channel channel = connection.channel;
+    // From the head of the pipeline, or gRPC would first wait for the streams to end.
+    channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
+  }
+
+  private synchronized void forget(Connection connection) {
+    if (open.remove(connection)) {
+      idle.remove(connection);
+      streams -= connection.streams;
+    }
+  }
+
+  private final class Connection extends Http2ConnectionAdapter {
+    final Channel channel;
+    int streams;
+
+    Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void onStreamAdded(Http2Stream stream) {
+      count(this, 1);
+    }
+
+    @Override
+    public void onStreamRemoved(Http2Stream stream) {
+      count(this, -1);
+    }
+  }
+
+  private static final class Descriptors {
+    /** The other half is for the node's files, and for the connections that it makes itself. */
+    static final long FOR_CONNECTIONS =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount() / 2
+            : Long.MAX_VALUE;
+  }
+}

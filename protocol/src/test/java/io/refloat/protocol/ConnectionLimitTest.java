@@ -1,0 +1,110 @@
+package io.refloat.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.netty.InternalProtocolNegotiators;
+import io.grpc.netty.NettyServerBuilder;
+import io.refloat.protocol.relay.RelayGrpc;
+import io.refloat.protocol.relay.TunnelChunk;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The port has room for two connections and three streams, and holds every call for ever. */
+class ConnectionLimitTest {
+  private final List<ManagedChannel> channels = new ArrayList<>();
+  private final Semaphore begun = new Semaphore(0);
+  private final Server server =
+      NettyServerBuilder.forAddress(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              new ConnectionLimit(2, 3).around(InternalProtocolNegotiators.serverPlaintext()))
+          .addService(
+              ServerServiceDefinition.builder(RelayGrpc.SERVICE_NAME)
+                  .addMethod(RelayGrpc.getTunnelMethod(), (call, headers) -> hold())
+                  .build())
+          .build()
+          .start();
+
+  ConnectionLimitTest() throws IOException {}
+
+  @AfterEach
+  void close() {
+    channels.forEach(ManagedChannel::shutdownNow);
+    server.shutdownNow();
+  }
+
+  @Test
+  void oneConnectionTooManyClosesTheLongestIdleAndNotOneInUse() throws Exception {
+    CompletableFuture<Status> inUse = call(connect());
+    begun.acquire();
+    try (var idle = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      assertThat(idle.getInputStream().read()).isNotNegative(); // the server's greeting
+
+      CompletableFuture<Status> newcomer = call(connect());
+
+      begun.acquire();
+      idle.getInputStream().readAllBytes(); // returns once the server has closed it
+      assertThat(inUse).isNotDone();
+      assertThat(newcomer).isNotDone();
+    }
+  }
+
+  @Test
+  void oneStreamTooManyClosesTheConnectionThatHasTheMost() throws InterruptedException {
+    ManagedChannel greedy = connect();
+    var held = List.of(call(greedy), call(greedy), call(greedy));
+    begun.acquire(3);
+
+    CompletableFuture<Status> modest = call(connect());
+
+    begun.acquire();
+    assertThat(held).allMatch(it -> it.join().getCode() == Status.Code.UNAVAILABLE);
+    assertThat(modest).isNotDone();
+  }
+
+  private ServerCall.Listener<TunnelChunk> hold() {
+    begun.release();
+    return new ServerCall.Listener<>() {};
+  }
+
+  private ManagedChannel connect() {
+    var credentials = InsecureChannelCredentials.create();
+    channels.add(
+        Grpc.newChannelBuilderForAddress("127.0.0.1", server.getPort(), credentials)
+            .disableRetry()
+            .build());
+    return channels.get(channels.size() - 1);
+  }
+
+  private static CompletableFuture<Status> call(ManagedChannel channel) {
+    var ended = new CompletableFuture<Status>();
+    channel
+        .newCall(RelayGrpc.getTunnelMethod(), CallOptions.DEFAULT)
+        .start(
+            new ClientCall.Listener<>() {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                ended.complete(status);
+              }
+            },
+            new Metadata());
+    return ended;
+  }
+}
