@@ -5,6 +5,7 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.relay.RelayGrpc;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,22 +29,31 @@ final class StreamGuard extends ServerStreamTracer {
   /** No more than a stream costs anyway. */
   private static final int TINY_BYTES = 1 << 10;
 
+  private static final long UNSENT_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 8, 512 << 20);
+
   /** What one port's streams have received of messages that are not yet whole. */
   private record Arriving(AtomicLong bytes, long limit) {}
 
   private final Arriving arriving;
   private final boolean unary;
+  private final @Nullable UnsentReplies unsent;
   private final AtomicLong ownBytes = new AtomicLong();
   private volatile Context.@Nullable CancellableContext call;
   private volatile boolean closed;
 
-  private StreamGuard(Arriving arriving, boolean unary) {
+  private StreamGuard(Arriving arriving, boolean unary, @Nullable UnsentReplies unsent) {
+    this.unsent = unsent;
     this.unary = unary;
     this.arriving = arriving;
   }
 
   /** Guards the methods that clients may call, and leaves the others alone. */
   static ServerStreamTracer.Factory factoryFor(Routes routes) {
+    return factoryFor(routes, new UnsentReplies(UNSENT_BYTES));
+  }
+
+  static ServerStreamTracer.Factory factoryFor(Routes routes, UnsentReplies unsent) {
     Set<String> unary = new HashSet<>();
     Set<String> shared = new HashSet<>();
     long intakeBytes = 0;
@@ -69,7 +79,12 @@ final class StreamGuard extends ServerStreamTracer {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
         Arriving counted = byMethod.get(method);
-        return counted == null ? unguarded : new StreamGuard(counted, unary.contains(method));
+        boolean isUnary = unary.contains(method);
+        // Replies to reads and writes are counted by their handlers.
+        boolean untracked = isUnary && !method.startsWith(DataGrpc.SERVICE_NAME);
+        return counted == null
+            ? unguarded
+            : new StreamGuard(counted, isUnary, untracked ? unsent : null);
       }
     };
   }
@@ -128,9 +143,22 @@ final class StreamGuard extends ServerStreamTracer {
   }
 
   @Override
+  public void outboundWireSize(long bytes) {
+    if (unsent != null && bytes > TINY_BYTES) {
+      unsent.add(this, bytes).forEach(oldest -> oldest.reset("too many replies are not read"));
+      if (closed) {
+        unsent.remove(this);
+      }
+    }
+  }
+
+  @Override
   public void streamClosed(Status status) {
     closed = true;
     release();
+    if (unsent != null) {
+      unsent.remove(this);
+    }
   }
 
   private void release() {

@@ -7,9 +7,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ScanReply;
@@ -17,6 +19,7 @@ import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -113,6 +116,25 @@ class StreamGuardTest {
     assertThatThrownBy(() -> relay.ping(PingMessage.newBuilder().setUnknownFields(unknown).build()))
         .hasMessageContaining("CANCELLED");
     assertThat(relay.ping(PingMessage.getDefaultInstance())).isNotNull();
+  }
+
+  @Test
+  void theOldestUnreadListingIsDroppedWhenTheyAreTooMany() {
+    var list = AdminGrpc.getListTablesMethod();
+    var routes = new Routes().add(list, request -> new CompletableFuture<>());
+    var guards = StreamGuard.factoryFor(routes, new UnsentReplies(2 << 20));
+    var calls = new ArrayList<Context>();
+
+    for (int i = 0; i < 4; i++) {
+      var guard = guards.newServerStreamTracer(list.getFullMethodName(), new Metadata());
+      calls.add(guard.filterContext(Context.ROOT));
+      guard.outboundWireSize(1 << 20);
+      if (i == 0) {
+        guard.streamClosed(Status.OK);
+      }
+    }
+
+    assertThat(calls).map(Context::isCancelled).containsExactly(false, true, false, false);
   }
 
   private static ByteString held() {

@@ -10,6 +10,7 @@ import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.View;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /** Operators submit operations, follow them, and ask how the cluster is. */
 public final class AdminService {
@@ -43,6 +45,7 @@ public final class AdminService {
   /** Of the large submissions that are on their way to the core or the log. */
   private final AtomicLong submittingBytes = new AtomicLong();
 
+  private final ListingQueue listings = new ListingQueue();
   private final Engine<ClusterState, Change, Effect> engine;
   private final SharedStorage storage;
 
@@ -115,7 +118,7 @@ public final class AdminService {
   public CompletableFuture<ListOperationsReply> listOperations(ListOperationsRequest request) {
     var after = new ProcedureId(request.getAfterId());
     int limit = request.getLimit() <= 0 ? USUAL_PAGE : Math.min(request.getLimit(), LONGEST_PAGE);
-    return engine.transact(
+    return list(
         view -> {
           var reply = ListOperationsReply.newBuilder();
           int bytes = 0;
@@ -144,7 +147,11 @@ public final class AdminService {
   }
 
   public CompletableFuture<ListTablesReply> listTables() {
-    return engine.transact(view -> Reports.tables(view.state()));
+    return list(view -> Reports.tables(view.state()));
+  }
+
+  private <R> CompletableFuture<R> list(Function<View<ClusterState>, R> listing) {
+    return listings.add(() -> engine.transact(listing::apply));
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {

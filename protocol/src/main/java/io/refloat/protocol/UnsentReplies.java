@@ -1,0 +1,40 @@
+package io.refloat.protocol;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Bounds the replies that wait at one port for their callers to read them, where no handler counts
+ * them. The oldest are dropped, since a caller that reads has its reply gone in a moment.
+ */
+final class UnsentReplies {
+  private final long limitBytes;
+
+  // Guarded by this.
+  private final Map<StreamGuard, Long> oldestFirst = new LinkedHashMap<>();
+  private long bytes;
+
+  UnsentReplies(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Returns the streams to reset. The newest is never among them, however large its reply. */
+  synchronized List<StreamGuard> add(StreamGuard stream, long more) {
+    oldestFirst.merge(stream, more, Long::sum);
+    bytes += more;
+    List<StreamGuard> dropped = new ArrayList<>();
+    while (bytes > limitBytes && oldestFirst.size() > 1) {
+      StreamGuard oldest = oldestFirst.keySet().iterator().next();
+      remove(oldest);
+      dropped.add(oldest);
+    }
+    return dropped;
+  }
+
+  synchronized void remove(StreamGuard stream) {
+    Long held = oldestFirst.remove(stream);
+    bytes -= held == null ? 0 : held;
+  }
+}
