@@ -17,7 +17,9 @@ import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Outcome;
+import io.refloat.shard.model.Page;
 import io.refloat.shard.model.Row;
+import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import java.time.Duration;
 import java.util.List;
@@ -119,6 +121,18 @@ class ReadScopeTest {
 
     assertThat(get(reopenCold(0), ReadScope.waiting(meter(budget))).cells()).hasSize(1);
     assertThat(budget.used(Use.READ) + budget.used(Use.LARGE_READ)).isLessThan(1 << 20);
+  }
+
+  @Test
+  void aFullPageDoesNotReadTheNextLargeRow() {
+    shard.write("r", put("f:a", "v".repeat(10 << 20)));
+    shard.write("s", put("f:a", "v".repeat(10 << 20)));
+    var scan = new Scan(shard.range(), Selection.NEWEST, null, 100, 1 << 20);
+
+    Page page = shard.shard().scan(scan, ReadScope.waiting(meter(budget(SMALL_BUDGET))));
+
+    assertThat(page.rows()).hasSize(1);
+    assertThat(page.resumeAt()).isEqualTo(bytes("s"));
   }
 
   private void assertItNeedsALargeBudget(HostedShard shard, int cells) {

@@ -52,7 +52,8 @@ public final class Reads {
     long bytes = 0;
     StoredCell cell;
     while ((cell = cursor.current()) != null && cell.isBeforeEndOf(range)) {
-      if (rows.size() == scan.maxRows() || cursor.moves() >= maxMoves) {
+      boolean full = rows.size() == scan.maxRows() || bytes > scan.maxBytes();
+      if (full || cursor.moves() >= maxMoves) {
         return new Page(rows, cell.copyRow());
       }
       StoredCell afterRow = cell.afterScopeOf(Kind.DELETE_ROW);
