@@ -119,6 +119,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The failover table: cases that can fail](drill-failover.md)
 - [An independent review of the file service](storage-review.md)
 - [An independent review of the store](store-review.md)
+- [An independent hunt for what ends a process](independent-hunt-memory.md)
 - [Limits before parsing](protocol-screening-requests.md)
 - [The independent check of the promises](promise-check.md)
 - [The promises, checked again after recovery was made fast](promise-check-fast-recovery.md)

@@ -1,0 +1,43 @@
+# An independent hunt for what ends a process
+
+After the [memory budget](server-memory-budget.md) and the [hostile client](hostile-client.md), a reviewer who had written none of the code looked at commit f3ad7c8 for more of the same kind:
+a request, a shape of data or a number of connections that ends a process, or leaves a shard that cannot be read. The method was to read the code for anything whose size a caller chooses and
+nobody counts, and then to try it on real processes on an eight-core machine. Coordinators, catalog members and file nodes had heaps of 256 MB.
+
+## What was found
+
+| what was sent | what happened | the cure |
+|---|---|---|
+| One ping or tunnel chunk to the relay: 48 MB of unknown fields, a few dozen kilobytes when compressed | All eight nodes that got one ran out of heap: two of each role, with the servers on 1 GB. The relay's messages were counted on the wire, and parsed unscreened | They pass the same screen as other requests |
+| A change of 100,000 increments, then 2,000 tiny changes with its number | Each was answered as a retry, with all 100,000 counters. A server of 1 GB ran out of heap | A change with fewer mutations than the remembered outcome has counters is no retry, and is invalid |
+| 50 connections with 16,000 streams each, and no whole request | A server of 1 GB ran out of heap. Streams were limited only for each connection | `ConnectionLimit` bounds the streams of a port, and closes the connection that has the most |
+| 4,500 idle connections to each coordinator or file node, with 4,096 file descriptors a process | Nobody died, but a new client got no answer while they lasted | Connections may have half of the descriptors. One more closes the one that has been idle for longest |
+| 2,000 listings of 41 tables, never read | The coordinator ran out of heap | Eight listings are made at a time. Unread replies may have an eighth of the heap, and the oldest are dropped |
+| 6,000 tables of 100 families with long names | The coordinator ran out of heap, and the list of tables was too large for any client | The families of all tables together have a limit: about 250,000 with short names |
+| Ten files of falling size, each beginning with a value of 10 MB, on 512 MB | No scan of those rows ever succeeded. A read holds a block of every file, and the size tiers saw no reason to merge them. A heir of 256 MB after a server of 4 GB met the same | A read that fails for its blocks has the newer half of the files merged, and the client's retry succeeds. A full page no longer reads the next row only to leave it out |
+| 400,000 cells with keys of 20 KB, on 256 MB | No row of the shard could be read. Each cell had a block and an index entry of its own, and the top index outgrew the budget | A block that ends with a long key holds at least sixteen times that key |
+
+Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`, `ListingQueueTest`, `OperationsTest` and `ReadScopeTest`.
+
+## Choices
+
+- **Whom a full port refuses.** Refusing the newcomer is simplest, and would let one caller keep heartbeats out. So the idle and the greedy are closed instead. That needs the connections themselves,
+  which gRPC shows only to a protocol negotiator, a part of it that is marked internal. The other way was to own Netty's threads, which would have changed more.
+- **Listings wait, and are not refused.** The first cure refused the ninth. Nine honest clients that start together would have met that.
+- **Merging on demand.** Recording each file's largest block would let compaction act before any read fails. That changes the format, and still would not know the heap of the next heir.
+
+## What held
+
+- A dead log of 34,000 writes of 256 tiny cells to one row with nothing split ahead, on 1 GB, and of 135,000 with the coordinators away, on 4 GB. No heir died.
+- 512 values of 10 MB over 256 shards on 512 MB, and then the loss of a server.
+- Four million versions of one column and half a million tombstones of another on 256 MB, and then the loss of their server.
+- Values of 10 MB written on servers of 4 GB, which were all killed and came back with 256 MB. Nobody died.
+- The HTTP port was only read: it has 64 connections and one thread.
+
+## What is left
+
+- The top index still grows with the file, by a 2,048th of its unpacked size for the longest keys. The failure above is sixteen times further away, and a further level of index would remove it.
+- A caller that keeps one stream open on each of thousands of connections still keeps new connections out.
+- By reading: each shared stream may hold 64 KB of answers that its caller does not read, refusals among them, and a port may have thousands of streams.
+- By reading: without TLS anybody may call the methods that nodes use among themselves, and those are not screened.
+- Under TLS, none of this was tried.
