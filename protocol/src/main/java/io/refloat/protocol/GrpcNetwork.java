@@ -268,15 +268,16 @@ public final class GrpcNetwork implements Network {
     // With a handler set, answering a caller who has left is ignored rather than thrown.
     ((ServerCallStreamObserver<R>) caller).setOnCancelHandler(() -> sent.complete(true));
     ((ServerCallStreamObserver<R>) caller).setOnCloseHandler(() -> sent.complete(true));
-    answered.whenComplete(
-        (reply, failure) -> {
-          if (failure != null) {
-            caller.onError(route.statusOf(failure).asRuntimeException());
-          } else {
-            caller.onNext(reply);
-            caller.onCompleted();
-          }
-        });
+    StreamGuard.unlessGone(answered, sent)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null) {
+                caller.onError(route.statusOf(failure).asRuntimeException());
+              } else {
+                caller.onNext(reply);
+                caller.onCompleted();
+              }
+            });
   }
 
   private static final class Peer {

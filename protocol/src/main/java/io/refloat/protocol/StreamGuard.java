@@ -1,11 +1,11 @@
 package io.refloat.protocol;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.MessageLite;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.relay.RelayGrpc;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +38,12 @@ final class StreamGuard extends ServerStreamTracer {
 
   private final Arriving arriving;
   private final boolean unary;
-  private final @Nullable UnsentReplies unsent;
+  private final UnsentReplies unsent;
   private final AtomicLong ownBytes = new AtomicLong();
   private volatile Context.@Nullable CancellableContext call;
   private volatile boolean closed;
 
-  private StreamGuard(Arriving arriving, boolean unary, @Nullable UnsentReplies unsent) {
+  private StreamGuard(Arriving arriving, boolean unary, UnsentReplies unsent) {
     this.unsent = unsent;
     this.unary = unary;
     this.arriving = arriving;
@@ -79,12 +80,9 @@ final class StreamGuard extends ServerStreamTracer {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
         Arriving counted = byMethod.get(method);
-        boolean isUnary = unary.contains(method);
-        // Replies to reads and writes are counted by their handlers.
-        boolean untracked = isUnary && !method.startsWith(DataGrpc.SERVICE_NAME);
         return counted == null
             ? unguarded
-            : new StreamGuard(counted, isUnary, untracked ? unsent : null);
+            : new StreamGuard(counted, unary.contains(method), unsent);
       }
     };
   }
@@ -99,6 +97,9 @@ final class StreamGuard extends ServerStreamTracer {
     if (guard != null && guard.unary) {
       guard.release();
     }
+    if (guard != null && !(reply instanceof TrackedReply)) {
+      unlessGone(reply, sent).thenAccept(message -> guard.countUntil(sent, message));
+    }
     sent.thenAccept(
         gone -> {
           if (!gone && guard != null) {
@@ -106,6 +107,27 @@ final class StreamGuard extends ServerStreamTracer {
           }
         });
     return sent;
+  }
+
+  /**
+   * The reply, unless {@code sent} completes first. Then whatever waits for the result is let go: a
+   * handler may hold a call for a minute after its caller has gone, and must not keep its stream.
+   */
+  static <R> CompletableFuture<R> unlessGone(
+      CompletableFuture<R> reply, CompletableFuture<?> sent) {
+    var result = new CompletableFuture<R>();
+    var wanted = new AtomicReference<@Nullable CompletableFuture<R>>(result);
+    sent.thenRun(() -> wanted.set(null));
+    reply.whenComplete(
+        (value, failure) -> {
+          CompletableFuture<R> waiting = wanted.get();
+          if (waiting != null && failure != null) {
+            waiting.completeExceptionally(failure);
+          } else if (waiting != null) {
+            waiting.complete(value);
+          }
+        });
+    return result;
   }
 
   /** Called in one of a guarded call's callbacks. */
@@ -143,21 +165,17 @@ final class StreamGuard extends ServerStreamTracer {
   }
 
   @Override
-  public void outboundWireSize(long bytes) {
-    if (unsent != null && bytes > TINY_BYTES) {
-      unsent.add(this, bytes).forEach(oldest -> oldest.reset("too many replies are not read"));
-      if (closed) {
-        unsent.remove(this);
-      }
-    }
-  }
-
-  @Override
   public void streamClosed(Status status) {
     closed = true;
     release();
-    if (unsent != null) {
-      unsent.remove(this);
+  }
+
+  /** For a reply that its handler does not count, such as a listing or a batch of refusals. */
+  private void countUntil(CompletableFuture<Boolean> sent, Object reply) {
+    int bytes = reply instanceof MessageLite message ? message.getSerializedSize() : 0;
+    if (bytes > TINY_BYTES) {
+      unsent.add(this, bytes).forEach(oldest -> oldest.reset("too many replies are not read"));
+      sent.thenRun(() -> unsent.remove(this));
     }
   }
 

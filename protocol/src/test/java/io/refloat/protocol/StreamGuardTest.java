@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -11,13 +12,14 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.BlockingQueue;
@@ -119,22 +121,39 @@ class StreamGuardTest {
   }
 
   @Test
-  void theOldestUnreadListingIsDroppedWhenTheyAreTooMany() {
-    var list = AdminGrpc.getListTablesMethod();
-    var routes = new Routes().add(list, request -> new CompletableFuture<>());
-    var guards = StreamGuard.factoryFor(routes, new UnsentReplies(2 << 20));
+  void theOldestUnreadReplyThatNoHandlerCountsIsDroppedWhenTheyAreTooMany() throws Exception {
+    var routes = new Routes().add(SCAN, 1 << 20, this::answer);
+    var guards = StreamGuard.factoryFor(routes, new UnsentReplies(50 << 20));
     var calls = new ArrayList<Context>();
 
     for (int i = 0; i < 4; i++) {
-      var guard = guards.newServerStreamTracer(list.getFullMethodName(), new Metadata());
+      var guard = guards.newServerStreamTracer(SCAN.getFullMethodName(), new Metadata());
       calls.add(guard.filterContext(Context.ROOT));
-      guard.outboundWireSize(1 << 20);
+      var sent =
+          calls.get(i).call(() -> StreamGuard.track(CompletableFuture.completedFuture(LARGE)));
       if (i == 0) {
-        guard.streamClosed(Status.OK);
+        sent.complete(true);
       }
     }
 
     assertThat(calls).map(Context::isCancelled).containsExactly(false, true, false, false);
+  }
+
+  @Test
+  void aHeldCallKeepsNothingOfACallerThatHasGone() {
+    var held = new CompletableFuture<ScanReply>();
+    var sent = new CompletableFuture<Boolean>();
+    var caller = new WeakReference<>(StreamGuard.unlessGone(held, sent));
+
+    sent.complete(true);
+
+    await().until(() -> isCollected(caller));
+    assertThat(held).isNotDone();
+  }
+
+  private static boolean isCollected(Reference<?> reference) {
+    System.gc();
+    return reference.get() == null;
   }
 
   private static ByteString held() {
