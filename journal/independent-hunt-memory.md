@@ -13,6 +13,8 @@ nobody counts, and then to try it on real processes on an eight-core machine. Co
 | 50 connections with 16,000 streams each, and no whole request | A server of 1 GB ran out of heap. Streams were limited only for each connection | `ConnectionLimit` bounds the streams of a port, and closes the connection that has the most |
 | 4,500 idle connections to each coordinator or file node, with 4,096 file descriptors a process | Nobody died, but a new client got no answer while they lasted | Connections may have half of the descriptors. One more closes the one that has been idle for longest |
 | 2,000 listings of 41 tables, never read | The coordinator ran out of heap | Eight listings are made at a time. Unread replies may have an eighth of the heap, and the oldest are dropped |
+| 6,000 batches of 8,000 empty changes, never read, on 256 MB | The refusals were not counted as replies are. The server could no longer reach its catalog, left the cluster, and had not rejoined three minutes later | The same bound on unread replies covers all that no handler counts |
+| Calls that ask to be held, from connections that then close | The coordinator ran out of heap. `drill hostile --each 5s --seed 187453647` met it too, in one of three runs before any cure. A dump showed 128,579 closed streams, each kept by its held call | A call lets its stream go when its caller goes |
 | 6,000 tables of 100 families with long names | The coordinator ran out of heap, and the list of tables was too large for any client | The families of all tables together have a limit: about 250,000 with short names |
 | Ten files of falling size, each beginning with a value of 10 MB, on 512 MB | No scan of those rows ever succeeded. A read holds a block of every file, and the size tiers saw no reason to merge them. A heir of 256 MB after a server of 4 GB met the same | A read that fails for its blocks has the newer half of the files merged, and the client's retry succeeds. A full page no longer reads the next row only to leave it out |
 | 400,000 cells with keys of 20 KB, on 256 MB | No row of the shard could be read. Each cell had a block and an index entry of its own, and the top index outgrew the budget | A block that ends with a long key holds at least sixteen times that key |
@@ -24,6 +26,8 @@ Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`,
 - **Whom a full port refuses.** Refusing the newcomer is simplest, and would let one caller keep heartbeats out. So the idle and the greedy are closed instead. That needs the connections themselves,
   which gRPC shows only to a protocol negotiator, a part of it that is marked internal. The other way was to own Netty's threads, which would have changed more.
 - **Listings wait, and are not refused.** The first cure refused the ninth. Nine honest clients that start together would have met that.
+- **A cure that made another fault likelier.** With streams limited, the hostile drill's callers lost their connections and called again sooner, and the coordinator died in three of four runs.
+  Our first guess was the listings. A heap dump showed the held calls.
 - **Merging on demand.** Recording each file's largest block would let compaction act before any read fails. That changes the format, and still would not know the heap of the next heir.
 
 ## What held
@@ -38,6 +42,7 @@ Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`,
 
 - The top index still grows with the file, by a 2,048th of its unpacked size for the longest keys. The failure above is sixteen times further away, and a further level of index would remove it.
 - A caller that keeps one stream open on each of thousands of connections still keeps new connections out.
-- By reading: each shared stream may hold 64 KB of answers that its caller does not read, refusals among them, and a port may have thousands of streams.
+- By reading: a held call whose caller has gone still keeps a few hundred bytes until its time is up, and the limit of 100,000 applies to the followers of each table alone.
+- By reading: answers under 1 KB are not counted, each shared stream may hold 64 KB of them unread, and a port may have thousands of streams.
 - By reading: without TLS anybody may call the methods that nodes use among themselves, and those are not screened.
 - Under TLS, none of this was tried.
