@@ -45,4 +45,4 @@ Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`,
 - By reading: a held call whose caller has gone still keeps a few hundred bytes until its time is up, and the limit of 100,000 applies to the followers of each table alone.
 - By reading: answers under 1 KB are not counted, each shared stream may hold 64 KB of them unread, and a port may have thousands of streams.
 - By reading: without TLS anybody may call the methods that nodes use among themselves, and those are not screened.
-- Under TLS, none of this was tried.
+- The attacks were not tried under TLS.
