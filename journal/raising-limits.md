@@ -38,6 +38,12 @@ so altering a family back and forth does not make the schema grow.
    chose the moment, such a server would have hidden cells that then came back. So each server stops at the moment when it hears, the coordinator records the latest of those moments, and
    hands the schema round once more before the operation completes.
 
+## A wrong guess
+
+At first a server stored puts under the new limits as soon as it had heard of them, while the end of the old age was still open. The wide simulation showed why that is wrong, in one seed of some 400 (1330273196).
+A new put was hidden by a newer version from before the alteration. The coordinator then died, the old limit ended seconds later than expected, and the newer version turned out to have expired under it.
+So it had never been there, and the hidden put came back. Puts now count as made under the old limits until the end of those is settled.
+
 ## How it is checked
 
 `RaisedLimitsTest` plays 600 random histories of one column against a sorted map that deletes at once. `ModelTest` now changes limits too, among its crashes, splits and merges.

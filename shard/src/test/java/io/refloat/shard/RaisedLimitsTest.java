@@ -24,6 +24,19 @@ class RaisedLimitsTest {
     }
   }
 
+  @Test
+  void aPutThatWasHiddenWhileAnAgeLimitWasEndingStaysHiddenWhenWhatHidItExpires() {
+    var cluster = new TestCluster();
+    HostedShard shard = cluster.openEmpty();
+    shard.write("row", putAt("f:q", "newer", 20));
+    cluster.alter(new Family(1, "f", 1, 0, List.of(new FormerLimits(0, 1, 15, true))));
+    shard.write("row", putAt("f:q", "older", 10));
+    assertThat(shard.read("row")).containsExactly("f:q=newer");
+
+    cluster.alter(new Family(1, "f", 1, 0, List.of(new FormerLimits(0, 1, 25))));
+    assertThat(shard.read("row")).isEmpty();
+  }
+
   private static final class Trial {
     private final long seed;
     private final RandomGenerator random;

@@ -108,7 +108,9 @@ public final class ControlWire {
     for (FormerLimitsOrBuilder limits : family.getFormerList()) {
       long ended = limits.getEndedMicros() == 0 ? nowMicros : limits.getEndedMicros();
       long oldestKept = limits.getMaxAgeMicros() == 0 ? 0 : ended - limits.getMaxAgeMicros();
-      former.add(new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept));
+      boolean ending = limits.getMaxAgeMicros() != 0 && limits.getEndedMicros() == 0;
+      former.add(
+          new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept, ending));
     }
     return new Family(
         family.getId(),

@@ -16,9 +16,13 @@ public record Family(
     this(id, name, maxVersions, maxAgeMicros, List.of());
   }
 
-  /** How often the limits have been raised. Every put is stored with this number. */
+  /**
+   * How often the limits have been raised. Every put is stored with this number. A raise counts
+   * only once it is settled what the old limits leave, or a put that one of those hid could come
+   * back.
+   */
   public int limitsVersion() {
-    return former.isEmpty() ? 0 : former.getLast().version() + 1;
+    return former.isEmpty() ? 0 : former.getLast().version() + (former.getLast().ending() ? 0 : 1);
   }
 
   /** The lowest timestamp that has not expired at {@code nowMicros}. */
