@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One seed: load, operations and faults; healing, after which everything must come to rest by
  * itself; a full scan; a restart of everything; another scan; and the check of the whole record.
- * Some seeds then go on to a {@link CatalogCut}, and some to {@link FullStorage}.
+ * Some seeds then go on to a {@link CatalogCut}, to {@link FullStorage} or to {@link
+ * ClocksSetBack}.
  */
 public final class SimulatedRun {
   private static final Logger log = LoggerFactory.getLogger(SimulatedRun.class);
@@ -44,6 +45,7 @@ public final class SimulatedRun {
   private static final int SEEDS_PER_CATALOG_CUT = 4;
 
   private static final int SEEDS_PER_FULL_STORAGE = 4;
+  private static final int SEEDS_PER_CLOCKS_SET_BACK = 4;
 
   private static final Duration SWEPT_WITHIN = Duration.ofMinutes(11);
 
@@ -127,6 +129,10 @@ public final class SimulatedRun {
       }
       if (seed % SEEDS_PER_FULL_STORAGE == 2) {
         requireNoViolation(new FullStorage(store, knobs).run());
+        comeToRest();
+      }
+      if (seed % SEEDS_PER_CLOCKS_SET_BACK == 3) {
+        requireNoViolation(new ClocksSetBack(store, knobs).run());
         comeToRest();
       }
       watching.interrupt();
