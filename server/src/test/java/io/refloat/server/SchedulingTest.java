@@ -161,7 +161,7 @@ class SchedulingTest {
         bed -> {
           TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
           ShardRecord shard = bed.newShardOn(server);
-          server.put(shard, "r", "v".repeat(3 << 19));
+          server.put(shard, "r", "v".repeat(2 << 20));
           bed.move(shard, server, server);
           slowFetchesOf(server, ofMillis(5));
           var scan = ScanRequest.newBuilder().setShardId(shard.id).build();

@@ -16,9 +16,6 @@ record Breadth(int clients, long heapBytes, ModelPlan model) {
   /** With keys of this length, a page of the map holds about fifty shards. */
   private static final int LONGEST_KEY_BYTES = 4 << 10;
 
-  /** A server refuses a change of over about a 40th of its heap, and the model's have 1.2 MB. */
-  private static final long SMALLEST_HEAP_MB = 56;
-
   private static final int SHARDS_FOR_TWO_PAGES = 56;
   private static final int SEEDS_PER_PAGED_MAP = 6;
   private static final Duration BETWEEN_REQUESTS_OF_ALL = Duration.ofMillis(15);
@@ -29,7 +26,7 @@ record Breadth(int clients, long heapBytes, ModelPlan model) {
     boolean paged = seed % SEEDS_PER_PAGED_MAP == 0;
     return new Breadth(
         oneOf(random, List.of(1, 4, 24)),
-        oneOf(random, List.of(SMALLEST_HEAP_MB, 96L, 256L)) << 20,
+        oneOf(random, List.of(32L, 96L, 256L)) << 20,
         new ModelPlan(
             random.nextLong(),
             "model",
