@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 public record HostileDrill(List<Attack> attacks, Duration length, int attackers, int heapMb)
     implements Drill {
   private static final ClusterShape SHAPE = new ClusterShape(3, 2, 3, 2);
-  private static final Duration SHORTEST_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration SHORTEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int SHARDS = 8;
   private static final int WRITES_PER_SECOND = 200;
 
