@@ -54,6 +54,26 @@ class SchedulingTest {
   }
 
   @Test
+  void aGetFromMemoryIsAnsweredWhileAGetOfAColdShardInItsCallWaitsForStorage() {
+    Testbed.runWithShard(
+        1,
+        (bed, server, cold) -> {
+          ShardRecord warm = bed.newShardOn(server);
+          server.put(warm, "r", "v");
+          var gets = getsOf(cold, coldRows(bed, server, cold, 1)).setAcceptsParts(true);
+          gets.addAllGets(getsOf(warm, List.of("r")).getGetsList());
+          slowFetchesOf(server, ofSeconds(5));
+          Duration sent = bed.simulation.elapsed();
+
+          ReadReply part = server.send(DataGrpc.getReadMethod(), gets.build()).join();
+
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofMillis(50));
+          assertThat(part.getProgress().getIndexesList()).containsExactly(1);
+          assertThat(part.getResults(0).hasRow()).isTrue();
+        });
+  }
+
+  @Test
   void aBatchThatOutlastsTheTimeoutOfACallIsAnsweredInPartsAndNoneOfItIsRefused() {
     Testbed.runWithShard(
         1,
