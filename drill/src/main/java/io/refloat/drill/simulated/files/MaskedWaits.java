@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import com.google.common.collect.Comparators;
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.storage.workload.Stopwatch;
 import io.refloat.environment.Environment;
@@ -18,6 +19,8 @@ final class MaskedWaits implements Stopwatch {
   /** A fence also needs the catalog, which may first have to elect a leader and be found. */
   private static final Duration LONGEST_FENCE = Duration.ofSeconds(3);
 
+  private static final Duration LONGEST_AFTERMATH = Duration.ofSeconds(5);
+
   private final Environment driver;
 
   /** A call that an outage has lost is only made again when it has timed out. */
@@ -31,7 +34,7 @@ final class MaskedWaits implements Stopwatch {
   /** Also adds the waits that it judges to {@code appends} and {@code fences}. */
   MaskedWaits(Environment driver, Timeouts timeouts, WaitTimes appends, WaitTimes fences) {
     this.driver = driver;
-    this.aftermath = timeouts.diskCall();
+    this.aftermath = Comparators.min(timeouts.diskCall(), LONGEST_AFTERMATH);
     this.appends = appends;
     this.fences = fences;
     this.judgedFromNanos = OptionalLong.of(driver.nanos());
