@@ -114,6 +114,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [What chaos has found](chaos-findings.md)
 - [Chaos: how the faults are injected](chaos-injection.md)
 - [Can the checks fail? Planted bugs](planted-bugs.md)
+- [Were the checks weakened? A review of every changed test](review-of-changed-checks.md)
 - [Why shards stayed away after faults had healed](liveness-after-faults.md)
 - [One link at a time: four partial faults that stalled recovery](liveness-one-link-at-a-time.md)
 - [The failover table: cases that can fail](drill-failover.md)

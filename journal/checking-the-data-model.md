@@ -28,7 +28,7 @@ read stands. And it sends a get between 0.1 and 16 ms after a write to both ends
 
 In chaos the model has its own table beside the recorded load, and its own randomness, so a seed draws the faults that it drew before. In the simulation that would not do:
 everything draws from one generator, so any new thread changes every seed. A value of a megabyte also fills the tiny memtables of most seeds, and would have held back the load that finds
-the other [planted bugs](planted-bugs.md). So each seed has a second, *wide* run, and its first is unchanged. The wide run also has up to 24 clients and heaps from 56 MB. One in six has
+the other [planted bugs](planted-bugs.md). So each seed has a second, *wide* run, and its first is unchanged. The wide run also has up to 24 clients and heaps from 32 MB. One in six has
 row keys of 4 KB, with which 56 shards fill two pages of the map, so no switch for tests was needed in the coordinator. Its figures say what was reached: in 180 seeds, 70,000 writes and 75,000 rows
 checked, 2,300 alterations, 467 later pages of the map, and a million writes that waited for a server's beat.
 
@@ -50,7 +50,7 @@ Any change to the product shifts the seeds; on an earlier commit all six were ca
 It also found a bug that nobody had planted, in one of the first 630 seeds. A version that a read had found expired came back 0.3 s later, because the cluster's time had fallen
 three seconds behind. `drill failover` met the same loss of time, which came from [reports that reached a new coordinator late](cluster-time.md).
 
-One wrong guess: the first version drew heaps of 32 MB and changes with several large values. A server with such a heap refuses those with a clear error, as it should. The smallest heap then went from 48 to 56 MB, when the largest change became a 40th of the heap.
+One wrong guess: the first version drew heaps of 32 MB and changes with several large values. A server with such a heap refuses those with a clear error, as it should. The smallest heap then went from 48 to 56 MB, when the largest change became a 40th of the heap. It is [32 MB again](review-of-changed-checks.md), now that any server takes a change of 4 MB.
 
 ## A drill always gives a verdict
 

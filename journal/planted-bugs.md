@@ -2,7 +2,7 @@
 
 A check that has never failed proves little. So we put 23 bugs into the system, one at a time, and ran the
 whole-system drills against each. All were caught in the end. Seven were not at first, and the work on those found a real bug.
-Five have been added since, and two went with design A; [the latest run](#again-after-recovery-was-made-fast) is at the end.
+There are now 33; [the latest run](#again-after-the-work-on-overload-clocks-and-full-disks) is at the end.
 
     ./dev plant                  lists the bugs
     ./dev plant no-fence         patches a scratch copy, runs that bug's check, and succeeds if the check fails
@@ -140,3 +140,26 @@ The other five were run at `5645fcf`, side by side on an otherwise idle machine,
 | `ack-before-sync` | 412 s | the coordinators stopped: their log was gone |
 
 The watchdog is no different, so with `lock-not-restored` another schedule may again crawl before it is caught.
+
+## Again, after the work on overload, clocks and full disks
+
+[An independent review](review-of-changed-checks.md) ran all 33 at `9a3e83a`, each with its own check, several side by side on machines of eight cores. It caught 31.
+Without a bug, the simulation's seeds 1 to 300 passed there. A seed's wide run is now part of its check, and made the catches that are marked *w*.
+
+| first seed that failed | bugs |
+|---|---|
+| 1 | `ack-before-append`, `lock-not-restored`, `no-fence` *w*, `pieces-skip-a-family` *w*, `raised-limits-bring-back` *w*, `retries-forgotten-in-replay`, `retry-renumbered`, `shared-file-collected`, `silence-is-a-close`, `takeover-without-fence`, `time-by-wall-clock` *w* |
+| 2 | `lease-from-the-answer`, `replies-before-durable` *w*, `trim-before-record` *w*, `writes-into-the-reserve` |
+| 3 to 6 | `tail-noted-after-seal`, `children-lose-bequests`, `wide-row-torn` *w*, `retries-forgotten-in-files` *w*, `manifest-before-record` *w* |
+| 8 to 19 | `effects-before-durable`, `merge-loses-bequests` *w*, `no-read-lease`, `expiry-by-wall-clock` *w*, `manifest-of-the-dead` *w* |
+| 58 | `tombstone-cuts-row` *w* |
+| 95 | `heir-does-not-wait` |
+| 122 | `split-does-not-wait` *w* |
+| in real processes | `seal-leaves-the-token` in 89 s, `old-catalog-disk-trusted` in 215 s, `ack-before-sync` in 480 s |
+
+The two that were **missed** now have other checks:
+
+- **`timestamp-forgotten`** passed 300 seeds. Servers now take their time from the cluster, and no fault made that go back, so a shard's memory of its timestamps was never needed.
+  It is needed when everything restarts with every clock behind. Every fourth seed now ends so, under load (`ClocksSetBack`), and seed 3 shows an old value coming back.
+- **`old-file-disk-trusted`** passed `drill storage` once, on a machine with a load average over 50. Three later runs all caught it, so that catch depends on timing.
+  Its check is now the file service's simulation, where seed 2 shows it every time.
