@@ -162,4 +162,6 @@ The two that were **missed** now have other checks:
 - **`timestamp-forgotten`** passed 300 seeds. Servers now take their time from the cluster, and no fault made that go back, so a shard's memory of its timestamps was never needed.
   It is needed when everything restarts with every clock behind. Every fourth seed now ends so, under load (`ClocksSetBack`), and seed 3 shows an old value coming back.
 - **`old-file-disk-trusted`** passed `drill storage` once, on a machine with a load average over 50. Three later runs all caught it, so that catch depends on timing.
-  Its check is now the file service's simulation, where seed 2 shows it every time.
+  Its check is now the file service's simulation, where a catch repeats.
+
+With those two checks, all 30 that a simulation checks were run again at `1390716`, and all were caught.

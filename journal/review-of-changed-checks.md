@@ -8,17 +8,26 @@ It also read, commit by commit, the changes to those that were new. Where a chec
 
 The file service's simulation at first emptied or rolled back the disks of a whole rack. After failures, `5fe0f9c` made that one disk, on the ground that two
 bad disks among a file's copies are outside the fault model. For old disks that is right. But surviving a lost rack is the system's main job, so we emptied a rack's
-disks again. In `StorageFaultInjector.victimsOf`, give `EMPTY_DISK` the victims `fileNodesOf(rack)`. At `3476ee0`, two of the seeds 0 to 899 then fail:
+disks again. At `3476ee0`, with `fileNodesOf(rack)` as the victims of `EMPTY_DISK`, two of the seeds 0 to 899 failed:
 
     ./refloat drill simulation --file-service --seed 651 --seeds 1      and also 592
     cannot seal log ...: every copy of segment ... is missing or damaged
 
-Both segments had **two copies, in the same rack**. A writer that makes a segment asks three nodes, and settles for two if the third straggles, without looking
+Both segments had **two copies, in the same rack**. A writer that made a segment asked three nodes, and settled for two if the third straggled, without looking
 at their racks (`CopyMaker`). It did so at `8b81dd5` too. In seed 651 every rack was alive, and the network was losing packets. In seed 592 two of the three racks were
 paused, so there was no better place at the time. In both, the log still named that segment more than three seconds after the fault had healed, when repair said that it had nothing left to do.
 The loss of that one rack then leaves a log that cannot be fenced. The error is loud, and we did not establish whether either segment held an entry.
 
-The review did not fix this, and the simulation still empties one disk. When it is fixed, it should empty the rack.
+Since `317c770` a writer refuses a segment in one rack while it hears from another, and the simulation empties a rack again. A segment that is made while only one rack
+answers can still lie wholly in it. With the fix, seed 986 found a log "created after it had been fenced". That was the workload's fault: a trace showed its auditor deleting the log
+just before the late creation. The log is now handed to the auditor after that check, which is otherwise the same.
+
+## A failure that is still open
+
+    ./refloat drill simulation --only wide --seed 84 --seeds 1      at a2e88c3: GONE_FOR_GOOD
+
+A family keeps one version, and its limit on age is being lifted. Meanwhile a put with an old timestamp goes beneath a newer version, which hides it. The newer one then expires under the
+former limit, and the hidden one appears. That account is from the recorded calls; the cause was not traced in the code.
 
 ## Put back
 

@@ -59,4 +59,4 @@ fault model allows; it now spoils one disk at a time. It blamed a fence, in one 
 Waiting is the only safe answer there, so fences are not timed under a fault that begins before repair has dealt with the last restart. And it judged waits from 5 s after a total outage, though a call that the outage had lost was only made again after 10 s. It now allows for that one timeout,
 which has become 6 s.
 
-[An independent review](review-of-changed-checks.md) put that allowance back to at most 5 s. It also found that the first of the three was not only the simulation's fault: a segment can lie wholly in one rack.
+[An independent review](review-of-changed-checks.md) put that allowance back to at most 5 s. It also found that the first of the three was not only the simulation's fault: a segment could lie wholly in one rack. A whole rack's disks are emptied again.

@@ -17,7 +17,10 @@ enum StorageFault {
   FAILING_DISK,
   TOTAL_POWER_LOSS,
 
-  /** These spoil the disk of one node, and so wait until all that went before is repaired. */
+  /**
+   * These empty a rack's disks or roll one back, and so wait until all that went before is
+   * repaired.
+   */
   EMPTY_DISK,
   OLD_DISK,
 

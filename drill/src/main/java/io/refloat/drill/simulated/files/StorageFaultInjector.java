@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Inflicts faults, and ends each after a while. One may begin inside another. It keeps to the fault
- * model: one disk is spoilt at a time, and only when the catalog says that every earlier loss has
- * been repaired.
+ * model: one rack's disks are emptied at a time, or one disk rolled back, and only when the catalog
+ * says that every earlier loss has been repaired.
  */
 final class StorageFaultInjector {
   private static final Logger log = LoggerFactory.getLogger(StorageFaultInjector.class);
@@ -91,7 +91,8 @@ final class StorageFaultInjector {
     return switch (fault) {
       case KILL, POWER_LOSS, PAUSE, ISOLATION, ONE_WAY_CUT ->
           any(List.of(List.of(fileNode), service.consensus.leader().stream().toList(), rack));
-      case SLOW_DISK, STALLED_DISK, FAILING_DISK, EMPTY_DISK, OLD_DISK -> List.of(fileNode);
+      case SLOW_DISK, STALLED_DISK, FAILING_DISK, OLD_DISK -> List.of(fileNode);
+      case EMPTY_DISK -> fileNodesOf(rack);
       case TOTAL_POWER_LOSS, OLD_DISK_RETURNS_FIRST -> service.hosts();
       case BAD_WEATHER, PAUSED_CLIENT -> List.of();
     };

@@ -98,12 +98,13 @@ final class LogLife {
 
   private void beFencedBeforeCreation() throws InterruptedException {
     log.fence(session.anyClient(random));
-    session.ledger().keep(log);
     SharedStorage late = session.anyClient(random);
     Optional<LogWriter> writer =
         session.patience().insistUnless(Reason.ALREADY_EXISTS, () -> log.making(late::createLog));
     writer.ifPresent(LogWriter::close);
     BrokenPromise.unless(writer.isEmpty(), "it was created after it had been fenced");
+    // Not before, since the auditor may delete what is kept, and that frees the name.
+    session.ledger().keep(log);
   }
 
   /** With no answer the log may exist, with a writer that nobody has. It must be empty then. */
