@@ -22,12 +22,12 @@ Since `317c770` a writer refuses a segment in one rack while it hears from anoth
 answers can still lie wholly in it. With the fix, seed 986 found a log "created after it had been fenced". That was the workload's fault: a trace showed its auditor deleting the log
 just before the late creation. The log is now handed to the auditor after that check, which is otherwise the same.
 
-## A failure that is still open
+## A wrong answer, found on the way
 
     ./refloat drill simulation --only wide --seed 84 --seeds 1      at a2e88c3: GONE_FOR_GOOD
 
 A family keeps one version, and its limit on age is being lifted. Meanwhile a put with an old timestamp goes beneath a newer version, which hides it. The newer one then expires under the
-former limit, and the hidden one appears. That account is from the recorded calls; the cause was not traced in the code.
+former limit, and the hidden one appears. It was [fixed](raising-limits.md) in `9515bbb`, and the seed passes.
 
 ## Put back
 
