@@ -55,3 +55,9 @@ recovery's load late, and reads were hedged just when that hurt most. That is wh
 In two more pairs with that change the blackout was 0.93 and 1.13 s before, and 0.91 and 1.31 s after. The bystanders' p99 was 237 and 385 ms before, and 357 and 510 ms after.
 **So that was not the whole cause, and bystanders still wait longer than they did**, in all ten pairs. Still to be ruled out are the background lookups of readers that find a silent copy, and the hedge's margin of twice
 the mean and deviation, where it was three times the mean.
+
+## Two copies in one rack
+
+An independent review emptied a whole rack's disks in the simulation, and in 2 seeds of 900 a log could then never be fenced. One of its segments had only two copies, both in that rack: a writer that
+had waited long enough for a third copy settled for two without looking at racks. It now refuses such a segment while another rack's nodes are heard from. With that, 720 seeds showed no such log.
+A segment that is made while only one rack is heard from still lies in that rack.
