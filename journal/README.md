@@ -47,7 +47,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Servers, shards and the client
 
 - [Finding another way to a peer](relay.md)
-- [Why chaos on two cores failed again after the scheduler had cured it](starved-backlog.md)
+- [Why chaos on two cores still fails](starved-backlog.md)
 - [A time that no single machine decides](cluster-time.md)
 - [Raising a family's limits brings nothing back](raising-limits.md)
 - [Rows that do not fit in one reply](wide-rows.md)

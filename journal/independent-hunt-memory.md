@@ -46,3 +46,9 @@ Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`,
 - By reading: answers under 1 KB are not counted, each shared stream may hold 64 KB of them unread, and a port may have thousands of streams.
 - By reading: without TLS anybody may call the methods that nodes use among themselves, and those are not screened.
 - The attacks were not tried under TLS.
+
+## Found afterwards, and not cured
+
+At `9515bbb`, `./refloat drill hostile --each 5s --seed 10936707` failed on an eight-core machine. A server with a heap of 256 MB ran out of it during the attack `wide-selections`, which came just after `many-items`.
+We have not repeated it or taken a heap dump. One suspect, from reading: `RequestScheduler.admit` counts a call as at most a quarter of the budget, so that a large one need not wait for an idle server.
+Several calls that each take much more than that can therefore be admitted together.

@@ -64,7 +64,7 @@ was right, 97% or more of the excess was refused at once with a hint, and latenc
 | while tables share a server, each gets half the processors and about 512 KB of credit | 53,156 | 0.66 | 73 and 176 ms |
 | the same, and a table's lanes are shed alike when the server is short of processors (kept) | 75,937 | 0.70 | 122 and 225 ms |
 
-A shared server's credit [was later fixed at 768 KB](starved-backlog.md), and the next run met every target: goodput 0.90, and 101 and 245 ms, at a capacity of 40,500.
+A shared server's credit [was later fixed at 768 KB](starved-backlog.md), and the next two runs met every target: goodput 0.90 and 0.95, with the quiet p99 at 2.43 and 1.45 times its usual, at capacities of 40,500 and 60,750.
 
 The capacity that the search finds differs by a factor of two from run to run, which moves the ratio more than these designs do. It is found in steps of 10 s, so it
 may be more than the cluster can keep up once it flushes and compacts. A small credit also makes the busy client's own pauses cost throughput. We have not told these apart.

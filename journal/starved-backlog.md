@@ -1,4 +1,4 @@
-# Why chaos on two cores failed again after the scheduler had cured it
+# Why chaos on two cores still fails
 
 ## The problem
 
@@ -12,8 +12,19 @@ load share two processors there, so anything that turns slowness into more work,
 | `f3ad7c8` | [the relay no longer makes connections to a busy peer](relay.md#a-first-version-that-made-starvation-worse) | 2 of 6 | every shard was back within 56 s, but single requests took over 60 s |
 | the same, with pings and the relay switched off | | 1 of 3 | the same, so the relay was no longer the cause |
 | `181c672` | the second and third causes below | not run to the end | one shard took 63 s, and healthy servers were still evicted for silence |
+| `c7109c5` | the fourth cause | 2 of 6 | one shard took 61 s, and in three runs single requests took over 60 s |
+| `9515bbb` | [the independent check](promise-check-overload.md) | 4 of 5 | one shard took 67 s |
 
-[The independent check](promise-check-overload.md) has the results after the fourth.
+**It is not cured.** Machines differ more than commits do, so we last ran three trees side by side on one machine, with one seed. These are the longest waits in seconds:
+
+| seed | `21b7a56`, the scheduler alone | `9515bbb` | `9515bbb` without the table of the data model |
+|---|---|---|---|
+| 24961 | 48.7 | 58.4 | 58.4 |
+| 18633 | 56.7 | 49.7 | **63.6** |
+
+In three other runs `21b7a56` took 50.3, 59.7 and **70.0** s. So no commit has had any slack. Letting a table have all of a shared server's processors did not help (66 to 68 s in three runs).
+After a restart of everything, 25 to 33 s pass before a coordinator is active, about 10 of them while sixteen JVMs start and 10 more while the catalog's members rejoin. Working off the backlog then takes 25 to 45 s, while flushes,
+compactions and operations go on and log writers change their segments about once a second. The processors' time is spread evenly: servers 31%, the catalog 25%, file nodes 22%, coordinators 10% and the load 12%.
 
 ## The causes
 
