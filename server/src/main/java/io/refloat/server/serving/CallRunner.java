@@ -117,6 +117,9 @@ final class CallRunner<A, R> {
         replyBytes += scope.resultBytes() / 2;
         return true;
       } catch (ReadScope.WouldWaitException _) {
+        // Work that is thrown away counts too. Otherwise a batch of gets that each copy megabytes
+        // before they must wait would keep its turn and its memory long after its caller had gone.
+        replyBytes += scope.resultBytes() / 2;
         scope.dropResult();
         return false;
       } finally {
