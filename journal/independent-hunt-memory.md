@@ -50,9 +50,13 @@ Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`,
 ## Found afterwards, and not cured
 
 At `9515bbb`, `./refloat drill hostile --each 5s --seed 10936707` failed on an eight-core machine. A server with a heap of 256 MB ran out of it during the attack `wide-selections`, which came just after `many-items`.
-We have not repeated it or taken a heap dump. One suspect, from reading: `RequestScheduler.admit` counts a call as at most a quarter of the budget, so that a large one need not wait for an idle server.
+It repeats (see the end), but we have not taken a heap dump. One suspect, from reading: `RequestScheduler.admit` counts a call as at most a quarter of the budget, so that a large one need not wait for an idle server.
 Several calls that each take much more than that can therefore be admitted together.
 
 The same drill's short form then hung once in the tests, with a server refusing all requests two minutes after the last attack. A dump of its threads showed one call still in its first turn at a processor, copying values for one get after another.
 A get that copied megabytes, and then had to wait for more memory, was thrown away and counted for nothing, so the turn went on through the whole batch. Such work now counts towards the end of the turn, and the rest of the batch
-waits in the queue, where it is dropped once its caller has gone. That call held most of the budget, so it may also have had a part in the death above. We have not shown that.
+waits in the queue, where it is dropped once its caller has gone. That call held most of the budget, so we guessed that it was also the cause of the death above.
+
+That guess was wrong, or not the whole cause. With the fix (`38f3978`) we ran `./refloat drill hostile --each 0s --attackers 12` three times at once, beside the project's tests. In one of the three (seed 2117954713)
+a server again ran out of heap in `wide-selections`. So one burst of twelve calls is enough, with no long attack before it. **This is an open bug.** The next step is a heap dump of that run.
+The tests have a short form of this drill, so they can fail in the same way. If they do, the fault is the server's and not the test's.
