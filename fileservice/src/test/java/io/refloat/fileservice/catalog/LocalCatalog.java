@@ -61,10 +61,13 @@ public final class LocalCatalog implements AutoCloseable {
     return new LocalCatalog(root, size, settings -> settings).startAll();
   }
 
-  /** From below the ports that the system hands out, so that it stays free across a restart. */
+  /**
+   * From below the ports that the system hands out, so that it stays free across a restart, and
+   * below those that local clusters and their tests claim, which look free until their nodes start.
+   */
   public static Address freeAddress() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+      int port = ThreadLocalRandom.current().nextInt(1_100, 9_000);
       try (var socket = new ServerSocket(port)) {
         return new Address("127.0.0.1", socket.getLocalPort());
       } catch (IOException taken) {
