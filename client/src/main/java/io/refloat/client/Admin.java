@@ -15,10 +15,13 @@ import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.ListShardSizesReply;
+import io.refloat.protocol.admin.ListShardSizesRequest;
 import io.refloat.protocol.admin.ListTablesRequest;
 import io.refloat.protocol.admin.MapPage;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.protocol.admin.ShardSize;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.admin.TableSummary;
@@ -148,6 +151,20 @@ public final class Admin {
         RefloatException.await(
             MapUpdate.fetch(whole, page -> call(AdminGrpc.getWatchMapMethod(), page)), false);
     return map.pages().stream().map(MapPages::unpack).flatMap(Admin::shardsOf).toList();
+  }
+
+  /**
+   * The files, bytes and load of a table's shards, in order of key. Pages are of several moments.
+   */
+  public List<ShardSize> shardSizes(String table) {
+    var all = new ArrayList<ShardSize>();
+    var request = ListShardSizesRequest.newBuilder().setTable(table);
+    do {
+      ListShardSizesReply page = ask(AdminGrpc.getListShardSizesMethod(), request.build());
+      all.addAll(page.getShardsList());
+      request.setFromKey(page.getNextKey());
+    } while (!request.getFromKey().isEmpty());
+    return all;
   }
 
   public ClusterStatus status() {

@@ -2,8 +2,10 @@ package io.refloat.client;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.admin.AlterTable;
+import io.refloat.protocol.admin.CompactTable;
 import io.refloat.protocol.admin.CreateTable;
 import io.refloat.protocol.admin.DropTable;
+import io.refloat.protocol.admin.FlushTable;
 import io.refloat.protocol.admin.HoldTable;
 import io.refloat.protocol.admin.MergeShards;
 import io.refloat.protocol.admin.MoveShard;
@@ -72,6 +74,16 @@ public final class OperationRequest {
   /** Keeps other operations off a table, which goes on serving, until its deadline or a cancel. */
   public static OperationRequest holdTable(String table) {
     return new OperationRequest(on(table).setHoldTable(HoldTable.getDefaultInstance()));
+  }
+
+  /** Writes all of a table's acknowledged edits to sorted files, a few shards at a time. */
+  public static OperationRequest flushTable(String table) {
+    return new OperationRequest(on(table).setFlushTable(FlushTable.getDefaultInstance()));
+  }
+
+  /** Flushes, and merges each shard's files into one that has no deleted or expired cells. */
+  public static OperationRequest compactTable(String table) {
+    return new OperationRequest(on(table).setCompactTable(CompactTable.getDefaultInstance()));
   }
 
   /** Rolls back unless it has reached its commit point this long after it was accepted. */

@@ -150,6 +150,7 @@ public final class Coordinator implements AutoCloseable {
                 it -> seekers.hold(ask, it::status).thenApply(_ -> locate(it.status()))));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
+    add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));
     add(routes, AdminGrpc.getSubmitMethod(), (to, ask) -> to.admin.submit(ask));
     add(routes, AdminGrpc.getGetOperationMethod(), (to, ask) -> to.admin.getOperation(ask));
     add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));

@@ -55,7 +55,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
     this.term = term;
     this.onEnd = onEnd;
-    metrics = new ClusterMetrics(term.metrics(), term.storage());
+    metrics = new ClusterMetrics(term.metrics(), term.storage(), loads);
     operationLog = new OperationLog(term.environment().metrics());
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     var evictions = new Evictions(term.environment().metrics());
@@ -67,7 +67,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     deadLogs = new DeadLogs(term, leases, loads);
     var clock = new ClusterClock(term.environment(), term.timeouts(), settings.advertised().host());
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
-    admin = new AdminService(term.engine(), term.storage());
+    admin = new AdminService(term.engine(), term.storage(), loads);
     checks = new CheckService(term);
     maps = new MapService(term.engine(), term.environment());
   }

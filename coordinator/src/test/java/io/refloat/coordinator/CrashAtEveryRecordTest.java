@@ -11,6 +11,7 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
@@ -103,6 +104,18 @@ class CrashAtEveryRecordTest {
               }
             });
     assertThat(report.rolledBack() > 0).isEqualTo(trouble != Trouble.S1_DIES);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "S1_DIES"})
+  void aCompactionReachesEveryShardOrLeavesNoGoalBehind(Trouble trouble) {
+    Report report =
+        check(
+            new MaintainTable("t", true),
+            trouble,
+            (_, state) ->
+                assertThat(state.shards()).noneMatch(shard -> shard.contents().files().isEmpty()));
+    assertThat(report.rolledBack() > 0).isEqualTo(trouble == Trouble.CANCEL);
   }
 
   @Test

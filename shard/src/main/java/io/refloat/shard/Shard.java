@@ -186,6 +186,11 @@ public final class Shard {
     upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
   }
 
+  /** The same for all the files that it has now, even a single one, which sheds its dead cells. */
+  public void compactAll(BooleanSupplier cancelled) throws InterruptedException {
+    upkeep.compactAll(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
+  }
+
   /** Forgets the oldest outcomes, until the rest take at most {@code bytes}. */
   public void shrinkRetryMemory(long bytes) {
     writes.shrinkRetryMemory(bytes);

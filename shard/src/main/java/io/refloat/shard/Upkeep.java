@@ -94,24 +94,50 @@ final class Upkeep {
     compacting.lockInterruptibly();
     try {
       CompactionPlan plan = compactionPlan();
-      while (plan != null) {
-        try {
-          compact(plan, cancelled);
-          return;
-        } catch (MemoryMeter.TooLargeException _) {
-          plan = plan.halved(contents.current().files());
-        }
+      if (plan != null) {
+        compactWhatFits(plan, cancelled);
       }
     } finally {
       compacting.unlock();
     }
   }
 
-  private void compact(CompactionPlan plan, BooleanSupplier cancelled) throws InterruptedException {
+  /** Files that are flushed meanwhile may be left out, or it might never end. */
+  void compactAll(BooleanSupplier cancelled) throws InterruptedException {
+    compacting.lockInterruptibly();
+    try {
+      List<SortedFile> left = contents.current().files();
+      while (!left.isEmpty()) {
+        List<SortedFile> present = contents.current().files();
+        left = compactWhatFits(CompactionPlan.ofAll(left, present), cancelled);
+      }
+    } finally {
+      compacting.unlock();
+    }
+  }
+
+  /** Returns the files that a second merge would need to complete the plan, if there are any. */
+  private List<SortedFile> compactWhatFits(CompactionPlan wanted, BooleanSupplier cancelled)
+      throws InterruptedException {
+    for (CompactionPlan plan = wanted; ; plan = plan.halved(contents.current().files())) {
+      try {
+        SortedFile output = compact(plan, cancelled);
+        List<SortedFile> older =
+            wanted.inputs().subList(0, wanted.inputs().size() - plan.inputs().size());
+        return older.isEmpty() ? older : Sources.plus(older, List.of(output));
+      } catch (MemoryMeter.TooLargeException _) {
+        // Fewer inputs need fewer blocks at once.
+      }
+    }
+  }
+
+  private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled)
+      throws InterruptedException {
     // The inputs' checkpoints go with them, and the present one knows all that they did.
     SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled);
     contents.replace(sources -> sources.withCompacted(plan.inputs(), output)).readers().drain();
     report(List.of(output), plan.inputs());
+    return output;
   }
 
   private void report(List<SortedFile> added, List<SortedFile> removed) {

@@ -37,7 +37,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description = {
-      "Show the cluster's nodes, and how many shards and operations it has.",
+      "Show the cluster's nodes, and how many shards, operations and bytes it has.",
       "A node is live, joining, paused, unreachable or dead; or just running, if those who would know more are down."
     },
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
@@ -206,6 +206,7 @@ public final class StatusCommand extends Subcommand {
         new Storage(
             status.map(ClusterStatus::getStorageFull).orElse(null),
             status.map(ClusterStatus::getStorageDetail).filter(it -> !it.isEmpty()).orElse(null)),
+        status.map(StatusReport.Data::of).orElse(null),
         status.map(ClusterStatus::getClusterId).orElse(null),
         waiting,
         null);

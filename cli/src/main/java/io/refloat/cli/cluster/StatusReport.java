@@ -3,8 +3,10 @@ package io.refloat.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.refloat.cli.frame.ByteSizes;
 import io.refloat.cli.frame.TextTable;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.security.ProcessCredentials;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ record StatusReport(
     Shards shards,
     Operations operations,
     Storage storage,
+    @Nullable Data data,
     @Nullable Long clusterId,
     List<String> waiting,
     @Nullable String console) {
@@ -50,8 +53,38 @@ record StatusReport(
    */
   record Storage(@Nullable Boolean full, @Nullable String detail) {}
 
+  /**
+   * @param storedBytes in sorted files, counting one copy of each
+   * @param unflushedBytes of log, as the servers reported some seconds ago
+   */
+  record Data(
+      long storedBytes,
+      long files,
+      double filesPerShard,
+      int mostFilesPerShard,
+      long unflushedBytes) {
+    static Data of(ClusterStatus status) {
+      return new Data(
+          status.getStoredBytes(),
+          status.getFiles(),
+          Math.round(10.0 * status.getFiles() / Math.max(status.getShards(), 1)) / 10.0,
+          status.getMostFilesPerShard(),
+          status.getUnflushedBytes());
+    }
+
+    String text() {
+      return "\nData: %s in files, %s files a shard (at most %d), and %s of unflushed log."
+          .formatted(
+              ByteSizes.format(storedBytes),
+              filesPerShard,
+              mostFilesPerShard,
+              ByteSizes.format(unflushedBytes));
+    }
+  }
+
   String text() {
     return summary()
+        + (data == null ? "" : data.text())
         + waiting.stream().map(why -> "\n" + why + ".").collect(joining())
         + quarantineText();
   }

@@ -51,6 +51,12 @@ final class RackLossCommand extends MeasuringSubcommand {
   private @Nullable Integer logMb;
 
   @Option(
+      names = "--data-mb",
+      paramLabel = "N",
+      description = "What each server has in files before the log is built. Default: 0.")
+  private int dataMb;
+
+  @Option(
       names = "--skew",
       paramLabel = "HOW",
       description = "Of a log over its shards: zipf or log_normal. Default: zipf for small only.")
@@ -115,7 +121,8 @@ final class RackLossCommand extends MeasuringSubcommand {
   @Override
   protected Drill drill() {
     var loss = new Loss(extent, fault, coordinatorFate());
-    var plan = new RackLossPlan(shape(), log(), loss, rate(), clients.get(), timing(), options());
+    var plan =
+        new RackLossPlan(shape(), dataMb, log(), loss, rate(), clients.get(), timing(), options());
     Optional<Outside> given =
         outside.get(fault == Fault.OUTSIDE, members.remote(givenAddresses(), shape(), scratch()));
     return new RackLossDrill(plan, given, this::tell);

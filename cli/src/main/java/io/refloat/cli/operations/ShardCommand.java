@@ -3,6 +3,7 @@ package io.refloat.cli.operations;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.refloat.cli.frame.Escapes.escape;
 
+import io.refloat.cli.frame.ByteSizes;
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.TextTable;
 import io.refloat.client.Admin;
@@ -10,6 +11,8 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.ShardInfo;
 import io.refloat.protocol.admin.QuarantinedShard;
+import io.refloat.protocol.admin.ShardSize;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -45,8 +48,11 @@ public final class ShardCommand {
         String state,
         long id,
         long epoch,
-        boolean quarantined) {
-      static Listed of(ShardInfo shard, boolean quarantined) {
+        boolean quarantined,
+        int files,
+        long storedBytes,
+        long unflushedBytes) {
+      static Listed of(ShardInfo shard, boolean quarantined, ShardSize size) {
         return new Listed(
             escape(shard.start()),
             escape(shard.end()),
@@ -54,7 +60,10 @@ public final class ShardCommand {
             shard.state().name().toLowerCase(Locale.ROOT),
             shard.id(),
             shard.epoch(),
-            quarantined);
+            quarantined,
+            size.getFiles(),
+            size.getStoredBytes(),
+            size.getUnflushedBytes());
       }
 
       String stateText() {
@@ -68,13 +77,28 @@ public final class ShardCommand {
           client.admin().status().getQuarantinedList().stream()
               .map(QuarantinedShard::getId)
               .collect(Collectors.toSet());
+      var sizes = new HashMap<Long, ShardSize>();
+      client.admin().shardSizes(table).forEach(size -> sizes.put(size.getShardId(), size));
       List<Listed> shards =
           client.admin().shards(table).stream()
-              .map(shard -> Listed.of(shard, quarantined.contains(shard.id())))
+              .map(
+                  shard ->
+                      Listed.of(
+                          shard,
+                          quarantined.contains(shard.id()),
+                          sizes.getOrDefault(shard.id(), ShardSize.getDefaultInstance())))
               .toList();
-      var text = new TextTable("START", "END", "SERVER", "STATE");
+      var text = new TextTable("START", "END", "SERVER", "STATE", "FILES", "STORED", "UNFLUSHED");
       shards.forEach(
-          shard -> text.row(shard.start(), shard.end(), shard.server(), shard.stateText()));
+          shard ->
+              text.row(
+                  shard.start(),
+                  shard.end(),
+                  shard.server(),
+                  shard.stateText(),
+                  shard.files(),
+                  ByteSizes.format(shard.storedBytes()),
+                  ByteSizes.format(shard.unflushedBytes())));
       output().result(shards, text::toString);
     }
   }

@@ -25,13 +25,15 @@ import picocli.CommandLine.Option;
 /** {@code refloat table}. */
 @Command(
     name = "table",
-    description = "Create, list, alter and drop tables.",
+    description = "Create, list, alter, flush, compact and drop tables.",
     footer = "refloat table create metrics --family m --shards 16",
     subcommands = {
       TableCommand.Create.class,
       TableCommand.ListAll.class,
       TableCommand.Alter.class,
       TableCommand.Drop.class,
+      TableCommand.Flush.class,
+      TableCommand.Compact.class,
       TableCommand.Hold.class
     })
 public final class TableCommand {
@@ -153,6 +155,30 @@ public final class TableCommand {
         throw new CommandFailure("dropping a table deletes its data for good; confirm with --yes");
       }
       return OperationRequest.dropTable(table);
+    }
+  }
+
+  @Command(
+      name = "flush",
+      description = "Write what a table has in memory to files, a few shards at a time.",
+      footer = "refloat table flush metrics")
+  static final class Flush extends SubmittingCommand {
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.flushTable(table);
+    }
+  }
+
+  @Command(
+      name = "compact",
+      description =
+          "Flush a table, and merge each shard's files into one, which frees the space of deleted"
+              + " and expired cells. It goes on serving, and 'refloat op show' says how far it is.",
+      footer = "refloat table compact metrics --no-wait")
+  static final class Compact extends SubmittingCommand {
+    @Override
+    OperationRequest request(String table, Admin admin) {
+      return OperationRequest.compactTable(table);
     }
   }
 

@@ -4,8 +4,11 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.operations.Refusal;
+import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.Table;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
@@ -17,6 +20,8 @@ import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.ListOperationsReply;
 import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.ListShardSizesReply;
+import io.refloat.protocol.admin.ListShardSizesRequest;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
@@ -48,8 +53,11 @@ public final class AdminService {
   private final ListingQueue listings = new ListingQueue();
   private final Engine<ClusterState, Change, Effect> engine;
   private final SharedStorage storage;
+  private final Loads loads;
 
-  public AdminService(Engine<ClusterState, Change, Effect> engine, SharedStorage storage) {
+  public AdminService(
+      Engine<ClusterState, Change, Effect> engine, SharedStorage storage, Loads loads) {
+    this.loads = loads;
     this.storage = storage;
     this.engine = engine;
   }
@@ -150,12 +158,27 @@ public final class AdminService {
     return list(view -> Reports.tables(view.state()));
   }
 
+  public CompletableFuture<ListShardSizesReply> listShardSizes(ListShardSizesRequest request) {
+    String name = Requests.name("table", request.getTable());
+    RowKey from = Requests.key(request.getFromKey());
+    return list(view ->
+            view.state()
+                .tableNamed(name)
+                .filter(table -> table.stage() == Table.Stage.SERVING)
+                .map(table -> Reports.shardSizes(view.state(), table, from, loads)))
+        .thenApply(
+            page ->
+                page.orElseThrow(
+                    Status.NOT_FOUND.withDescription("there is no table '" + name + "'")
+                        ::asRuntimeException));
+  }
+
   private <R> CompletableFuture<R> list(Function<View<ClusterState>, R> listing) {
     return listings.add(() -> engine.transact(listing::apply));
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
-    return engine.transact(view -> Reports.status(view, engine.generation(), storage));
+    return engine.transact(view -> Reports.status(view, engine.generation(), storage, loads));
   }
 
   static Duration waitOf(int millis) {

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.api;
 
 import io.refloat.coordinator.core.TermMetrics;
+import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.procedure.View;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -20,11 +21,13 @@ public final class ClusterMetrics {
 
   private final TermMetrics metrics;
   private final SharedStorage storage;
+  private final Loads loads;
   private Duration nextReading = Duration.ZERO;
   private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
   private volatile int stuck;
 
-  public ClusterMetrics(TermMetrics metrics, SharedStorage storage) {
+  public ClusterMetrics(TermMetrics metrics, SharedStorage storage, Loads loads) {
+    this.loads = loads;
     this.storage = storage;
     this.metrics = metrics;
   }
@@ -34,7 +37,7 @@ public final class ClusterMetrics {
     if (view.clock().compareTo(nextReading) >= 0) {
       boolean first = nextReading.isZero();
       nextReading = view.clock().plus(READ_EVERY);
-      status = Reports.status(view, 0, storage);
+      status = Reports.status(view, 0, storage, loads);
       stuck = view.stuck();
       if (first) {
         register();

@@ -3,15 +3,20 @@ package io.refloat.coordinator.api;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Wire;
+import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.FileTotals;
 import io.refloat.coordinator.state.Recovery;
+import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.Table;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.View;
 import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.ListShardSizesReply;
 import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.QuarantinedShard;
@@ -20,12 +25,14 @@ import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageSpace;
 import java.util.List;
 
-/** What operators are shown. None of it looks at more than a few single shards. */
+/** What operators are shown. None of it looks at more than a page of shards. */
 final class Reports {
   /** The name of a shard's lock holds a key, which may have kilobytes. */
   private static final int RESOURCE_SHOWN = 300;
 
   private static final int MOST_QUARANTINED_LISTED = 100;
+
+  private static final int SHARDS_PER_PAGE = 2_000;
 
   private Reports() {}
 
@@ -36,13 +43,33 @@ final class Reports {
         reply
             .addTablesBuilder()
             .setSchema(Wire.schema(table.schema()))
-            .setShards(table.shards().size());
+            .setShards(table.shards().size())
+            .setStoredBytes(table.files().bytes());
       }
     }
     return reply.build();
   }
 
-  static ClusterStatus status(View<ClusterState> view, long generation, SharedStorage storage) {
+  static ListShardSizesReply shardSizes(ClusterState state, Table table, RowKey from, Loads loads) {
+    var reply = ListShardSizesReply.newBuilder();
+    for (ShardId id : table.shardsFrom(from)) {
+      Shard shard = state.shard(id);
+      if (reply.getShardsCount() == SHARDS_PER_PAGE) {
+        return reply.setNextKey(ByteString.copyFrom(shard.range().start().bytes())).build();
+      }
+      reply
+          .addShardsBuilder()
+          .setShardId(id.value())
+          .setFiles(shard.contents().files().size())
+          .setStoredBytes(state.storedBytesOf(shard))
+          .setUnflushedBytes(loads.unflushedBytesOf(shard.server(), id))
+          .setRequestsPerSecond((int) loads.rateOf(shard));
+    }
+    return reply.build();
+  }
+
+  static ClusterStatus status(
+      View<ClusterState> view, long generation, SharedStorage storage, Loads loads) {
     StorageSpace space = storage.space();
     ClusterState state = view.state();
     List<Table> serving =
@@ -58,7 +85,8 @@ final class Reports {
             .setQuarantinedShards(state.quarantined().size())
             .setRunningOperations(view.running())
             .setQueuedOperations(view.queued());
-    state.servers().latest().forEach(server -> status.addServers(server(state, server)));
+    state.servers().latest().forEach(server -> status.addServers(server(state, server, loads)));
+    addSizes(status, serving);
     state.quarantined().stream()
         .limit(MOST_QUARANTINED_LISTED)
         .forEach(id -> status.addQuarantined(quarantined(state, state.shard(id))));
@@ -75,6 +103,16 @@ final class Reports {
           .setOpenedMicros(recovery.times().opened());
     }
     return status.build();
+  }
+
+  private static void addSizes(ClusterStatus.Builder status, List<Table> tables) {
+    List<FileTotals> files = tables.stream().map(Table::files).toList();
+    status
+        .setStoredBytes(files.stream().mapToLong(FileTotals::bytes).sum())
+        .setFiles(files.stream().mapToLong(FileTotals::references).sum())
+        .setMostFilesPerShard(files.stream().mapToInt(FileTotals::mostOfOneShard).max().orElse(0))
+        .setUnflushedBytes(
+            status.getServersList().stream().mapToLong(ServerStatus::getUnflushedBytes).sum());
   }
 
   static Operation operation(ProcedureStatus status) {
@@ -111,13 +149,15 @@ final class Reports {
         .build();
   }
 
-  private static ServerStatus server(ClusterState state, Server server) {
+  private static ServerStatus server(ClusterState state, Server server, Loads loads) {
     return ServerStatus.newBuilder()
         .setName(server.name())
         .setRack(server.rack())
         .setAddress(server.address().toString())
         .setIncarnation(server.incarnation().value())
         .setShards(state.shardsOn(server.incarnation()).size())
+        .setUnflushedBytes(loads.unflushedBytesOf(server.incarnation()))
+        .setRequestsPerSecond(loads.rateOf(server.incarnation()))
         .setState(
             switch (server.stage()) {
               case JOINING -> ServerStatus.State.JOINING;

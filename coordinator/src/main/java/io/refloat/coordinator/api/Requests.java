@@ -6,6 +6,7 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
@@ -55,6 +56,8 @@ final class Requests {
               request.getAlterTable().getDropFamiliesList());
       case DROP_TABLE -> new DropTable(table);
       case HOLD_TABLE -> new HoldTable(table);
+      case FLUSH_TABLE -> new MaintainTable(table, false);
+      case COMPACT_TABLE -> new MaintainTable(table, true);
       case SPLIT_SHARD -> new SplitShard(table, key(request.getSplitShard().getKey()));
       case MERGE_SHARDS -> new MergeShards(table, key(request.getMergeShards().getKey()));
       case MOVE_SHARD ->
@@ -85,7 +88,11 @@ final class Requests {
   static Duration deadline(SubmitRequest request) {
     long millis = request.getDeadlineMillis();
     require(millis >= 0 && millis <= LONGEST_DEADLINE.toMillis(), "a deadline is at most a year");
-    return millis == 0 ? USUAL_DEADLINE : Duration.ofMillis(millis);
+    if (millis > 0) {
+      return Duration.ofMillis(millis);
+    }
+    // These take as long as the table is large, and keep nothing offline meanwhile.
+    return request.hasFlushTable() || request.hasCompactTable() ? LONGEST_DEADLINE : USUAL_DEADLINE;
   }
 
   static String name(String of, String name) {
@@ -141,7 +148,7 @@ final class Requests {
     return families;
   }
 
-  private static RowKey key(ByteString bytes) {
+  static RowKey key(ByteString bytes) {
     if (bytes.size() > Limits.MAX_ROW_KEY_BYTES) {
       throw new IllegalArgumentException(
           "a row key has at most " + Limits.MAX_ROW_KEY_BYTES + " bytes, not " + bytes.size());

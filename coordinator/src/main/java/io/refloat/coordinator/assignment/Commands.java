@@ -20,6 +20,7 @@ import io.refloat.protocol.control.Close;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
+import io.refloat.protocol.control.Compact;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.Flush;
 import io.refloat.protocol.control.HostingGrpc;
@@ -110,6 +111,8 @@ final class Commands {
                     : command.setInquiry(Inquiry.getDefaultInstance());
             case FLUSH ->
                 command.setFlush(Flush.newBuilder().setRequest(order.need.flushRequest()));
+            case COMPACT ->
+                command.setCompact(Compact.newBuilder().setRequest(order.need.flushRequest()));
             case CLOSE -> command.setClose(Close.getDefaultInstance());
             case DISCARD -> command.setClose(Close.newBuilder().setDiscard(true));
           });
@@ -173,7 +176,7 @@ final class Commands {
   private static Advance resultOf(Kind kind) {
     return switch (kind) {
       case OPEN -> Advance.OPENED;
-      case FLUSH -> Advance.FLUSHED;
+      case FLUSH, COMPACT -> Advance.FLUSHED;
       case CLOSE, DISCARD -> Advance.CLOSED;
     };
   }

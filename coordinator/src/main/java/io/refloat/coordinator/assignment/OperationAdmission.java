@@ -113,6 +113,7 @@ final class OperationAdmission {
       }
       case Goal.Flushed _, Goal.Closed _ -> occupy(id, shard.server());
       case Goal.OpenOn(var server) -> occupy(id, server);
+      case Goal.Maintain _, Goal.Maintained _ -> forget(id);
       case Goal.Open _, Goal.Discarded _ -> {}
     }
     return false;

@@ -17,6 +17,7 @@ final class Order {
   enum Kind {
     OPEN,
     FLUSH,
+    COMPACT,
     CLOSE,
     DISCARD
   }
@@ -27,9 +28,12 @@ final class Order {
       return switch (shard.phase()) {
         case OPENING -> of(shard, Kind.OPEN, 0);
         case OPEN ->
-            shard.goal() instanceof Goal.Flush(long request)
-                ? of(shard, Kind.FLUSH, request)
-                : Optional.empty();
+            switch (shard.goal()) {
+              case Goal.Flush(long request) -> of(shard, Kind.FLUSH, request);
+              case Goal.Maintain(long request, boolean compact) ->
+                  of(shard, compact ? Kind.COMPACT : Kind.FLUSH, request);
+              case Goal _ -> Optional.empty();
+            };
         case CLOSING ->
             of(shard, shard.goal() instanceof Goal.Discarded ? Kind.DISCARD : Kind.CLOSE, 0);
         case CLOSED, RECOVERING -> Optional.empty();

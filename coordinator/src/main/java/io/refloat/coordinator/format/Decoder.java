@@ -137,6 +137,8 @@ final class Decoder {
       case 3 -> new Goal.OpenOn(server());
       case 4 -> new Goal.Closed();
       case 5 -> new Goal.Discarded();
+      case 20, 21 -> new Goal.Maintain(number(), tag == 21);
+      case 22 -> new Goal.Maintained(number());
       default -> throw unknown("goal", tag);
     };
   }

@@ -116,6 +116,9 @@ final class Encoder {
       case Goal.OpenOn(var server) -> number(3).server(server);
       case Goal.Closed() -> number(4);
       case Goal.Discarded() -> number(5);
+      case Goal.Maintain(long request, boolean compact) ->
+          number(compact ? 21 : 20).number(request);
+      case Goal.Maintained(long request) -> number(22).number(request);
     };
   }
 

@@ -5,6 +5,7 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.HoldTable;
+import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
@@ -38,6 +39,8 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
           out.number(3).text(table).list(set, Encoder::family).list(dropped, Encoder::text);
       case DropTable(var table) -> out.number(4).text(table);
       case HoldTable(var table) -> out.number(5).text(table);
+      case MaintainTable(var table, boolean compact, var from) ->
+          out.number(compact ? 21 : 20).text(table).key(from);
       case SplitShard(var table, var key) -> out.number(6).text(table).key(key);
       case MergeShards(var table, var key) -> out.number(7).text(table).key(key);
       case MoveShard(var table, var key, var target, var origin) ->
@@ -58,6 +61,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
       case 6 -> new SplitShard(in.text(), in.key());
       case 7 -> new MergeShards(in.text(), in.key());
       case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
+      case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
       default -> throw Decoder.unknown("procedure", tag);
     };
   }

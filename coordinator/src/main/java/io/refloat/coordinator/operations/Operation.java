@@ -15,7 +15,14 @@ import java.util.Optional;
 
 /** An operator's procedure on one table. */
 public sealed interface Operation extends Procedure<ClusterState, Change, Effect>
-    permits CreateTable, AlterTable, DropTable, HoldTable, SplitShard, MergeShards, MoveShard {
+    permits CreateTable,
+        AlterTable,
+        DropTable,
+        HoldTable,
+        MaintainTable,
+        SplitShard,
+        MergeShards,
+        MoveShard {
 
   /** The table's name. */
   String table();

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Goal;
@@ -38,13 +39,18 @@ final class ShardSteps {
   /** Done when the shards serve. One that is closed goes back to its last server, if it can. */
   static Next open(Step<ClusterState, Change, Effect> step, List<Shard> shards) {
     shards.forEach(shard -> wantOpen(step, shard, shard.server()));
-    return until(step, shards, Shard::isSettled);
+    return until(step, shards, ShardSteps::serves);
   }
 
   /** Done when the shard serves: on {@code server}, if it is closed and that one can take it. */
   static Next openOn(Step<ClusterState, Change, Effect> step, Shard shard, Incarnation server) {
     wantOpen(step, shard, server);
-    return step.until(shard.isSettled(), shard.id());
+    return step.until(serves(shard), shard.id());
+  }
+
+  /** Maintenance may have taken it up before the procedure looks, and is left to go on. */
+  private static boolean serves(Shard shard) {
+    return shard.isSettled() || (shard.phase() == Phase.OPEN && shard.goal().isMaintenance());
   }
 
   private static void wantOpen(
@@ -52,11 +58,11 @@ final class ShardSteps {
     switch (shard.goal()) {
       case Goal.Closed _ -> want(step, shard, new Goal.OpenOn(server));
       case Goal.Flush _, Goal.Flushed _ -> want(step, shard, new Goal.Open());
-      case Goal.Open _, Goal.OpenOn _, Goal.Discarded _ -> {}
+      case Goal.Open _, Goal.OpenOn _, Goal.Discarded _, Goal.Maintain _, Goal.Maintained _ -> {}
     }
   }
 
-  private static void want(Step<ClusterState, Change, Effect> step, Shard shard, Goal goal) {
+  static void want(Step<ClusterState, Change, Effect> step, Shard shard, Goal goal) {
     if (!shard.goal().equals(goal)) {
       step.change(new Change.ShardWanted(shard.id(), goal));
     }

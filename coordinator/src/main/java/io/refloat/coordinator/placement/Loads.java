@@ -21,13 +21,16 @@ public final class Loads {
     private static final Load UNKNOWN = new Load(0, 0);
   }
 
-  private record Report(Map<ShardId, Load> shards, long total) {}
+  private record Report(Map<ShardId, Load> shards, long total, long unflushedBytes) {}
 
   /** Replaces what is known of a server by the load on each of its shards. */
   public void report(Incarnation server, Map<ShardId, Load> shards) {
     forgetReport(server);
     var report =
-        new Report(shards, shards.values().stream().mapToLong(Load::requestsPerSecond).sum());
+        new Report(
+            shards,
+            shards.values().stream().mapToLong(Load::requestsPerSecond).sum(),
+            shards.values().stream().mapToLong(Load::unflushedBytes).sum());
     reports.put(server, report);
     totalRate += report.total();
   }
@@ -63,19 +66,25 @@ public final class Loads {
     return replaying.getOrDefault(server, 0L);
   }
 
-  long rateOf(Incarnation server) {
+  public long rateOf(Incarnation server) {
     Report report = reports.get(server);
     return report == null ? 0 : report.total();
   }
 
   /** What its last owner reported. */
-  long rateOf(Shard shard) {
+  public long rateOf(Shard shard) {
     return loadOf(shard.server(), shard.id()).requestsPerSecond();
   }
 
   /** As of the server's last report, which is some seconds old. */
   public long unflushedBytesOf(Incarnation server, ShardId shard) {
     return loadOf(server, shard).unflushedBytes();
+  }
+
+  /** The same for all of its shards together. */
+  public long unflushedBytesOf(Incarnation server) {
+    Report report = reports.get(server);
+    return report == null ? 0 : report.unflushedBytes();
   }
 
   private Load loadOf(Incarnation server, ShardId shard) {

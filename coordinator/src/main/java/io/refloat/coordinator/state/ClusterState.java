@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,19 @@ public final class ClusterState {
     image.manifests().forEach(manifests::put);
     image.sharedFiles().forEach(files::add);
     image.garbage().forEach(files::condemn);
+    countStoredBytes(image);
+  }
+
+  private void countStoredBytes(Image image) {
+    var sharedSeen = new HashSet<String>();
+    for (Shard shard : image.shards()) {
+      FileTotals totals = table(shard.table()).files();
+      for (SortedFile file : shard.contents().files()) {
+        if (files.references(file.path()) == 1 || sharedSeen.add(file.path())) {
+          totals.addBytes(file.bytes());
+        }
+      }
+    }
   }
 
   /**
@@ -139,6 +153,15 @@ public final class ClusterState {
     return requireNonNull(shards.get(id), "unknown shard");
   }
 
+  /** The size of a shard's files. One that shards share is divided evenly among them. */
+  public long storedBytesOf(Shard shard) {
+    long bytes = 0;
+    for (SortedFile file : shard.contents().files()) {
+      bytes += file.bytes() / files.references(file.path());
+    }
+    return bytes;
+  }
+
   /** The shards that a server has or may have open, or that wait for its log to be fenced. */
   public Set<ShardId> shardsOn(Incarnation server) {
     return Collections.unmodifiableSet(shardsByServer.getOrDefault(server, Set.of()));
@@ -219,9 +242,16 @@ public final class ClusterState {
   void remove(Shard shard) {
     shards.remove(shard.id());
     table(shard.table()).remove(shard);
-    shard.contents().paths().forEach(files::release);
+    shard.contents().files().forEach(file -> release(shard, file));
+    shard.contents().unflushedPaths().forEach(files::release);
     forgetUnneededLogsOf(shard.contents());
     touched(shard.id());
+  }
+
+  void release(Shard holder, SortedFile file) {
+    if (files.release(file.path())) {
+      table(holder.table()).files().addBytes(-file.bytes());
+    }
   }
 
   /** Keeps a dead log until this many bequests, and all that come of them, have been let go. */

@@ -35,13 +35,20 @@ public final class Files {
     shared.put(path, shared.getOrDefault(path, 1) + 1);
   }
 
-  void release(String path) {
+  /** How many references a file has, given that it has any. */
+  int references(String path) {
+    return shared.getOrDefault(path, 1);
+  }
+
+  /** Returns whether that was the last reference. */
+  boolean release(String path) {
     Integer references = shared.remove(path);
     if (references == null) {
       garbage.add(path);
     } else {
       add(path, references - 1);
     }
+    return references == null;
   }
 
   void condemn(String path) {

@@ -17,6 +17,17 @@ public sealed interface Goal {
   /** Serving, and that flush is done. */
   record Flushed(long request) implements Goal {}
 
+  /** Whether it is wanted without the shard's lock, so that whoever has that may replace it. */
+  default boolean isMaintenance() {
+    return this instanceof Maintain || this instanceof Maintained;
+  }
+
+  /** Serving, while it flushes and perhaps compacts. Becomes {@link Maintained} once it has. */
+  record Maintain(long request, boolean compact) implements Goal {}
+
+  /** Serving, and that maintenance is done. */
+  record Maintained(long request) implements Goal {}
+
   /**
    * Opened anew, on {@code server} if it can take the shard and otherwise elsewhere. Becomes {@link
    * Open} once a server has been chosen.

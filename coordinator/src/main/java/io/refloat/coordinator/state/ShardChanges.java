@@ -38,7 +38,11 @@ record ShardChanges(ClusterState state) {
   private static Shard advanced(Shard shard, Advance advance) {
     return switch (advance) {
       case OPENED -> shard.with(shard.assignment().opened());
-      case FLUSHED -> shard.with(new Goal.Flushed(((Goal.Flush) shard.goal()).request()));
+      case FLUSHED ->
+          shard.with(
+              shard.goal() instanceof Goal.Maintain(long request, _)
+                  ? new Goal.Maintained(request)
+                  : new Goal.Flushed(((Goal.Flush) shard.goal()).request()));
       case CLOSING -> shard.with(shard.assignment().closing());
       case CLOSED -> shard.with(shard.assignment().closed());
       case LEASE_ENDED -> shard.with(shard.assignment().leaseEnded());
@@ -76,9 +80,10 @@ record ShardChanges(ClusterState state) {
 
   private void changeFiles(Shard shard, FilesChanged changed) {
     Assignment assignment = shard.assignment().recorded(changed.flushedThrough());
-    List<SortedFile> files = release(shard.contents().files(), changed.removed());
+    List<SortedFile> files = release(shard, changed.removed());
     for (SortedFile file : changed.added()) {
       files.add(file.withRange(file.range().clippedTo(shard.range()).orElseThrow()));
+      state.table(shard.table()).files().addBytes(file.bytes());
     }
     Contents kept = shard.contents();
     if (changed.inheritanceFlushed()) {
@@ -92,14 +97,15 @@ record ShardChanges(ClusterState state) {
   /**
    * Returns the files that stay. A flush removes none, and then none need be fetched from memory.
    */
-  private List<SortedFile> release(List<SortedFile> files, List<SortedFile> removed) {
+  private List<SortedFile> release(Shard shard, List<SortedFile> removed) {
+    List<SortedFile> files = shard.contents().files();
     if (removed.isEmpty()) {
       return new ArrayList<>(files);
     }
     var kept = new ArrayList<SortedFile>();
     for (SortedFile file : files) {
       if (isAmong(file, removed)) {
-        state.files().release(file.path());
+        state.release(shard, file);
       } else {
         kept.add(file);
       }

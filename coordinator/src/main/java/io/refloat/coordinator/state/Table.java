@@ -30,6 +30,7 @@ public final class Table {
   private final TreeMap<RowKey, ShardId> byStart = new TreeMap<>();
   private final LinkedHashSet<ShardId> byVersion = new LinkedHashSet<>();
   private final Map<Incarnation, Integer> shardsByServer = new HashMap<>();
+  private final FileTotals files = new FileTotals();
   private Schema schema;
   private long spreadVersion;
   private Stage stage;
@@ -78,6 +79,15 @@ public final class Table {
   /** The one whose place in the map changed last comes first. */
   public Iterable<ShardId> shardsNewestFirst() {
     return Collections.unmodifiableCollection(byVersion.reversed());
+  }
+
+  /** In order of key, from the one that holds {@code key}. */
+  public Collection<ShardId> shardsFrom(RowKey key) {
+    return Collections.unmodifiableCollection(byStart.tailMap(byStart.floorKey(key)).values());
+  }
+
+  public FileTotals files() {
+    return files;
   }
 
   public ShardId shardHolding(RowKey key) {
@@ -132,6 +142,7 @@ public final class Table {
   void add(Shard shard) {
     byStart.put(shard.range().start(), shard.id());
     count(shard, 1);
+    files.count(shard, 1);
   }
 
   void markNewest(ShardId shard) {
@@ -142,6 +153,8 @@ public final class Table {
     if (after.version() != before.version()) {
       markNewest(after.id());
     }
+    files.count(before, -1);
+    files.count(after, 1);
     // A shard changes its server only with its phase, and most changes are just to its files.
     if (after.phase() != before.phase() || after.isAtRest() != before.isAtRest()) {
       count(before, -1);
@@ -153,6 +166,7 @@ public final class Table {
     byStart.remove(shard.range().start());
     byVersion.remove(shard.id());
     count(shard, -1);
+    files.count(shard, -1);
   }
 
   private void count(Shard shard, int change) {

@@ -141,7 +141,7 @@ public final class StandIn {
     boolean done =
         switch (command.getKindCase()) {
           case OPEN, INQUIRY -> open(command, request.getDeadLogsList());
-          case FLUSH -> flush(command);
+          case FLUSH, COMPACT -> flush(command);
           case CLOSE -> close(command);
           case KIND_NOT_SET -> throw new IllegalArgumentException("no command");
         };
@@ -163,7 +163,11 @@ public final class StandIn {
     if (shard == null) {
       return false;
     }
-    boolean done = shard.flush(command.getFlush().getRequest());
+    boolean done =
+        shard.flush(
+            command.hasCompact()
+                ? command.getCompact().getRequest()
+                : command.getFlush().getRequest());
     shard.write();
     return done;
   }

@@ -11,6 +11,7 @@ import io.refloat.drill.rackloss.RackLossFigures.Seen;
 import io.refloat.drill.rackloss.RackLossFigures.Setup;
 import io.refloat.drill.rackloss.RackLossPlan.Rate;
 import io.refloat.drill.rackloss.RackLossPlan.Timing;
+import io.refloat.drill.stage.DataAtRest;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
 import io.refloat.localcluster.LocalCluster;
@@ -101,6 +102,7 @@ public final class RackLossDrill implements Drill {
     List<ServerStatus> servers = session.liveServers();
     List<Long> incarnations = servers.stream().map(ServerStatus::getIncarnation).toList();
     team.agree("which servers are live", Integer.toHexString(incarnations.hashCode()));
+    DataAtRest.build(run, session, plan.dataMb(), rated.load().rowBytes());
     var warmUp = new WarmUp(session.load(), plan.timing().warmUp());
     Backlog.Built built = new Backlog(run, plan, site, servers).build(warmUp);
     Strike.Result strike;

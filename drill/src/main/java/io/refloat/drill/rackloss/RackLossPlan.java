@@ -1,14 +1,29 @@
 package io.refloat.drill.rackloss;
 
 import io.refloat.drill.load.Skew;
+import io.refloat.drill.stage.DataAtRest;
 import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.Shape;
 import java.time.Duration;
 import java.util.Optional;
 
-/** What a rack-loss drill does. */
+/**
+ * What a rack-loss drill does.
+ *
+ * @param dataMb what each server has in files before its log is built
+ */
 public record RackLossPlan(
-    Shape shape, Log log, Loss loss, Rate rate, int clients, Timing timing, NodeOptions options) {
+    Shape shape,
+    int dataMb,
+    Log log,
+    Loss loss,
+    Rate rate,
+    int clients,
+    Timing timing,
+    NodeOptions options) {
+  public RackLossPlan {
+    DataAtRest.requireSize(dataMb);
+  }
 
   /**
    * The unflushed log of each lost server.
@@ -114,6 +129,7 @@ public record RackLossPlan(
   public static RackLossPlan of(Shape shape, CoordinatorFate coordinator) {
     return new RackLossPlan(
         shape,
+        0,
         Log.of(shape),
         new Loss(Extent.RACK, Fault.SILENT, coordinator),
         new Rate.OfTheShape(),

@@ -88,7 +88,8 @@ final class ToyCoordinator {
         var moved = shard.getValue().toBuilder().setIncarnation(server).setEpoch(++version);
         table.shards.put(shard.getKey(), moved.build());
       }
-      case HOLD_TABLE, KIND_NOT_SET -> throw new IllegalArgumentException("not a toy's operation");
+      case HOLD_TABLE, FLUSH_TABLE, COMPACT_TABLE, KIND_NOT_SET ->
+          throw new IllegalArgumentException("not a toy's operation");
     }
     return true;
   }

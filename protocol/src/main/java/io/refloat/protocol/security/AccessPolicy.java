@@ -15,6 +15,7 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/Locate", MONITOR),
           entry("refloat.admin.Admin/GetStatus", MONITOR),
           entry("refloat.admin.Admin/ListTables", MONITOR),
+          entry("refloat.admin.Admin/ListShardSizes", READ_ONLY),
           entry("refloat.admin.Admin/GetOperation", MONITOR),
           entry("refloat.admin.Admin/ListOperations", MONITOR),
           entry("refloat.admin.Admin/WatchMap", READ_ONLY),

@@ -92,6 +92,7 @@ public final class Commands {
             case OPEN -> open(command, openings);
             case INQUIRY -> inquire(command);
             case FLUSH -> flush(command);
+            case COMPACT -> compact(command);
             case CLOSE -> command.getClose().getDiscard() ? discard(command) : close(command);
             case KIND_NOT_SET -> failed("the command is of no kind that this server knows");
           });
@@ -156,6 +157,13 @@ public final class Commands {
     return shard == null
         ? failed("the shard is not open")
         : shard.requestFlush(command.getFlush().getRequest());
+  }
+
+  private CompletableFuture<Result> compact(ShardCommand command) {
+    HostedShard shard = addressedBy(command);
+    return shard == null
+        ? failed("the shard is not open")
+        : shard.requestCompaction(command.getCompact().getRequest());
   }
 
   private CompletableFuture<Result> close(ShardCommand command) {

@@ -9,9 +9,12 @@ import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,14 @@ public final class HostedShard {
   private volatile Phase phase = Phase.OPENING;
   private volatile @Nullable Shard loaded;
   private boolean hasServed;
-  private @Nullable RequestedFlush lastFlush;
+  private @Nullable Requested lastFlush;
+  private @Nullable Requested lastCompaction;
+
+  /** One that has had its flush, and has not been run. */
+  private volatile @Nullable Requested dueCompaction;
+
+  /** Completes when the latest change of files, and so every earlier one, has been recorded. */
+  private volatile CompletableFuture<Boolean> lastReport = CompletableFuture.completedFuture(true);
 
   HostedShard(Assignment assignment, Supplier<Schema> schema, Host host) {
     this.assignment = assignment;
@@ -124,6 +134,29 @@ public final class HostedShard {
     shard.flush();
   }
 
+  /** Whether the coordinator waits for all of its files to be merged. */
+  public boolean isCompactionAwaited() {
+    return dueCompaction != null;
+  }
+
+  /** Merges files of {@code shard}, which is this one's: all, if that is awaited. Blocks. */
+  public void compact(Shard shard, BooleanSupplier cancelled) throws InterruptedException {
+    Requested awaited = dueCompaction;
+    if (awaited == null) {
+      shard.compact(cancelled);
+      return;
+    }
+    shard.compactAll(cancelled);
+    synchronized (this) {
+      dueCompaction = awaited.equals(dueCompaction) ? null : dueCompaction;
+    }
+    lastReport.thenAccept(
+        recorded ->
+            awaited
+                .result()
+                .complete(recorded ? Result.DONE : new Result.Failed("the epoch is over")));
+  }
+
   Assignment assignment() {
     return assignment;
   }
@@ -163,10 +196,28 @@ public final class HostedShard {
     }
     if (lastFlush == null || lastFlush.request() != request) {
       CompletableFuture<Result> done = ledger.whenRecorded(true).thenApply(_ -> Result.DONE);
-      lastFlush = new RequestedFlush(request, done);
+      lastFlush = new Requested(request, done);
       host.flushWanted().raise();
     }
     return lastFlush.result();
+  }
+
+  synchronized CompletableFuture<Result> requestCompaction(long request) {
+    if (serving() == null) {
+      return requestFlush(request);
+    }
+    if (lastCompaction == null || lastCompaction.request() != request) {
+      var compaction = new Requested(request, new CompletableFuture<>());
+      lastCompaction = compaction;
+      requestFlush(request).thenRun(() -> flushedFor(compaction));
+    }
+    return lastCompaction.result();
+  }
+
+  private synchronized void flushedFor(Requested compaction) {
+    if (compaction.equals(lastCompaction)) {
+      dueCompaction = compaction;
+    }
   }
 
   /** Drops a shard that has taken no write and now never will; false if it is too late for that. */
@@ -216,23 +267,22 @@ public final class HostedShard {
 
   private void stopServing(String why) {
     Shard shard;
-    RequestedFlush flush;
+    List<Requested> requested;
     synchronized (this) {
       phase = Phase.GONE;
       shard = loaded;
       loaded = null;
-      flush = lastFlush;
+      requested =
+          Stream.concat(Stream.ofNullable(lastFlush), Stream.ofNullable(lastCompaction)).toList();
     }
     if (shard != null) {
       shard.abandon();
     }
-    if (flush != null) {
-      flush.result().complete(new Result.Failed(why));
-    }
+    requested.forEach(it -> it.result().complete(new Result.Failed(why)));
     opened.complete(new Result.Failed(why));
   }
 
-  private record RequestedFlush(long request, CompletableFuture<Result> result) {}
+  private record Requested(long request, CompletableFuture<Result> result) {}
 
   /** Ties the shard to the server's log and to the coordinator's record. */
   private final class Link implements ShardHost {
@@ -269,10 +319,15 @@ public final class HostedShard {
     @Override
     public void filesChanged(FileChange change) {
       ledger.written(change);
+      var report = new CompletableFuture<Boolean>();
+      lastReport = report;
       host.reports()
           .report(
               ControlWire.encode(id(), epoch(), changes.incrementAndGet(), change),
-              isRecorded -> answered(change, isRecorded));
+              isRecorded -> {
+                answered(change, isRecorded);
+                report.complete(isRecorded);
+              });
     }
 
     private void answered(FileChange change, boolean isRecorded) {

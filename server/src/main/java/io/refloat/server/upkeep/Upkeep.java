@@ -275,14 +275,17 @@ public final class Upkeep {
     boolean requestsWait = scheduler.isStorageBusy();
     sights.stream()
         .filter(sight -> !requestsWait || sight.isBehind())
-        .filter(sight -> !sight.hosted().isLeaving() && sight.shard().needsCompaction())
+        .filter(
+            sight ->
+                !sight.hosted().isLeaving()
+                    && (sight.hosted().isCompactionAwaited() || sight.shard().needsCompaction()))
         .sorted(comparingInt(Sight::files).reversed())
         .forEach(
             sight ->
                 compactions.tryStart(
                     sight.hosted(),
                     COMPACTIONS,
-                    () -> sight.shard().compact(sight.hosted()::isLeaving)));
+                    () -> sight.hosted().compact(sight.shard(), sight.hosted()::isLeaving)));
   }
 
   /** Replayed edits do not count, or a shard would come back from a recovery refusing writes. */

@@ -42,6 +42,13 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
     return null;
   }
 
+  /** These of a shard's files, whatever their sizes and however few. */
+  public static CompactionPlan ofAll(List<SortedFile> inputs, List<SortedFile> files) {
+    List<SortedFile> byAge =
+        inputs.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
+    return new CompactionPlan(byAge, Reach.of(inputs, files));
+  }
+
   /** The newer half of at least two files, whatever their sizes. Those are the cheapest. */
   public static CompactionPlan ofNewest(List<SortedFile> files) {
     List<SortedFile> byAge =

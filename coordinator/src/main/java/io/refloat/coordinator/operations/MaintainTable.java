@@ -1,0 +1,96 @@
+package io.refloat.coordinator.operations;
+
+import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.state.Change;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Goal;
+import io.refloat.coordinator.state.RowKey;
+import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.state.Table;
+import io.refloat.procedure.Lock;
+import io.refloat.procedure.Next;
+import io.refloat.procedure.Plan;
+import io.refloat.procedure.Step;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Flushes every shard of a table and, if told to, compacts each into one file. It goes through the
+ * keys in order, a few shards for each server at a time. That may take hours, so it locks no shard:
+ * a split, merge or move simply replaces its goal, and it asks again when that has ended.
+ *
+ * @param from all keys below this are done
+ */
+public record MaintainTable(String table, boolean compact, RowKey from) implements Operation {
+  private static final int SHARDS_PER_SERVER = 2;
+
+  public MaintainTable(String table, boolean compact) {
+    this(table, compact, RowKey.UNBOUNDED);
+  }
+
+  /** One at a time for a table, or two would keep replacing each other's goals. */
+  @Override
+  public List<Lock> locks(ClusterState state) {
+    return List.of(Locks.table(table).child("maintenance").exclusive());
+  }
+
+  @Override
+  public Plan<ClusterState, Change, Effect> plan() {
+    return Plan.<ClusterState, Change, Effect>begin()
+        .step("check", this::check, Step::done)
+        .step(verb() + " its shards in order of key", this::advance, this::withdraw)
+        .commit("finish", Step::done);
+  }
+
+  /**
+   * Waits only for the first shard that is not done, so that a run for each shard is not needed.
+   */
+  private Next advance(Step<ClusterState, Change, Effect> step) {
+    var maintained = new Goal.Maintained(step.id().value());
+    Table whole = tableIn(step.state());
+    int width = SHARDS_PER_SERVER * Math.max(whole.servers().size(), 1);
+    var window = new ArrayList<Shard>();
+    for (ShardId id : whole.shardsFrom(from)) {
+      Shard shard = step.state().shard(id);
+      if (window.isEmpty() && shard.goal().equals(maintained)) {
+        ShardSteps.want(step, shard, new Goal.Open());
+      } else if (window.add(shard) && window.size() == width) {
+        break;
+      }
+    }
+    if (window.isEmpty()) {
+      return step.done();
+    }
+    var wanted = new Goal.Maintain(maintained.request(), compact);
+    window.stream().filter(Shard::isSettled).forEach(it -> ShardSteps.want(step, it, wanted));
+    RowKey reached = window.getFirst().range().start();
+    if (!reached.equals(from)) {
+      step.remember(new MaintainTable(table, compact, reached));
+    }
+    return step.waitFor(window.getFirst().id());
+  }
+
+  /** What has been flushed or compacted stays so, which no reader can tell. */
+  private Next withdraw(Step<ClusterState, Change, Effect> step) {
+    tableIn(step.state()).shardsFrom(from).stream()
+        .map(step.state()::shard)
+        .filter(shard -> shard.goal().isMaintenance())
+        .forEach(shard -> ShardSteps.want(step, shard, new Goal.Open()));
+    return step.done();
+  }
+
+  @Override
+  public String kind() {
+    return verb() + "_table";
+  }
+
+  @Override
+  public String description() {
+    return verb() + " " + table + (from.isUnbounded() ? "" : ", now at " + from);
+  }
+
+  private String verb() {
+    return compact ? "compact" : "flush";
+  }
+}

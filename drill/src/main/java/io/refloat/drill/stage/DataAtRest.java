@@ -1,0 +1,56 @@
+package io.refloat.drill.stage;
+
+import io.refloat.client.OperationRequest;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.load.Shares;
+import io.refloat.drill.load.Skew;
+import io.refloat.drill.load.Writers;
+import io.refloat.protocol.admin.ServerStatus;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Gives a new table the files of an old one. Size tiers leave an old shard with one large file and
+ * several ever smaller ones, so the rows come in ever smaller fills, with a flush after each.
+ */
+public final class DataAtRest {
+  private static final int MOST_MB = 1 << 20;
+
+  /** Each is more than all that follow, so that no compaction is due to merge them. */
+  private static final List<Double> PARTS = List.of(0.56, 0.25, 0.11, 0.049, 0.022, 0.009);
+
+  private DataAtRest() {}
+
+  public static void requireSize(int mbPerServer) {
+    if (mbPerServer < 0 || mbPerServer > MOST_MB) {
+      throw new IllegalArgumentException(
+          "the data of a server is from 0 to %d MB, not %d".formatted(MOST_MB, mbPerServer));
+    }
+  }
+
+  /** All members call it together. The rows are spread unevenly over each server's shards. */
+  public static void build(DrillRun run, Session session, int mbPerServer, int rowBytes)
+      throws InterruptedException {
+    if (mbPerServer == 0) {
+      return;
+    }
+    var random = new SplittableRandom(run.seed() ^ mbPerServer);
+    List<ServerStatus> servers = session.liveServers();
+    List<Shares> shares =
+        session.holdingsOf(servers).stream()
+            .filter(holding -> !holding.shards().isEmpty())
+            .map(holding -> Skew.LOG_NORMAL.over(holding.shards(), random))
+            .toList();
+    double rowsEach = (double) ((long) mbPerServer << 20) / rowBytes;
+    for (double part : PARTS) {
+      long rows = (long) Math.ceil(rowsEach * part);
+      run.step("putting %,d rows at rest on each of %d servers".formatted(rows, shares.size()));
+      session.load().fill(shares, rows, rowBytes, Writers.BATCHED);
+      session.team().fromFirst("the flush", Long.class, () -> flush(session));
+    }
+  }
+
+  private static long flush(Session session) {
+    return session.admin().run(OperationRequest.flushTable(session.table())).getId();
+  }
+}
