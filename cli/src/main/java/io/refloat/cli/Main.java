@@ -1,6 +1,7 @@
 package io.refloat.cli;
 
 import io.refloat.cli.catalog.CatalogGroupCommand;
+import io.refloat.cli.catalog.RepairCommand;
 import io.refloat.cli.certs.CertsCommand;
 import io.refloat.cli.cluster.CheckCommand;
 import io.refloat.cli.cluster.ClusterCommand;
@@ -51,6 +52,7 @@ public final class Main {
           ShardCommand.class,
           OpCommand.class,
           CatalogGroupCommand.class,
+          RepairCommand.class,
           CertsCommand.class,
           DrillCommand.class,
           BenchCommand.class,

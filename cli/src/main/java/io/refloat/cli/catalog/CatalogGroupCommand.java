@@ -1,19 +1,13 @@
 package io.refloat.cli.catalog;
 
-import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
-import io.refloat.cli.frame.Subcommand;
-import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
-import io.refloat.localcluster.LocalCluster;
 import io.refloat.protocol.Address;
-import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.files.CatalogStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code refloat catalog}. */
@@ -23,38 +17,15 @@ import picocli.CommandLine.Parameters;
     footer = "refloat catalog status",
     subcommands = {CatalogGroupCommand.Status.class, CatalogGroupCommand.Replace.class})
 public final class CatalogGroupCommand {
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-
   /** Does something with the catalog, and then shows its status. */
-  abstract static class WithCatalog extends Subcommand {
-    @Option(
-        names = "--catalog",
-        split = ",",
-        paramLabel = "HOST:PORT",
-        description = "Some members of the catalog. Default: the local cluster's.")
-    private List<Address> members = List.of();
-
+  abstract static class WithCatalog extends CatalogSubcommand {
     void change(CatalogClient catalog) {}
 
     @Override
-    protected final void run() {
-      try (var network = new GrpcNetwork()) {
-        var catalog = new CatalogClient(network, Environment.system(), members());
-        change(catalog);
-        Report report = Report.of(catalog.status(PATIENCE));
-        output().result(report, report::text);
-      }
-    }
-
-    private List<Address> members() {
-      if (!members.isEmpty()) {
-        return members;
-      }
-      if (!(cluster() instanceof ClusterLocation.Local local)) {
-        throw new CommandFailure("name the catalog's members with --catalog");
-      }
-      local.requireRunning();
-      return LocalCluster.open(local.folder()).layout().catalog();
+    final void run(CatalogClient catalog) {
+      change(catalog);
+      Report report = Report.of(catalog.status(PATIENCE));
+      output().result(report, report::text);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.refloat.cli.cluster;
 
+import io.refloat.cli.catalog.RepairReport;
 import io.refloat.cli.cluster.StatusReport.NodeStatus;
 import io.refloat.cli.cluster.StatusReport.Operations;
 import io.refloat.cli.cluster.StatusReport.Quarantined;
@@ -48,7 +49,8 @@ public final class StatusCommand extends Subcommand {
       names = "--catalog",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "With a cluster's addresses: its catalog, to list members and file nodes too.")
+      description =
+          "With a cluster's addresses: its catalog, to show its members, the file nodes and repair.")
   private List<Address> members = List.of();
 
   @Override
@@ -70,6 +72,7 @@ public final class StatusCommand extends Subcommand {
     return report(
         local.layout().nodes().stream().map(node -> localNode(local, node, view, catalog)),
         view,
+        catalog,
         waitsOfCatalog(local, network, catalog.isPresent()));
   }
 
@@ -137,7 +140,10 @@ public final class StatusCommand extends Subcommand {
     view.servers().forEach(server -> nodes.add(remoteServer(server)));
     boolean leaderless = catalog.isEmpty() && !members.isEmpty();
     return report(
-        nodes.stream(), view, leaderless ? List.of("No leader of the catalog answers") : List.of());
+        nodes.stream(),
+        view,
+        catalog,
+        leaderless ? List.of("No leader of the catalog answers") : List.of());
   }
 
   private static List<NodeStatus> remoteStorage(CatalogStatus catalog) {
@@ -188,7 +194,10 @@ public final class StatusCommand extends Subcommand {
   }
 
   private static StatusReport report(
-      Stream<NodeStatus> nodes, CoordinatorView view, List<String> waiting) {
+      Stream<NodeStatus> nodes,
+      CoordinatorView view,
+      Optional<CatalogView> catalog,
+      List<String> waiting) {
     Optional<ClusterStatus> status = view.status();
     return new StatusReport(
         nodes.toList(),
@@ -207,6 +216,7 @@ public final class StatusCommand extends Subcommand {
             status.map(ClusterStatus::getStorageFull).orElse(null),
             status.map(ClusterStatus::getStorageDetail).filter(it -> !it.isEmpty()).orElse(null)),
         status.map(StatusReport.Data::of).orElse(null),
+        catalog.map(leader -> RepairReport.of(leader.status())).orElse(null),
         status.map(ClusterStatus::getClusterId).orElse(null),
         waiting,
         null);

@@ -3,6 +3,7 @@ package io.refloat.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.refloat.cli.catalog.RepairReport;
 import io.refloat.cli.frame.ByteSizes;
 import io.refloat.cli.frame.TextTable;
 import io.refloat.protocol.Address;
@@ -18,6 +19,7 @@ record StatusReport(
     Operations operations,
     Storage storage,
     @Nullable Data data,
+    @Nullable RepairReport repair,
     @Nullable Long clusterId,
     List<String> waiting,
     @Nullable String console) {
@@ -85,6 +87,7 @@ record StatusReport(
   String text() {
     return summary()
         + (data == null ? "" : data.text())
+        + (repair == null ? "" : "\n" + repair.text())
         + waiting.stream().map(why -> "\n" + why + ".").collect(joining())
         + quarantineText();
   }

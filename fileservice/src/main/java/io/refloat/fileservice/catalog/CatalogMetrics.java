@@ -34,7 +34,23 @@ final class CatalogMetrics {
         metrics.gauge(
             "refloat_under_replicated_segments",
             "Files and sealed segments of logs with fewer than three good, live copies.",
-            repair::underReplicated));
+            () -> (double) repair.missing().segments()),
+        metrics.gauge(
+            "refloat_single_copy_segments",
+            "Those of them that have just one, which are repaired first.",
+            () -> (double) repair.missing().singleCopy()),
+        metrics.gauge(
+            "refloat_unreadable_segments",
+            "Those of them that have none.",
+            () -> (double) repair.missing().unreadable()),
+        metrics.gauge(
+            "refloat_repair_missing_copies",
+            "The copies that repair has yet to make, or is waiting for.",
+            () -> (double) repair.missing().copies()),
+        metrics.gauge(
+            "refloat_repair_missing_bytes",
+            "The size of those copies.",
+            () -> (double) repair.missing().bytes()));
   }
 
   private static double count(CatalogState state, boolean alive) {

@@ -75,6 +75,7 @@ public final class CatalogService {
     addRelay(routes, CatalogAdminGrpc.getLocateMethod());
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
     add(routes, CatalogAdminGrpc.getReplaceMethod(), Leader::replace);
+    add(routes, CatalogAdminGrpc.getSetRepairMethod(), Leader::setRepair);
     add(routes, CatalogGrpc.getHeartbeatMethod(), Leader::heartbeat);
     add(
         routes,

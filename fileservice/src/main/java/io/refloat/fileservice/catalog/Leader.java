@@ -7,6 +7,7 @@ import io.refloat.environment.Metrics;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.Usage;
 import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
@@ -16,6 +17,7 @@ import io.refloat.protocol.files.NodeHeartbeat;
 import io.refloat.protocol.files.NodeHeartbeatReply;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
+import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.ReplaceMemberReply;
 import io.refloat.protocol.files.ReplaceMemberRequest;
 import io.refloat.protocol.files.group.BeginEra;
@@ -26,11 +28,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the leader does for one term, beside keeping the log: liveness, eras, members and repair.
  */
 final class Leader implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Leader.class);
   private static final Duration ERA = Duration.ofMinutes(5);
 
   /** A new catalog's era is drawn from below this, which leaves ten thousand years above. */
@@ -91,7 +96,9 @@ final class Leader implements AutoCloseable {
     }
     environment.await(liveness.heard(node), patience);
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));
-    return NodeHeartbeatReply.getDefaultInstance();
+    return NodeHeartbeatReply.newBuilder()
+        .setRepair(leadership.state().repairPolicy().toProto())
+        .build();
   }
 
   NodesReply nodes(NodesRequest request, Duration wait)
@@ -113,13 +120,25 @@ final class Leader implements AutoCloseable {
           .setAlive(environment.await(answer.getValue(), patience));
     }
     CatalogState state = confirmedState();
-    state.nodes().all().forEach(node -> status.addFileNodes(Wire.of(node)));
+    for (NodeRecord node : state.nodes().all()) {
+      Usage usage = state.namespace().usageOf(node.name());
+      status.addFileNodes(Wire.of(node));
+      status.addUsageBuilder().setCopies(usage.copies()).setBytes(usage.bytes());
+    }
     Repair.Progress progress = environment.await(repair.progress(), patience);
     return status
         .setNames(state.namespace().size())
-        .setUnderReplicated(progress.underReplicated())
+        .setUnderReplicated(progress.missing().segments())
+        .setRepair(repair.describe(progress.missing()))
         .setSurveying(progress.surveying())
         .build();
+  }
+
+  RepairSettings setRepair(RepairSettings change)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    write(Command.newBuilder().setSetRepair(change));
+    log.info("The operator has set {}", leadership.state().repairPolicy());
+    return repair.settings();
   }
 
   ReplaceMemberReply replace(ReplaceMemberRequest request)
@@ -167,6 +186,9 @@ final class Leader implements AutoCloseable {
         environment.sleep(Liveness.TICK);
         liveness.tick();
         news.tick();
+        if (ticks % Liveness.TICKS_A_SECOND == 0) {
+          repair.secondHasPassed();
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * new, or has itself been paused, gives every node its full allowance.
  */
 final class Liveness {
-  static final Duration TICK = Duration.ofMillis(250);
+  static final int TICKS_A_SECOND = 4;
+  static final Duration TICK = Duration.ofMillis(1_000 / TICKS_A_SECOND);
 
   private static final Logger log = LoggerFactory.getLogger(Liveness.class);
 

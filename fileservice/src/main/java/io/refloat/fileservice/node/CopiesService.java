@@ -189,7 +189,7 @@ final class CopiesService implements AutoCloseable {
     if (request.getLength() <= 0) {
       throw new IllegalArgumentException("a fetch needs a length above 0");
     }
-    fetcher.fetch(request);
+    fetcher.fetch(request, () -> writes.isBusy() || reads.isBusy());
     return FetchReply.getDefaultInstance();
   }
 

@@ -72,6 +72,11 @@ final class DiskThreads implements Executor, AutoCloseable {
     }
   }
 
+  /** Whether any thread is at work just now. */
+  synchronized boolean isBusy() {
+    return idle.size() < workers.size();
+  }
+
   /** Answers a request; or refuses it, if too many are waiting. */
   <R> CompletableFuture<R> answer(Work<R> work) {
     if (closed || !callPermits.tryAcquire()) {

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
@@ -36,14 +37,11 @@ final class Fetcher {
   private static final int READ_BYTES = 1 << 20;
   private static final int URGENT_SYNC_EVERY_BYTES = 8 << 20;
 
-  /** Repair begins at a third of its rate and saves none up, for it follows on a recovery. */
-  private static final Duration RAMP = Duration.ofSeconds(5);
-
   private final Network network;
   private final Duration readTimeout;
   private final CopyStore store;
   private final CopyFolder folder;
-  private final Throttle repairRate;
+  private final RepairPace repairPace;
 
   private final Lock lock = new ReentrantLock();
   private final Set<SegmentId> fetching = new HashSet<>();
@@ -55,12 +53,12 @@ final class Fetcher {
       Network network,
       CopyStore store,
       CopyFolder folder,
-      long repairBytesPerSecond) {
+      RepairPace repairPace) {
     this.network = network;
     this.readTimeout = timeouts.call();
     this.store = store;
     this.folder = folder;
-    this.repairRate = new Throttle(environment, repairBytesPerSecond, RAMP);
+    this.repairPace = repairPace;
     this.stamp = environment.secureRandom().nextLong(1, Long.MAX_VALUE / 2);
   }
 
@@ -69,9 +67,10 @@ final class Fetcher {
     return stamp;
   }
 
-  void fetch(FetchRequest request) throws IOException {
+  /** {@code isBusy} says whether other work is on the disk, to which repair yields. */
+  void fetch(FetchRequest request, BooleanSupplier isBusy) throws IOException {
     SegmentId segment = SegmentId.of(request.getSegment());
-    IntConsumer pace = request.getUrgent() ? bytes -> {} : repairRate::acquire;
+    IntConsumer pace = request.getUrgent() ? bytes -> {} : repairPace.forFetch(isBusy);
     if (!setFetching(segment, true)) {
       throw Refusals.unavailable("segment " + segment + " is being fetched already");
     }

@@ -32,9 +32,9 @@ public final class FileNode implements AutoCloseable {
     network.refuseUntilBound();
     network.bindTo(catalogId);
     var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId, timeouts);
+    var pace = new RepairPace(environment, settings.repairBytesPerSecond());
     var heartbeats = new Heartbeats(environment, timeouts, network, catalog, store, folder);
-    var fetcher =
-        new Fetcher(environment, timeouts, network, store, folder, settings.repairBytesPerSecond());
+    var fetcher = new Fetcher(environment, timeouts, network, store, folder, pace);
     this.folder = folder;
     scrubber =
         new Scrubber(environment, store, settings.scrubBytesPerSecond(), heartbeats::reportDamage);
@@ -55,7 +55,7 @@ public final class FileNode implements AutoCloseable {
             .setBoot(environment.secureRandom().nextLong())
             .build();
     folder.disk().tendBallast(environment);
-    heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self));
+    heartbeating = environment.startDedicated("heartbeats", () -> heartbeats.run(self, pace));
   }
 
   public static FileNode start(FileNodeSettings settings) {

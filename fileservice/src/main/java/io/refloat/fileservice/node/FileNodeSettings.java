@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param name its identity, which must stay with its folder; the address may change
  * @param advertised where others reach it; port 0 stands for the one that it gets
- * @param repairBytesPerSecond how fast it may take in copies that nobody is waiting for
+ * @param repairBytesPerSecond how fast it may take in copies that nobody is waiting for, until the
+ *     catalog has told it the cluster's rates
  * @param scrubBytesPerSecond how fast it may read its own copies in search of damage
  */
 public record FileNodeSettings(

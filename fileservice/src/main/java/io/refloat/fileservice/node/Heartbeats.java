@@ -76,11 +76,11 @@ final class Heartbeats {
     }
   }
 
-  /** Beats until the thread is interrupted. */
-  void run(NodeInfo self) {
+  /** Beats until the thread is interrupted, and gives {@code pace} the operator's rates. */
+  void run(NodeInfo self, RepairPace pace) {
     try {
       while (!Thread.currentThread().isInterrupted()) {
-        beat(self);
+        beat(self, pace);
         environment.sleep(EVERY);
       }
     } catch (InterruptedException e) {
@@ -88,7 +88,7 @@ final class Heartbeats {
     }
   }
 
-  private void beat(NodeInfo self) {
+  private void beat(NodeInfo self, RepairPace pace) {
     Map<SegmentId, Long> reports = new HashMap<>(unreported);
     RationedDisk.Reading disk = folder.disk().measure();
     lastSpace = disk.space();
@@ -103,7 +103,8 @@ final class Heartbeats {
       heartbeat.setCatalog(catalog.id(patience));
       bindOnce(new Identity(self.getName(), heartbeat.getCatalog()));
       network.bindTo(heartbeat.getCatalog());
-      catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience);
+      pace.follow(
+          catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience).getRepair());
       reports.forEach(unreported::remove);
       heard = true;
     } catch (StorageException e) {

@@ -49,6 +49,10 @@ final class ReadCalls implements AutoCloseable {
     answer(observer, () -> readEach(request));
   }
 
+  boolean isBusy() {
+    return threads.isBusy();
+  }
+
   @Override
   public void close() {
     threads.close();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,7 @@ final class Scrubber implements AutoCloseable {
 
   private final Environment environment;
   private final CopyStore store;
-  private final Throttle rate;
+  private final IntConsumer pace;
   private final ObjLongConsumer<SegmentId> report;
   private final Set<SegmentId> suspects = ConcurrentHashMap.newKeySet();
   private final DiskThreads examiners;
@@ -37,7 +38,8 @@ final class Scrubber implements AutoCloseable {
       ObjLongConsumer<SegmentId> report) {
     this.environment = environment;
     this.store = store;
-    this.rate = new Throttle(environment, bytesPerSecond, Duration.ZERO);
+    var throttle = new Throttle(environment, Duration.ZERO);
+    this.pace = bytes -> throttle.pay(Throttle.nanosFor(bytes, bytesPerSecond));
     this.examiners = new DiskThreads(environment, "examine", 2);
     this.report = report;
     this.rounds = environment.startDedicated("scrubber", this::makeRounds);
@@ -81,8 +83,8 @@ final class Scrubber implements AutoCloseable {
         if (Thread.currentThread().isInterrupted()) {
           return;
         }
-        rate.acquire(SEEK_BYTES);
-        long valid = store.verify(segment, rate::acquire);
+        pace.accept(SEEK_BYTES);
+        long valid = store.verify(segment, pace);
         if (store.isDamaged(segment)) {
           report.accept(segment, valid);
         }

@@ -4,27 +4,31 @@ import io.refloat.environment.Environment;
 import java.time.Duration;
 
 /**
- * Holds some threads to a rate between them. It saves nothing up. After a rest it begins at a third
- * of its rate, and reaches all of it once it has been busy for {@code ramp}. Thread-safe.
+ * Holds some threads to a rate between them, by having each pay for its work in time. It saves
+ * nothing up. After a rest it begins at a third of its rate, and reaches all of it once it has been
+ * busy for {@code ramp}. Thread-safe.
  */
 final class Throttle {
   private final Environment environment;
-  private final double nanosPerByte;
   private final long rampNanos;
   private long freeAtNanos;
   private long coldNanos;
 
-  Throttle(Environment environment, long bytesPerSecond, Duration ramp) {
+  Throttle(Environment environment, Duration ramp) {
     this.environment = environment;
-    this.nanosPerByte = 1e9 / bytesPerSecond;
     this.rampNanos = ramp.toNanos();
     this.freeAtNanos = environment.nanos();
     this.coldNanos = rampNanos;
   }
 
-  /** Waits until earlier bytes have been paid for. An interrupt ends the wait, and stays set. */
-  void acquire(int bytes) {
-    Duration wait = reserve(bytes);
+  /** What some bytes cost at a rate. */
+  static double nanosFor(long bytes, long bytesPerSecond) {
+    return bytes * 1e9 / bytesPerSecond;
+  }
+
+  /** Waits until earlier work has been paid for. An interrupt ends the wait, and stays set. */
+  void pay(double nanos) {
+    Duration wait = reserve(nanos);
     try {
       if (wait.isPositive()) {
         environment.sleep(wait);
@@ -34,11 +38,11 @@ final class Throttle {
     }
   }
 
-  private synchronized Duration reserve(int bytes) {
+  private synchronized Duration reserve(double nanos) {
     long now = environment.nanos();
     long waitNanos = Math.max(freeAtNanos - now, 0);
     coldNanos = Math.min(coldNanos + Math.max(now - freeAtNanos, 0), rampNanos);
-    long cost = (long) (bytes * nanosPerByte * (1 + 2.0 * coldNanos / Math.max(rampNanos, 1)));
+    long cost = (long) (nanos * (1 + 2.0 * coldNanos / Math.max(rampNanos, 1)));
     coldNanos = Math.max(coldNanos - cost, 0);
     freeAtNanos = now + waitNanos + cost;
     return Duration.ofNanos(waitNanos);

@@ -4,6 +4,7 @@ import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.segment.Draw;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -33,8 +34,8 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
     return racks.size() >= COPIES || segment.frames().isEmpty();
   }
 
-  boolean isUnderReplicated() {
-    return !segment.frames().isEmpty() && sound().size() < COPIES;
+  int soundCopies() {
+    return sound().size();
   }
 
   /** Nothing if all is well, or if nothing can be done until the fleet changes. */
@@ -52,7 +53,7 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
     return alive().stream()
         .filter(node -> suspects.contains(node.name()) && node.writable())
         .findFirst()
-        .map(node -> new Remedy(segment, node, sourcesFor(node), segment.nodes()));
+        .map(node -> new Remedy(segment, urgency(), node, sourcesFor(node), segment.nodes()));
   }
 
   private Optional<Remedy> addCopy(RandomGenerator random) {
@@ -88,7 +89,15 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
             .distinct()
             .limit(COPIES)
             .toList();
-    return new Remedy(segment, target, sourcesFor(target), after);
+    return new Remedy(segment, urgency(), target, sourcesFor(target), after);
+  }
+
+  private Urgency urgency() {
+    return switch (soundCopies()) {
+      case 0, 1 -> Urgency.LAST_COPY;
+      case 2 -> Urgency.MISSING_COPY;
+      default -> Urgency.SHARED_RACK;
+    };
   }
 
   /** The copies that need no replacing. A node is waited for unless only one copy is left. */
@@ -112,9 +121,14 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
         : Optional.of(Draw.leaningToRoom(candidates, NodeRecord::tight, random));
   }
 
-  /** Suspects come last, but do come: each may have the part that another lacks. */
+  /**
+   * The sound copies take turns at coming first. Suspects come last, but do come: each may have the
+   * part that another lacks.
+   */
   private List<NodeRecord> sourcesFor(NodeRecord target) {
-    return alive().stream()
+    var inTurn = new ArrayList<>(alive());
+    Collections.rotate(inTurn, Long.hashCode(segment.id().random()));
+    return inTurn.stream()
         .filter(node -> !node.equals(target))
         .sorted(Comparator.comparing(node -> suspects.contains(node.name())))
         .toList();

@@ -1,12 +1,13 @@
 package io.refloat.fileservice.repair;
 
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
+import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -15,35 +16,49 @@ final class FleetWatch {
   /** A node that has just died probably took servers along, whose recovery needs the network. */
   private static final Duration QUIET_AFTER_A_DEATH = Duration.ofSeconds(3);
 
+  private final Leadership leadership;
   private final CatalogState state;
   private final Duration replaceAfter;
   private final Environment environment;
-  private final Map<String, Long> deadSinceNanos = new HashMap<>();
   private Fleet fleet;
+  private List<String> dead;
   private long quietSinceNanos;
 
-  FleetWatch(CatalogState state, Duration replaceAfter, Environment environment) {
-    this.state = state;
+  FleetWatch(Leadership leadership, Duration replaceAfter, Environment environment) {
+    this.leadership = leadership;
+    this.state = leadership.state();
     this.replaceAfter = replaceAfter;
     this.environment = environment;
     this.fleet = Fleet.of(state.nodes(), Set.of());
-    this.quietSinceNanos = environment.nanos() - 2 * QUIET_AFTER_A_DEATH.toNanos();
+    this.dead = deadIn(fleet.table());
+    // A death that the last leader saw just before its own may still be being recovered from.
+    boolean lately =
+        dead.stream().anyMatch(node -> state.absenceOf(node).compareTo(QUIET_AFTER_A_DEATH) < 0);
+    this.quietSinceNanos = environment.nanos() - (lately ? 0 : 2 * QUIET_AFTER_A_DEATH.toNanos());
+  }
+
+  /** How long a dead node is waited for. */
+  Duration waitFor() {
+    return state.repairPolicy().waitFor().orElse(replaceAfter);
   }
 
   synchronized Fleet current() {
     NodeTable table = state.nodes();
-    if (table.version() != fleet.table().version() || deadSinceNanos.isEmpty()) {
-      table.all().forEach(this::note);
+    if (table.version() != fleet.table().version()) {
+      noteDeaths(deadIn(table));
     }
-    Set<String> gone =
-        deadSinceNanos.entrySet().stream()
-            .filter(dead -> environment.since(dead.getValue()).compareTo(replaceAfter) >= 0)
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
+    Set<String> gone = dead.stream().filter(this::isGone).collect(Collectors.toSet());
     if (table.version() != fleet.table().version() || !gone.equals(fleet.gone())) {
       fleet = Fleet.of(table, gone);
     }
     return fleet;
+  }
+
+  /** Logs that time has passed, if any node is being waited for. */
+  void countAbsence(Duration passed) {
+    if (isWaiting()) {
+      leadership.submit(Command.newBuilder().setCountAbsenceMillis((int) passed.toMillis()));
+    }
   }
 
   /** Whether repair should begin nothing now. However many nodes die, it gets half of the time. */
@@ -51,12 +66,23 @@ final class FleetWatch {
     return environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH) < 0;
   }
 
-  private void note(NodeRecord node) {
-    if (node.alive()) {
-      deadSinceNanos.remove(node.name());
-    } else if (deadSinceNanos.putIfAbsent(node.name(), environment.nanos()) == null
+  private synchronized boolean isWaiting() {
+    return current().gone().size() < dead.size();
+  }
+
+  private boolean isGone(String node) {
+    return state.absenceOf(node).compareTo(waitFor()) >= 0;
+  }
+
+  private void noteDeaths(List<String> deadNow) {
+    if (!Set.copyOf(dead).containsAll(deadNow)
         && environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH.multipliedBy(2)) >= 0) {
       quietSinceNanos = environment.nanos();
     }
+    dead = deadNow;
+  }
+
+  private static List<String> deadIn(NodeTable table) {
+    return table.all().stream().filter(node -> !node.alive()).map(NodeRecord::name).toList();
   }
 }

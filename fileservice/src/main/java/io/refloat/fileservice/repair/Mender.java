@@ -10,13 +10,12 @@ import io.refloat.fileservice.segment.SegmentId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,11 +28,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Mender {
   private static final int AT_ONCE_ON_A_NODE = 3;
 
-  /** Below a node's own limit, so that most nodes that are drawn have room for one more. */
-  private static final int AT_ONCE_FOR_EACH_NODE = 2;
+  /** Each copy ends in a commit, and the catalog can make about 9,000 of those a second. */
+  private static final int COPIES_A_SECOND = 2_000;
 
-  private static final int LEAST_AT_ONCE = 128;
-  private static final int SKIPS_IN_A_ROUND = 128;
   private static final int FAILURES_BEFORE_LEAVING_A_NODE = 3;
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
 
@@ -44,16 +41,15 @@ final class Mender {
   private final Signal wake;
   private final Queue<Runnable> notes = new ConcurrentLinkedQueue<>();
   private final Set<SegmentId> inHand = ConcurrentHashMap.newKeySet();
-  private final Set<SegmentId> underReplicated = new HashSet<>();
-  private final SequencedSet<SegmentId> urgent = new LinkedHashSet<>();
-  private final SequencedSet<SegmentId> waiting = new LinkedHashSet<>();
+  private final Backlog backlog = new Backlog();
+  private final RepairQueue queue = new RepairQueue();
+  private final TokenBucket commits;
   private final Map<SegmentId, Set<String>> suspects = new HashMap<>();
   private final Map<SegmentId, Integer> failures = new HashMap<>();
   private final Map<String, Integer> busyNodes = new HashMap<>();
   private Fleet fleet;
   private Sweep sweep;
   private boolean sweepAgain;
-  private volatile int lastUnderReplicated;
 
   Mender(Namespace namespace, FleetWatch watch, Copier copier, Signal wake) {
     this.namespace = namespace;
@@ -61,6 +57,7 @@ final class Mender {
     this.copier = copier;
     this.environment = copier.environment();
     this.wake = wake;
+    this.commits = new TokenBucket(environment, COPIES_A_SECOND);
     this.fleet = watch.current();
     this.sweep = new Sweep(namespace);
   }
@@ -89,14 +86,14 @@ final class Mender {
         () -> {
           noticeFleet();
           boolean surveying = sweepAgain || !sweep.isOver();
-          progress.complete(new Repair.Progress(underReplicated.size(), surveying));
+          progress.complete(new Repair.Progress(backlog.totals(), surveying));
         });
     wake.raise();
     return progress;
   }
 
-  int lastUnderReplicated() {
-    return lastUnderReplicated;
+  Repair.Missing missing() {
+    return backlog.totals();
   }
 
   void work() {
@@ -110,15 +107,12 @@ final class Mender {
     }
     sweep.advance(
         segment -> {
-          if (!Diagnosis.isPlainlyHealthy(segment, fleet)
-              || underReplicated.contains(segment.id())) {
+          if (!Diagnosis.isPlainlyHealthy(segment, fleet) || backlog.contains(segment.id())) {
             examine(segment.id());
           }
         });
-    lastUnderReplicated = underReplicated.size();
     if (!watch.isQuietTime()) {
-      dispatch(urgent);
-      dispatch(waiting);
+      dispatch();
     }
   }
 
@@ -134,9 +128,6 @@ final class Mender {
     if (inHand.contains(id)) {
       return Optional.empty();
     }
-    urgent.remove(id);
-    waiting.remove(id);
-    underReplicated.remove(id);
     StoredSegment segment = namespace.segment(id);
     suspects.computeIfPresent(
         id,
@@ -144,9 +135,16 @@ final class Mender {
           nodes.retainAll(segment == null ? List.of() : segment.nodes());
           return nodes.isEmpty() ? null : nodes;
         });
-    Optional<Remedy> remedy =
-        segment instanceof Sealed sealed ? diagnose(sealed) : Optional.empty();
-    if (remedy.isEmpty()) {
+    Optional<Remedy> remedy = Optional.empty();
+    if (segment instanceof Sealed sealed) {
+      remedy = diagnose(sealed);
+    } else {
+      backlog.remove(id);
+    }
+    if (remedy.isPresent()) {
+      queue.add(id, remedy.get().urgency(), remedy.get().target().name());
+    } else {
+      queue.remove(id);
       failures.remove(id);
     }
     return remedy;
@@ -154,40 +152,39 @@ final class Mender {
 
   private Optional<Remedy> diagnose(Sealed segment) {
     SegmentId id = segment.id();
-    boolean mendingFails =
-        suspects.containsKey(id) && failures.getOrDefault(id, 0) >= FAILURES_BEFORE_LEAVING_A_NODE;
+    int failed = failures.getOrDefault(id, 0);
+    boolean mendingFails = suspects.containsKey(id) && failed >= FAILURES_BEFORE_LEAVING_A_NODE;
     var diagnosis =
         new Diagnosis(segment, fleet, suspects.getOrDefault(id, Set.of()), mendingFails);
-    if (diagnosis.isUnderReplicated()) {
-      underReplicated.add(id);
-    }
-    Optional<Remedy> remedy = diagnosis.remedy(environment.random());
-    remedy.ifPresent(found -> (found.sources().size() < 2 ? urgent : waiting).add(id));
-    return remedy;
+    backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
+    // The same draw each time, so that its turn at one node is not a reason to queue at another.
+    return diagnosis.remedy(new SplittableRandom(id.random() + failed));
   }
 
-  /** A segment whose node is busy goes to the back, and a run of such ends the round. */
-  private void dispatch(SequencedSet<SegmentId> queue) {
-    int skips = Math.min(queue.size(), SKIPS_IN_A_ROUND);
-    int atOnce = Math.max(LEAST_AT_ONCE, AT_ONCE_FOR_EACH_NODE * fleet.targets().size());
-    while (skips > 0 && !queue.isEmpty() && inHand.size() < atOnce) {
-      Optional<Remedy> remedy = examine(queue.removeFirst());
-      if (remedy.isEmpty()) {
-        continue;
-      }
-      if (busyNodes.getOrDefault(remedy.get().target().name(), 0) < AT_ONCE_ON_A_NODE) {
-        begin(remedy.get());
-      } else {
-        skips--;
+  /** Each is examined afresh, which either begins it, or moves it to a line that has no room. */
+  private void dispatch() {
+    for (var next = queue.next(this::hasRoom); !next.isEmpty(); next = queue.next(this::hasRoom)) {
+      for (SegmentId id : next) {
+        if (!commits.tryAcquire()) {
+          return;
+        }
+        examine(id)
+            .filter(remedy -> hasRoom(remedy.target().name(), remedy.urgency()))
+            .ifPresent(this::begin);
       }
     }
+  }
+
+  /** A node keeps one place for a segment that is down to its last copy. */
+  private boolean hasRoom(String node, Urgency urgency) {
+    return busyNodes.getOrDefault(node, 0)
+        < AT_ONCE_ON_A_NODE + (urgency == Urgency.LAST_COPY ? 1 : 0);
   }
 
   private void begin(Remedy remedy) {
     SegmentId id = remedy.segment().id();
     String target = remedy.target().name();
-    urgent.remove(id);
-    waiting.remove(id);
+    queue.remove(id);
     inHand.add(id);
     busyNodes.merge(target, 1, Integer::sum);
     // Cleared now rather than on success, lest a report that comes in meanwhile be cleared with it.

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.repair;
 
 import io.refloat.fileservice.catalog.state.NodeRecord;
+import io.refloat.fileservice.catalog.state.RepairPolicy;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CopiesGrpc;
@@ -17,8 +18,9 @@ import java.util.concurrent.CompletableFuture;
 /** Repair's calls to file nodes. */
 record NodeCalls(Network network, Duration timeout) {
 
-  /** Far below a node's rate of repair, which several fetches share. */
-  private static final long SLOWEST_FETCH_BYTES_PER_SECOND = 256 << 10;
+  /** Four fetches may share a node's rate. */
+  private static final long SLOWEST_FETCH_BYTES_PER_SECOND =
+      RepairPolicy.LEAST_BYTES_PER_SECOND / 4;
 
   CompletableFuture<FetchReply> fetch(Remedy remedy) {
     var request =

@@ -9,7 +9,11 @@ import java.util.List;
  * segment is then listed on {@code nodesAfter}.
  */
 record Remedy(
-    Sealed segment, NodeRecord target, List<NodeRecord> sources, List<String> nodesAfter) {
+    Sealed segment,
+    Urgency urgency,
+    NodeRecord target,
+    List<NodeRecord> sources,
+    List<String> nodesAfter) {
   boolean isInPlace() {
     return nodesAfter.equals(segment.nodes());
   }

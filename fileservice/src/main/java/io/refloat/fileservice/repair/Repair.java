@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.group.Leadership;
+import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.StoredSegment;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
@@ -12,6 +13,8 @@ import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.HeldCopy;
+import io.refloat.protocol.files.RepairSettings;
+import io.refloat.protocol.files.RepairStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -21,7 +24,12 @@ import org.slf4j.LoggerFactory;
 public final class Repair implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Repair.class);
 
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final CatalogState state;
   private final Namespace namespace;
+  private final FleetWatch fleet;
+  private final CopyRate rate;
   private final Environment environment;
   private final Mender mender;
   private final Inventories inventories;
@@ -34,9 +42,17 @@ public final class Repair implements AutoCloseable {
    *
    * @param surveying whether some change has yet to be looked at, so that the count may be too low
    */
-  public record Progress(int underReplicated, boolean surveying) {}
+  public record Progress(Missing missing, boolean surveying) {}
 
-  /** The copies of a node that has been dead for {@code replaceAfter} are made again elsewhere. */
+  /**
+   * The segments that have fewer than three sound, live copies, and what they lack together.
+   *
+   * @param singleCopy how many of them have just one
+   * @param unreadable how many have none
+   */
+  public record Missing(long segments, long copies, long bytes, long singleCopy, long unreadable) {}
+
+  /** A dead node is waited for {@code replaceAfter}, unless the operator has set another time. */
   public Repair(
       Leadership leadership,
       Address catalog,
@@ -45,22 +61,26 @@ public final class Repair implements AutoCloseable {
       Network network,
       Environment environment) {
     var nodes = new NodeCalls(network, timeouts.diskCall());
-    var fleet = new FleetWatch(leadership.state(), replaceAfter, environment);
     var schedule = new InventorySchedule(replaceAfter, environment);
     var menderHasWork = new Signal(environment);
-    this.namespace = leadership.state().namespace();
+    this.state = leadership.state();
+    this.namespace = state.namespace();
+    this.fleet = new FleetWatch(leadership, replaceAfter, environment);
+    this.rate = new CopyRate(environment);
     this.environment = environment;
     this.mender =
         new Mender(
-            namespace, fleet, new Copier(leadership, nodes, schedule, environment), menderHasWork);
+            namespace,
+            fleet,
+            new Copier(leadership, nodes, schedule, rate, environment),
+            menderHasWork);
     this.inventories = new Inventories(leadership, nodes, schedule, mender, environment);
     this.openSegments = new OpenSegments(namespace, fleet, catalog, timeouts, network, environment);
     this.garbage = new Garbage(leadership.state(), nodes);
     namespace.watch(new Changes());
     repeat("repair", Duration.ofMillis(100), menderHasWork, mender::work);
     repeat("inventory", Duration.ofMillis(100), new Signal(environment), inventories::takeDue);
-    repeat(
-        "open-segments", Duration.ofSeconds(1), new Signal(environment), openSegments::sealStuck);
+    repeat("open-segments", SECOND, new Signal(environment), openSegments::sealStuck);
     repeat("garbage", Duration.ofMillis(200), new Signal(environment), garbage::deleteSome);
   }
 
@@ -84,8 +104,36 @@ public final class Repair implements AutoCloseable {
   }
 
   /** As repair last saw it. Does not wait, as {@link #progress} does. */
-  public int underReplicated() {
-    return mender.lastUnderReplicated();
+  public Missing missing() {
+    return mender.missing();
+  }
+
+  /** How fast copies have been made in the last seconds. */
+  public long bytesPerSecond() {
+    return rate.bytesPerSecond();
+  }
+
+  /** The leader calls this once a second by its own ticks, so its pauses do not count. */
+  public void secondHasPassed() {
+    fleet.countAbsence(SECOND);
+  }
+
+  /** Those in force, with the wait filled in. */
+  public RepairSettings settings() {
+    return state.repairPolicy().toProto().toBuilder()
+        .setWaitMillis(fleet.waitFor().toMillis())
+        .build();
+  }
+
+  public RepairStatus describe(Missing missing) {
+    return RepairStatus.newBuilder()
+        .setCopiesMissing(missing.copies())
+        .setBytesMissing(missing.bytes())
+        .setSingleCopy(missing.singleCopy())
+        .setUnreadable(missing.unreadable())
+        .setBytesPerSecond(bytesPerSecond())
+        .setSettings(settings())
+        .build();
   }
 
   public CompletableFuture<Progress> progress() {
@@ -93,7 +141,7 @@ public final class Repair implements AutoCloseable {
     boolean looking = !openSegments.areSettled() || !inventories.areUpToDate();
     return mender
         .progress()
-        .thenApply(now -> new Progress(now.underReplicated(), looking || now.surveying()));
+        .thenApply(now -> new Progress(now.missing(), looking || now.surveying()));
   }
 
   @Override

@@ -34,6 +34,8 @@ public final class AccessPolicy {
           entry("refloat.files.CatalogAdmin/LocateRelayed", MONITOR),
           entry("refloat.files.CatalogAdmin/Status", MONITOR),
           entry("refloat.files.CatalogAdmin/StatusRelayed", MONITOR),
+          entry("refloat.files.CatalogAdmin/SetRepair", ADMIN),
+          entry("refloat.files.CatalogAdmin/SetRepairRelayed", ADMIN),
           entry("refloat.files.CatalogAdmin/Replace", ADMIN),
           entry("refloat.files.CatalogAdmin/ReplaceRelayed", ADMIN));
 

@@ -25,6 +25,7 @@ final class SimulatedFileService {
 
   final Simulation simulation;
   final ConsensusModel consensus;
+  final CatalogClient catalog;
   final List<FileNodeHost> fileNodes = new ArrayList<>();
 
   /** The processes of the clients, in the order in which they connected. */
@@ -32,7 +33,6 @@ final class SimulatedFileService {
 
   private final List<Address> members;
   private final Timeouts timeouts;
-  private final CatalogClient catalog;
 
   SimulatedFileService(Simulation simulation, FileServiceKnobs knobs, Path scratch) {
     this.simulation = simulation;

@@ -11,6 +11,7 @@ import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.CatalogStatusRequest;
 import io.refloat.protocol.files.LocateRequest;
+import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.ReplaceMemberRequest;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -93,6 +94,11 @@ public final class CatalogClient {
   public CatalogStatus status(Duration patience) {
     return call(
         CatalogAdminGrpc.getStatusMethod(), CatalogStatusRequest.getDefaultInstance(), patience);
+  }
+
+  /** Changes the settings that are present in {@code change}, and returns them all. */
+  public RepairSettings setRepair(RepairSettings change, Duration patience) {
+    return call(CatalogAdminGrpc.getSetRepairMethod(), change, patience);
   }
 
   /** Puts {@code newMember}, which must be running, in the place of {@code oldMember}. */

@@ -1,5 +1,7 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.protocol.files.RepairSettings;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,7 +10,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class CatalogState {
   private final Namespace namespace;
   private final Map<String, Generation> generations = new ConcurrentHashMap<>();
+  private final Map<String, Duration> absences = new ConcurrentHashMap<>();
   private volatile NodeTable nodes;
+  private volatile RepairPolicy repairPolicy = RepairPolicy.DEFAULT;
 
   /** A catalog that holds nothing. */
   public CatalogState() {
@@ -27,6 +31,18 @@ public final class CatalogState {
 
   public NodeTable nodes() {
     return nodes;
+  }
+
+  public RepairPolicy repairPolicy() {
+    return repairPolicy;
+  }
+
+  /**
+   * For how long a node has been dead while the catalog had a leader. Leaders count this into the
+   * log, so it needs no clock, goes on under the next one, and stands still in a power cut.
+   */
+  public Duration absenceOf(String node) {
+    return absences.getOrDefault(node, Duration.ZERO);
   }
 
   public long generation(String counter) {
@@ -48,10 +64,21 @@ public final class CatalogState {
 
   void recordNode(NodeRecord node) {
     NodeRecord before = nodes.named(node.name());
+    if (node.alive()) {
+      absences.remove(node.name());
+    }
     nodes = nodes.with(node);
     if (before != null && before.boot() != node.boot()) {
       namespace.abandonOpenSegmentsOn(node.name());
     }
+  }
+
+  void setRepair(RepairSettings change) {
+    repairPolicy = repairPolicy.with(change);
+  }
+
+  void addAbsence(String node, Duration more) {
+    absences.merge(node, more, Duration::plus);
   }
 
   /** A counter's value, and who raised it to that. */

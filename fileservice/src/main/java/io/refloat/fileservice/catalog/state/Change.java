@@ -16,11 +16,13 @@ import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.FenceRequest;
 import io.refloat.protocol.files.Outcome;
 import io.refloat.protocol.files.OutcomeReply;
+import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.SealRequest;
 import io.refloat.protocol.files.TrimRequest;
 import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.MoveCopies;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -48,6 +50,9 @@ public interface Change {
       case RECORD_NODE -> recordNode(Wire.from(command.getRecordNode()));
       case BEGIN_ERA -> beginEra(command.getBeginEra());
       case MOVE_COPIES -> moveCopies(command.getMoveCopies());
+      case SET_REPAIR -> setRepair(command.getSetRepair());
+      case COUNT_ABSENCE_MILLIS ->
+          countAbsence(Duration.ofMillis(Integer.toUnsignedLong(command.getCountAbsenceMillis())));
       case KIND_NOT_SET -> throw new IllegalArgumentException("a command of an unknown kind");
     };
   }
@@ -131,6 +136,23 @@ public interface Change {
     List<String> nodes = Wire.nodes(request.getNodesList());
     Wire.require(!nodes.isEmpty(), "a segment cannot be moved to no node");
     return state -> reply(state.namespace().moveCopies(id, expected, nodes));
+  }
+
+  private static Change setRepair(RepairSettings change) {
+    RepairPolicy.check(change);
+    return state -> {
+      state.setRepair(change);
+      return state.repairPolicy().toProto();
+    };
+  }
+
+  private static Change countAbsence(Duration passed) {
+    return state -> {
+      state.nodes().all().stream()
+          .filter(node -> !node.alive())
+          .forEach(node -> state.addAbsence(node.name(), passed));
+      return reply(Outcome.OK);
+    };
   }
 
   private static OutcomeReply reply(Outcome outcome) {

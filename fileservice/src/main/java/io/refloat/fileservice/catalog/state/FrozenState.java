@@ -11,6 +11,7 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.group.SnapshotBlock;
 import io.refloat.protocol.files.group.SnapshotBlock.Name;
 import io.refloat.protocol.files.group.SnapshotBlock.Totals;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -89,8 +90,15 @@ public final class FrozenState implements AutoCloseable {
             .setFirstEra(state.namespace().firstEra())
             .setEra(state.namespace().era())
             .setNames(state.namespace().size())
-            .setNodesVersion(state.nodes().version());
-    state.nodes().all().forEach(node -> totals.addNodes(Wire.of(node)));
+            .setNodesVersion(state.nodes().version())
+            .setRepair(state.repairPolicy().toProto());
+    for (NodeRecord node : state.nodes().all()) {
+      totals.addNodes(Wire.of(node));
+      Duration absence = state.absenceOf(node.name());
+      if (absence.isPositive()) {
+        totals.addAbsencesBuilder().setNode(node.name()).setMillis(absence.toMillis());
+      }
+    }
     state
         .generations()
         .forEach(
@@ -110,10 +118,16 @@ public final class FrozenState implements AutoCloseable {
     for (AdvanceGenerationRequest last : totals.getGenerationsList()) {
       generations.put(last.getCounter(), new Generation(last.getExpected() + 1, last.getCaller()));
     }
-    return new CatalogState(
-        new IdRegister(totals.getFirstEra(), totals.getEra(), names),
-        new NodeTable(totals.getNodesVersion(), Collections.unmodifiableNavigableMap(nodes)),
-        generations);
+    var state =
+        new CatalogState(
+            new IdRegister(totals.getFirstEra(), totals.getEra(), names),
+            new NodeTable(totals.getNodesVersion(), Collections.unmodifiableNavigableMap(nodes)),
+            generations);
+    state.setRepair(totals.getRepair());
+    for (SnapshotBlock.Absence absence : totals.getAbsencesList()) {
+      state.addAbsence(absence.getNode(), Duration.ofMillis(absence.getMillis()));
+    }
+    return state;
   }
 
   private static Name nameOf(Map.Entry<String, Entry> entry) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Namespace {
   private final FreezableMap<String, Entry> entries = new FreezableMap<>();
   private final Set<String> logsWithOpenSegments = new TreeSet<>();
+  private final Map<String, Usage> usage = new HashMap<>();
   private final IdRegister ids;
   private @Nullable Watcher watcher;
 
@@ -99,6 +100,10 @@ public final class Namespace {
 
   public synchronized List<String> logsWithOpenSegments() {
     return List.copyOf(logsWithOpenSegments);
+  }
+
+  public synchronized Usage usageOf(String node) {
+    return usage.getOrDefault(node, Usage.NONE);
   }
 
   synchronized void beginEra(int expected, int next) {
@@ -181,6 +186,7 @@ public final class Namespace {
     }
     entries.remove(path);
     ids.drop(id);
+    entry.segments().forEach(segment -> count(segment, -1));
     entry.segments().forEach(this::drop);
     return Outcome.OK;
   }
@@ -213,12 +219,16 @@ public final class Namespace {
     }
   }
 
-  /** Fills an empty namespace from a snapshot, building the two indexes side by side. */
+  /** Fills an empty namespace from a snapshot, building the indexes side by side. */
   synchronized void restore(List<Map.Entry<String, Entry>> all, List<SegmentId> dropped) {
     var byId =
         CompletableFuture.runAsync(() -> all.forEach(e -> indexIds(e.getKey(), e.getValue())));
+    var byNode =
+        CompletableFuture.runAsync(
+            () -> all.forEach(e -> e.getValue().segments().forEach(each -> count(each, 1))));
     all.forEach(entry -> indexName(entry.getKey(), entry.getValue()));
     byId.join();
+    byNode.join();
     dropped.forEach(id -> ids.dropped().put(id, true));
   }
 
@@ -255,11 +265,29 @@ public final class Namespace {
     indexIds(path, entry);
     for (StoredSegment segment : entry.segments()) {
       StoredSegment earlier = before.remove(segment.id());
-      if (watcher != null && segment instanceof Sealed sealed && !sealed.equals(earlier)) {
-        watcher.placed(sealed, earlier instanceof Open open && open.abandoned());
+      if (!segment.equals(earlier)) {
+        replace(earlier, segment);
       }
     }
+    before.values().forEach(segment -> count(segment, -1));
     before.values().forEach(this::drop);
+  }
+
+  private void replace(@Nullable StoredSegment earlier, StoredSegment segment) {
+    if (earlier != null) {
+      count(earlier, -1);
+    }
+    count(segment, 1);
+    if (watcher != null && segment instanceof Sealed sealed) {
+      watcher.placed(sealed, earlier instanceof Open open && open.abandoned());
+    }
+  }
+
+  private void count(StoredSegment segment, int sign) {
+    Usage change = Usage.of(segment, sign);
+    for (String node : segment.nodes()) {
+      usage.merge(node, change, Usage::plus);
+    }
   }
 
   private void indexName(String path, Entry entry) {

@@ -1,0 +1,133 @@
+package io.refloat.drill.simulated.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.client.FileService;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.RepairSettings;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+
+/** A simulated file service with some files in it, which must all read well at the end. */
+final class RepairScenario {
+  static final Duration SECOND = Duration.ofSeconds(1);
+  static final Duration WAIT = Duration.ofSeconds(20);
+
+  final SimulatedFileService service;
+  final SimulatedNode driver;
+  final FileService client;
+  final List<StoragePath> files = new ArrayList<>();
+
+  interface Script {
+    void play(RepairScenario scenario) throws IOException, InterruptedException;
+  }
+
+  private RepairScenario(SimulatedFileService service) {
+    this.service = service;
+    this.driver = service.simulation.driver();
+    this.client = service.connect();
+  }
+
+  static void run(Path scratch, int racks, int nodes, Script script) {
+    var knobs =
+        new FileServiceKnobs(
+            racks, nodes, 3, Duration.ofMillis(8), WAIT, SECOND, 1, Timeouts.DEFAULT);
+    Simulation.run(
+        1,
+        simulation -> {
+          var service = new SimulatedFileService(simulation, knobs, scratch);
+          service.start();
+          simulation.driver().sleep(SECOND.multipliedBy(3));
+          var scenario = new RepairScenario(service);
+          script.play(scenario);
+          scenario.files.forEach(scenario::verify);
+          service.release();
+        });
+  }
+
+  void write(int count, int bytesEach) {
+    for (int i = 0; i < count; i++) {
+      var path = new StoragePath("file-" + files.size());
+      try (FileWriter writer = client.createFile(path)) {
+        writer.write(contentOf(path, bytesEach));
+        writer.commit();
+      }
+      files.add(path);
+    }
+  }
+
+  CatalogStatus status() {
+    return service.catalog.status(WAIT);
+  }
+
+  void set(RepairSettings.Builder change) {
+    service.catalog.setRepair(change.build(), WAIT);
+  }
+
+  List<String> holdersOf(StoragePath path) {
+    var request = LookupRequest.newBuilder().setPath(path.name()).build();
+    return service
+        .catalog
+        .call(CatalogGrpc.getLookupMethod(), request, WAIT)
+        .getFile()
+        .getCopiesList()
+        .stream()
+        .map(Copy::getNode)
+        .toList();
+  }
+
+  FileNodeHost node(String name) {
+    return service.fileNodes.stream()
+        .filter(node -> node.name.equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  void restartLeader() throws IOException, InterruptedException {
+    status();
+    CatalogHost leader = service.consensus.leader().orElseThrow();
+    leader.kill();
+    driver.sleep(SECOND);
+    leader.start();
+  }
+
+  /** Says how long it took. */
+  Duration await(int seconds, Predicate<CatalogStatus> done) throws InterruptedException {
+    long start = driver.nanos();
+    for (CatalogStatus now = status(); !done.test(now); now = status()) {
+      driver.sleep(SECOND.dividedBy(5));
+      assertThat(driver.since(start)).as("%s", now).isLessThan(SECOND.multipliedBy(seconds));
+    }
+    return driver.since(start);
+  }
+
+  static boolean isWhole(CatalogStatus status) {
+    return !status.getSurveying() && status.getUnderReplicated() == 0;
+  }
+
+  private void verify(StoragePath path) {
+    var reader = client.openFile(path);
+    int length = (int) reader.length();
+    assertThat(reader.read(0, length)).isEqualTo(contentOf(path, length));
+  }
+
+  private static ByteBuffer contentOf(StoragePath path, int length) {
+    byte[] bytes = new byte[length];
+    new Random(path.name().hashCode()).nextBytes(bytes);
+    return ByteBuffer.wrap(bytes);
+  }
+}
