@@ -38,6 +38,23 @@ class NewOwnerTest {
         });
   }
 
+  /** As after a restart, when the map is old and the server has yet to get its shards. */
+  @Test
+  void aBacklogIsRefusedOnlyOnceByAShardThatTheMapCallsOpen() {
+    run(
+        scene -> {
+          scene.cluster.opened();
+          scene.pass(ofMillis(20));
+          List<CompletableFuture<WriteResult>> backlog = scene.saveUp(1_000);
+          scene.pass(ofSeconds(10));
+          assertThat(scene.heir.changes()).hasSizeBetween(1_000, 1_050);
+
+          scene.finishOpening();
+          scene.pass(ofMillis(1_100));
+          assertThat(backlog).allMatch(write -> write.resultNow().applied());
+        });
+  }
+
   @Test
   void aBacklogFollowsItsScoutWhileTheCoordinatorIsAway() {
     run(

@@ -4,6 +4,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ShardLocation;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,10 @@ final class Route {
 
   private final RequestList requests = new RequestList();
   private boolean replaced;
-  private boolean onlyScout;
+
+  /** Why the shard is thought not to serve, or null if it is thought to. */
+  private @Nullable String away;
+
   private @Nullable Request scout;
 
   Route(long tableId, ShardLocation location, @Nullable Address server) {
@@ -33,7 +37,7 @@ final class Route {
     this.end = location.getRange().getEnd().toByteArray();
     this.state = location.getState();
     this.server = server;
-    this.onlyScout = state == ShardLocation.State.OPENING;
+    this.away = state == ShardLocation.State.OPENING ? "its shard is opening" : null;
   }
 
   /** May be called without the router's lock. */
@@ -67,25 +71,53 @@ final class Route {
   }
 
   /**
-   * Whether a request may be sent. A shard that is opening would refuse its whole backlog again and
-   * again, so only the first request goes, as a scout. The rest do not simply wait for the map to
-   * say that it is open, since the coordinator may be slow or away.
+   * Whether a request may be sent. A shard that is opening, or whose server is away, would refuse
+   * its whole backlog again and again, at the cost of the processors that must bring it back. So
+   * only one request goes, as a scout. The rest do not simply wait for news from the map, since the
+   * coordinator may be slow or away.
    */
   boolean admits(Request request) {
-    if (onlyScout && scout == null) {
+    if (away != null && scout == null) {
       scout = request;
     }
-    return !onlyScout || request.equals(scout);
+    return away == null || request.equals(scout);
   }
 
-  /** Unlists a request that has ended. If it was the scout, returns those that it held back. */
-  List<Request> remove(Request request) {
-    Objects.requireNonNull(request.placeInRoute).leave();
+  /** Why requests are not being sent. */
+  String trouble() {
+    return away != null ? away : "its shard is " + state.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** The shard did not serve a request, and would serve no other. */
+  void foundAway(String why) {
+    away = why;
+  }
+
+  /** The shard has taken a request. If that was the scout, returns those that it held back. */
+  List<Request> foundServing(Request request) {
     if (!request.equals(scout)) {
       return List.of();
     }
     scout = null;
-    onlyScout = false;
+    away = null;
+    return heldBack();
+  }
+
+  /**
+   * Unlists a request that has ended. If it was the scout and has found out nothing, returns the
+   * next: the newest, which will be last to run out of time.
+   */
+  @Nullable Request remove(Request request) {
+    Objects.requireNonNull(request.placeInRoute).leave();
+    if (!request.equals(scout)) {
+      return null;
+    }
+    List<Request> waiting = heldBack();
+    scout = waiting.isEmpty() ? null : waiting.get(waiting.size() - 1);
+    return scout;
+  }
+
+  private List<Request> heldBack() {
     return requests.toList().stream().filter(each -> each.attempt == null).toList();
   }
 

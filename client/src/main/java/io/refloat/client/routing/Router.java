@@ -1,13 +1,11 @@
 package io.refloat.client.routing;
 
 import com.google.protobuf.Message;
-import io.grpc.Status;
 import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Network;
-import io.refloat.protocol.WrongClusterException;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -18,14 +16,12 @@ import io.refloat.protocol.data.ScanRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each request until it is answered or its time is up. It follows each table's map as it
@@ -41,7 +37,7 @@ public final class Router implements AutoCloseable {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(4), Duration.ofSeconds(1));
 
   private final ActiveCoordinator coordinator;
-  private final Network network;
+  private final Dispatcher dispatcher;
   private final Environment environment;
   private final Duration timeout;
   private final long maxOutstandingBytes;
@@ -65,7 +61,7 @@ public final class Router implements AutoCloseable {
       Duration timeout,
       long maxOutstandingBytes) {
     this.coordinator = coordinator;
-    this.network = network;
+    this.dispatcher = new Dispatcher(network, environment, turns, links, new CallListener());
     this.environment = environment;
     this.timeout = timeout;
     this.maxOutstandingBytes = maxOutstandingBytes;
@@ -122,7 +118,10 @@ public final class Router implements AutoCloseable {
   }
 
   private void endTurn() {
-    links.takeCalls(environment.nanos(), outstanding.count()).forEach(this::depart);
+    for (Link.Call call : links.takeCalls(environment.nanos(), outstanding.count())) {
+      call.attempts().forEach(attempt -> attempt.request.inDoubt++);
+      dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
+    }
     if (!ticking && outstanding.oldest() != null) {
       ticking = true;
       environment.after(TICK, () -> turns.take(this::tick));
@@ -185,75 +184,44 @@ public final class Router implements AutoCloseable {
   private void attempt(Request request, Route route, long now) {
     if (route.server == null || !route.admits(request)) {
       request.attempt = null;
-      request.lastTrouble = "its shard is " + route.state.name().toLowerCase(Locale.ROOT);
+      request.lastTrouble = route.trouble();
       return;
     }
     request.attempt = new Attempt(request, route.shardId);
     links.laneFor(route.server, request, now).add(request.attempt);
   }
 
-  private void depart(Link.Call call) {
-    List<Attempt> taken = call.attempts();
-    taken.forEach(attempt -> attempt.request.inDoubt++);
-    Kind.Batch batch = outstanding.batchFor(call.link().server, taken, timeout);
-    turns.afterwards(() -> listen(new SentCall(call), call.kind().send(network, batch)));
-  }
-
-  /**
-   * A call to a server that is down fails before it returns. Hearing of that here would send the
-   * lane's next batch from deeper in the same stack, and so on through the whole backlog.
-   */
-  private void listen(SentCall sent, CompletableFuture<Kind.Reply> part) {
-    Runnable listen = () -> part.whenComplete((reply, failure) -> heardFrom(sent, reply, failure));
-    if (part.isDone()) {
-      environment.after(Duration.ZERO, listen);
+  private void lost(Attempt attempt, Dispatcher.Loss loss) {
+    Request request = attempt.request;
+    request.inDoubt -= loss.mayHaveArrived() ? 0 : 1;
+    if (!attempt.counts()) {
+      return;
+    }
+    if (loss.denied()) {
+      giveUp(request, Reason.DENIED, DENIED);
+    } else if (loss.mayHaveArrived() || attempt.isOvertaken()) {
+      retryLater(request, loss.trouble(), Duration.ZERO);
     } else {
-      listen.run();
+      awaitShard(request, loss.trouble(), Duration.ZERO);
     }
   }
 
-  /** Going through the requests before the turn also brings them into this core's cache for it. */
-  private void heardFrom(SentCall sent, Kind.@Nullable Reply reply, @Nullable Throwable failure) {
-    long heardNanos = environment.nanos();
-    Link.Call call = sent.call;
-    turns.takeTogether(
-        call.bytes(),
-        () -> {
-          links.heardOf(call);
-          if (call.kind() == Kind.WRITE) {
-            call.link().nextAppendIn(reply == null ? 0 : reply.nextAppendNanos(), heardNanos);
-          }
-          if (reply == null || !sent.take(reply, this::answered)) {
-            lost(sent, failure);
-          } else if (reply.progress().getTicket() != 0 && !closed) {
-            long ticket = reply.progress().getTicket();
-            turns.afterwards(
-                () -> listen(sent, call.kind().redeem(network, call.link().server, ticket)));
-          }
-        });
-  }
-
-  private void lost(SentCall sent, @Nullable Throwable failure) {
-    boolean neverSent = failure != null && !sent.isHeardOf() && Network.neverSent(failure);
-    Status.Code code =
-        failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
-    boolean denied = code == Status.Code.PERMISSION_DENIED && !sent.isHeardOf();
-    String trouble =
-        WrongClusterException.messageIn(failure)
-            .orElse("the call to " + sent.call.link().server + " ended with " + code);
-    for (Attempt attempt : sent.lose()) {
-      attempt.request.inDoubt -= neverSent || denied ? 1 : 0;
-      if (attempt.counts() && denied) {
-        giveUp(attempt.request, Reason.DENIED, DENIED);
-      } else if (attempt.counts()) {
-        retryLater(attempt.request, trouble, Duration.ZERO);
-      }
+  /** The shard serves, though it may be slow or refuse this request for some other reason. */
+  private void taken(Attempt attempt) {
+    Route route = attempt.request.route;
+    if (route != null && !attempt.request.ended) {
+      route
+          .foundServing(attempt.request)
+          .forEach(heldBack -> attempt(heldBack, route, environment.nanos()));
     }
   }
 
   private void answered(Attempt attempt, Kind.Answer answer) {
     Request request = attempt.request;
     Refusal refusal = answer.refusal();
+    if (refusal.getReason() != Refusal.Reason.NOT_SERVING) {
+      taken(attempt);
+    }
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
       attempt.lane().estimate.answered();
       if (end(request)) {
@@ -303,7 +271,24 @@ public final class Router implements AutoCloseable {
       request.stamp = stamp;
     }
     String why = refusal.getMessage().isEmpty() ? refusal.getReason().name() : refusal.getMessage();
-    retryLater(request, why, Duration.ofMillis(refusal.getRetryAfterMillis()));
+    Duration hint = Duration.ofMillis(refusal.getRetryAfterMillis());
+    if (refusal.getReason() == Refusal.Reason.NOT_SERVING) {
+      awaitShard(request, why, hint);
+    } else {
+      retryLater(request, why, hint);
+    }
+  }
+
+  /** Only the shard's scout tries again. */
+  private void awaitShard(Request request, String trouble, Duration hint) {
+    Route route = Objects.requireNonNull(request.route);
+    route.foundAway(trouble);
+    if (route.admits(request)) {
+      retryLater(request, trouble, hint);
+    } else {
+      request.attempt = null;
+      request.lastTrouble = trouble;
+    }
   }
 
   private void retryLater(Request request, String trouble, Duration hint) {
@@ -361,8 +346,9 @@ public final class Router implements AutoCloseable {
     request.attempt = null;
     outstanding.remove(request);
     Route route = request.route;
-    if (route != null) {
-      route.remove(request).forEach(heldBack -> attempt(heldBack, route, environment.nanos()));
+    Request nextScout = route == null ? null : route.remove(request);
+    if (nextScout != null && !closed) {
+      retryLater(nextScout, nextScout.lastTrouble, Duration.ZERO);
     }
     ShardMap map = maps.get(request.table);
     if (map != null && !map.waiting.isEmpty()) {
@@ -375,6 +361,28 @@ public final class Router implements AutoCloseable {
     var map = new ShardMap(table);
     new MapFollower(map, coordinator, environment, turns, new MapListener()).ask();
     return map;
+  }
+
+  private final class CallListener implements Dispatcher.Listener {
+    @Override
+    public boolean isClosed() {
+      return closed;
+    }
+
+    @Override
+    public void taken(Attempt attempt) {
+      Router.this.taken(attempt);
+    }
+
+    @Override
+    public void answered(Attempt attempt, Kind.Answer answer) {
+      Router.this.answered(attempt, answer);
+    }
+
+    @Override
+    public void lost(Attempt attempt, Dispatcher.Loss loss) {
+      Router.this.lost(attempt, loss);
+    }
   }
 
   private final class MapListener implements MapFollower.Listener {

@@ -1,10 +1,10 @@
 package io.refloat.client.routing;
 
 import io.refloat.protocol.data.Progress;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** A call that is on its way, and which of its attempts the parts of its reply have answered. */
 final class SentCall {
@@ -45,16 +45,20 @@ final class SentCall {
     return progress.getTicket() != 0 || answered.cardinality() == attempts.size();
   }
 
+  List<Attempt> unanswered() {
+    return IntStream.range(0, call.attempts().size())
+        .filter(index -> !answered.get(index))
+        .mapToObj(call.attempts()::get)
+        .toList();
+  }
+
   /** Nothing more will be heard. Returns the attempts that have had no answer. */
   List<Attempt> lose() {
     hear();
     call.lanes().forEach(lane -> lane.estimate.reset());
-    var lost = new ArrayList<Attempt>();
-    for (int index = answered.nextClearBit(0);
-        index < call.attempts().size();
-        index = answered.nextClearBit(index)) {
-      lost.add(end(index));
-    }
+    List<Attempt> lost = unanswered();
+    answered.set(0, call.attempts().size());
+    lost.forEach(attempt -> attempt.lane().ended(attempt));
     return lost;
   }
 

@@ -37,6 +37,7 @@ final class CopyStreams implements CopyStream.Observer {
     final boolean sync;
     final long sentAtNanos;
     boolean storedByAny;
+    boolean measured;
     long firstStoredAtNanos;
 
     Batch(FrameRange through, boolean sync, long sentAtNanos) {
@@ -115,6 +116,7 @@ final class CopyStreams implements CopyStream.Observer {
         }
       }
     }
+    recordScatter();
     while (!inFlight.isEmpty()
         && !streams.isEmpty()
         && copiesWith(inFlight.getFirst()) == streams.size()) {
@@ -207,6 +209,26 @@ final class CopyStreams implements CopyStream.Observer {
   @Override
   public void closed() {
     news.raise();
+  }
+
+  /** Only of three copies, among which the second is the median. */
+  private void recordScatter() {
+    Batch oldest = inFlight.peekFirst();
+    if (oldest == null
+        || oldest.measured
+        || !oldest.sync
+        || streams.size() < Placement.COPIES
+        || copiesWith(oldest) < 2) {
+      return;
+    }
+    oldest.measured = true;
+    long[] heardAfter =
+        streams.stream()
+            .filter(oldest::isStoredBy)
+            .mapToLong(stream -> stream.heardAtNanos() - oldest.sentAtNanos)
+            .sorted()
+            .toArray();
+    health.recordScatter(Duration.ofNanos(heardAfter[1] - heardAfter[0]));
   }
 
   private int copiesWith(Batch batch) {

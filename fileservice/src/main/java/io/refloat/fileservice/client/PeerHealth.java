@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>There is one rule: a node is a <em>straggler</em> once it has taken twice as long as its peers
  * over the same work, and a grace on top, which grows with the {@link Cost} of doing without it. So
- * when all nodes are merely busy, none is. A straggler is a <em>suspect</em> for some seconds.
+ * when all nodes are merely busy, none is. The grace also grows with the scatter among healthy
+ * nodes: where they all take turns at being last, leaving the last one only adds work. A straggler
+ * is a <em>suspect</em> for some seconds.
  */
 final class PeerHealth {
   /** Early moves that can be saved up. */
   static final int BUDGET = 3;
 
   private static final int SMOOTHING = 8;
+  private static final int SCATTERS_PER_LAG = 8;
   private static final long READ_NANOS_PER_BYTE = 20;
 
   private final Environment environment;
@@ -31,6 +34,7 @@ final class PeerHealth {
   private final Map<String, Suspicion> suspects = new ConcurrentHashMap<>();
   private final Map<String, Latency> readsByNode = new ConcurrentHashMap<>();
   private final AtomicReference<Latency> allReads = new AtomicReference<>(new Latency(0, 0, 0));
+  private final AtomicReference<Latency> scatter = new AtomicReference<>(new Latency(0, 0, 0));
   private long budgetEmptyAtNanos;
 
   /** What it costs to do without a straggler, as a multiple of {@link Timeouts#lag}. */
@@ -84,7 +88,22 @@ final class PeerHealth {
 
   /** The rule: how long a node may take over work for which its peers need {@code peersTook}. */
   Duration limit(Duration peersTook, Cost cost) {
-    return peersTook.multipliedBy(2).plusNanos((long) (timeouts.lag().toNanos() * cost.lags));
+    return peersTook.multipliedBy(2).plusNanos((long) (lagNanos() * cost.lags));
+  }
+
+  /**
+   * The second copy of an append was stored this long after the first. The last says nothing here,
+   * or a node that slowed down gradually would raise its own limit.
+   */
+  void recordScatter(Duration behindTheFirst) {
+    long now = environment.nanos();
+    scatter.updateAndGet(known -> known.with(behindTheFirst.toNanos(), now));
+  }
+
+  private long lagNanos() {
+    Latency known = Objects.requireNonNull(scatter.get());
+    long usual = isRecent(known.atNanos) ? SCATTERS_PER_LAG * known.expectedNanos() : 0;
+    return Math.max(timeouts.lag().toNanos(), Math.min(usual, timeouts.late().toNanos()));
   }
 
   /**

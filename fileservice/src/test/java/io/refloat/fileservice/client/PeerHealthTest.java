@@ -7,6 +7,8 @@ import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PeerHealthTest {
@@ -34,6 +36,25 @@ class PeerHealthTest {
           clock.sleep(PRICE.multipliedBy(100));
           health.emptyBudget();
           assertThat(movesWithin(1, health, clock)).isZero();
+        });
+  }
+
+  @Test
+  void theGraceGrowsWhileHealthyCopiesScatterAndNoFurtherThanALateAppend() {
+    run(
+        (health, clock) -> {
+          Supplier<Duration> grace = () -> health.limit(Duration.ZERO, PeerHealth.Cost.NEW_SEGMENT);
+          IntStream.range(0, 50).forEach(_ -> health.recordScatter(Duration.ofMillis(5)));
+          assertThat(grace.get()).isEqualTo(Timeouts.DEFAULT.lag());
+
+          IntStream.range(0, 50).forEach(_ -> health.recordScatter(Duration.ofMillis(50)));
+          assertThat(grace.get()).isBetween(Duration.ofMillis(400), Duration.ofMillis(500));
+
+          IntStream.range(0, 50).forEach(_ -> health.recordScatter(Duration.ofSeconds(2)));
+          assertThat(grace.get()).isEqualTo(Timeouts.DEFAULT.late());
+
+          clock.sleep(PRICE);
+          assertThat(grace.get()).isEqualTo(Timeouts.DEFAULT.lag());
         });
   }
 

@@ -1,0 +1,97 @@
+package io.refloat.client.routing;
+
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.WrongClusterException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the router's calls to servers, and asks for each further part of their replies. */
+final class Dispatcher {
+  /** The router, as far as it cares about calls. Called only in its turns. */
+  interface Listener {
+    boolean isClosed();
+
+    /** The server is at work on it. */
+    void taken(Attempt attempt);
+
+    void answered(Attempt attempt, Kind.Answer answer);
+
+    void lost(Attempt attempt, Loss loss);
+  }
+
+  /** Why nothing more will be heard of a call. */
+  record Loss(String trouble, boolean mayHaveArrived, boolean denied) {}
+
+  private final Network network;
+  private final Environment environment;
+  private final Turns turns;
+  private final Links links;
+  private final Listener listener;
+
+  Dispatcher(
+      Network network, Environment environment, Turns turns, Links links, Listener listener) {
+    this.network = network;
+    this.environment = environment;
+    this.turns = turns;
+    this.links = links;
+    this.listener = listener;
+  }
+
+  /** Called in a turn. */
+  void send(Link.Call call, Kind.Batch batch) {
+    turns.afterwards(() -> listen(new SentCall(call), call.kind().send(network, batch)));
+  }
+
+  /**
+   * A call to a server that is down fails before it returns. Hearing of that here would send the
+   * lane's next batch from deeper in the same stack, and so on through the whole backlog.
+   */
+  private void listen(SentCall sent, CompletableFuture<Kind.Reply> part) {
+    Runnable listen = () -> part.whenComplete((reply, failure) -> heardFrom(sent, reply, failure));
+    if (part.isDone()) {
+      environment.after(Duration.ZERO, listen);
+    } else {
+      listen.run();
+    }
+  }
+
+  /** Going through the requests before the turn also brings them into this core's cache for it. */
+  private void heardFrom(SentCall sent, Kind.@Nullable Reply reply, @Nullable Throwable failure) {
+    long heardNanos = environment.nanos();
+    Link.Call call = sent.call;
+    turns.takeTogether(
+        call.bytes(),
+        () -> {
+          links.heardOf(call);
+          if (call.kind() == Kind.WRITE) {
+            call.link().nextAppendIn(reply == null ? 0 : reply.nextAppendNanos(), heardNanos);
+          }
+          boolean first = !sent.isHeardOf();
+          if (reply == null || !sent.take(reply, listener::answered)) {
+            lost(sent, failure);
+          } else if (reply.progress().getTicket() != 0 && !listener.isClosed()) {
+            if (first) {
+              sent.unanswered().forEach(listener::taken);
+            }
+            long ticket = reply.progress().getTicket();
+            turns.afterwards(
+                () -> listen(sent, call.kind().redeem(network, call.link().server, ticket)));
+          }
+        });
+  }
+
+  private void lost(SentCall sent, @Nullable Throwable failure) {
+    boolean neverSent = failure != null && !sent.isHeardOf() && Network.neverSent(failure);
+    Status.Code code =
+        failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
+    boolean denied = code == Status.Code.PERMISSION_DENIED && !sent.isHeardOf();
+    String trouble =
+        WrongClusterException.messageIn(failure)
+            .orElse("the call to " + sent.call.link().server + " ended with " + code);
+    var loss = new Loss(trouble, !neverSent && !denied, denied);
+    sent.lose().forEach(attempt -> listener.lost(attempt, loss));
+  }
+}
