@@ -30,6 +30,7 @@
     <module>coordinator</module>
     <module>server</module>
     <module>monitoring</module>
+    <module>console</module>
     <module>ycsb</module>
     <module>localcluster</module>
     <module>drill</module>
@@ -138,6 +139,11 @@
       <dependency>
         <groupId>io.refloat</groupId>
         <artifactId>refloat-monitoring</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.refloat</groupId>
+        <artifactId>refloat-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

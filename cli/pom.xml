@@ -30,7 +30,7 @@
     </dependency>
     <dependency>
       <groupId>io.refloat</groupId>
-      <artifactId>refloat-monitoring</artifactId>
+      <artifactId>refloat-console</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>

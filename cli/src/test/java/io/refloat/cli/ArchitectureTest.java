@@ -60,6 +60,7 @@ class ArchitectureTest {
     "coordinator,  environment storage protocol procedure",
     "server,       environment storage protocol shard",
     "monitoring,   environment protocol",
+    "console,      environment protocol monitoring",
     "localcluster, environment storage protocol",
   })
   void dependenciesPointOneWay(String module, String known) {

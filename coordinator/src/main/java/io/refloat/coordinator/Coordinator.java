@@ -20,6 +20,7 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.storage.SharedStorage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,6 +39,7 @@ public final class Coordinator implements AutoCloseable {
   private final Network.Listener listener;
   private final Lookout lookout;
   private final Seekers seekers;
+  private final KnownCoordinators known;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
   /** Known from its first takeover on. A standby has nothing to say that could mislead. */
@@ -62,6 +64,7 @@ public final class Coordinator implements AutoCloseable {
       SharedStorage storage) {
     this.settings = settings;
     seekers = new Seekers(environment);
+    known = new KnownCoordinators(environment, settings.timeouts());
     this.environment = environment;
     // The port comes first. Holding it proves that an earlier process of this address is dead, and
     // a second one started by mistake fails here without having deposed the first.
@@ -69,6 +72,8 @@ public final class Coordinator implements AutoCloseable {
     listener = network.listen(settings.listen(), routes(started));
     Address address =
         settings.advertised().port() == 0 ? listener.address() : settings.advertised();
+    var identity = KnownCoordinators.identity(settings.name(), settings.rack(), address);
+    known.setOwn(identity);
     runner =
         Runner.start(
             environment,
@@ -79,7 +84,7 @@ public final class Coordinator implements AutoCloseable {
             settings.log(address));
     started.complete(runner);
     registerMetrics(environment.metrics(), runner);
-    lookout = new Lookout(runner, address, environment, network, settings.timeouts());
+    lookout = new Lookout(runner, identity, known, environment, network, settings.timeouts());
   }
 
   /** Where it listens. */
@@ -145,9 +150,16 @@ public final class Coordinator implements AutoCloseable {
     var routes = new Routes();
     routes.add(
         AdminGrpc.getLocateMethod(),
-        ask ->
-            started.thenCompose(
-                it -> seekers.hold(ask, it::status).thenApply(_ -> locate(it.status()))));
+        ask -> {
+          known.askedBy(ask);
+          return started.thenCompose(
+              it -> seekers.hold(ask, it::status).thenApply(_ -> locate(it.status())));
+        });
+    add(
+        routes,
+        InspectionGrpc.getGetOverviewMethod(),
+        (to, _) -> to.inspection.overview(known.all()));
+    add(routes, InspectionGrpc.getFindShardsMethod(), (to, ask) -> to.inspection.findShards(ask));
     add(routes, AdminGrpc.getWatchMapMethod(), (to, ask) -> to.maps.watch(ask));
     add(routes, AdminGrpc.getListTablesMethod(), (to, _) -> to.admin.listTables());
     add(routes, AdminGrpc.getListShardSizesMethod(), (to, ask) -> to.admin.listShardSizes(ask));

@@ -3,8 +3,10 @@ package io.refloat.coordinator;
 import io.refloat.coordinator.api.AdminService;
 import io.refloat.coordinator.api.CheckService;
 import io.refloat.coordinator.api.ClusterMetrics;
+import io.refloat.coordinator.api.InspectionService;
 import io.refloat.coordinator.api.MapService;
 import io.refloat.coordinator.api.MembershipService;
+import io.refloat.coordinator.api.OfflineHistory;
 import io.refloat.coordinator.api.OperationLog;
 import io.refloat.coordinator.assignment.Assignments;
 import io.refloat.coordinator.assignment.Leases;
@@ -40,6 +42,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final Term term;
   private final Runnable onEnd;
   private final Loads loads = new Loads();
+  private final OfflineHistory offlineHistory = new OfflineHistory();
   private final Vigil vigil;
   private final Assignments assignments;
   private final DeadLogs deadLogs;
@@ -51,6 +54,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   final AdminService admin;
   final MapService maps;
   final CheckService checks;
+  final InspectionService inspection;
 
   Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
     this.term = term;
@@ -69,6 +73,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
     admin = new AdminService(term.engine(), term.storage(), loads);
     checks = new CheckService(term);
+    inspection = new InspectionService(term, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());
   }
 
@@ -94,6 +99,10 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
       if (!state.servers().isLiving(server) && state.servers().recoveryOf(server).isEmpty()) {
         loads.forget(server);
       }
+    }
+    if (!changedServers.isEmpty()) {
+      // A death's shards may all be back before the next tick.
+      offlineHistory.sample(transaction);
     }
     changedServers.clear();
     for (Change change : changes) {
@@ -132,6 +141,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private void touched(Object key) {
     if (key instanceof ShardId shard) {
       assignments.changed(shard);
+      offlineHistory.shardChanged();
     } else if (key instanceof Incarnation server) {
       changedServers.add(server);
     }
@@ -139,6 +149,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
 
   private void tick(Transaction<ClusterState, Change, Effect> transaction) {
     metrics.update(transaction);
+    offlineHistory.sample(transaction);
     assignments.tick(transaction);
     vigil.tick(transaction);
     // A timer would overtake the signs of life that wait for a busy core, and find servers silent.

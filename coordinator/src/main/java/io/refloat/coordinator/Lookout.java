@@ -8,6 +8,7 @@ import io.refloat.procedure.runner.RunnerStatus;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CoordinatorIdentity;
 import io.refloat.protocol.admin.LocateRequest;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ final class Lookout implements AutoCloseable {
   private static final int REFUSALS_FROM_A_STRANGER = 4;
 
   private final Runner<?, ?, ?> runner;
-  private final Address own;
+  private final CoordinatorIdentity own;
+  private final KnownCoordinators known;
   private final Environment environment;
   private final Network network;
   private final Duration timeout;
@@ -35,12 +37,14 @@ final class Lookout implements AutoCloseable {
 
   Lookout(
       Runner<?, ?, ?> runner,
-      Address own,
+      CoordinatorIdentity own,
+      KnownCoordinators known,
       Environment environment,
       Network network,
       Timeouts timeouts) {
     this.runner = runner;
     this.own = own;
+    this.known = known;
     this.environment = environment;
     this.network = network;
     this.timeout = timeouts.late();
@@ -66,17 +70,21 @@ final class Lookout implements AutoCloseable {
       hasAnswered = false;
       refusals = 0;
     }
-    if (status.activeName().isEmpty() || status.activeName().equals(own.toString())) {
+    if (status.activeName().isEmpty() || status.activeName().equals(own.getAddress())) {
       lookLater();
       return;
     }
+    Address active = Address.parse(status.activeName());
+    var request = LocateRequest.newBuilder().setStandby(own).build();
     network
-        .call(
-            Address.parse(status.activeName()),
-            AdminGrpc.getLocateMethod(),
-            LocateRequest.getDefaultInstance(),
-            timeout)
-        .whenComplete((_, failure) -> saw(failure));
+        .call(active, AdminGrpc.getLocateMethod(), request, timeout)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure == null) {
+                known.heard(KnownCoordinators.identity(reply.getName(), reply.getRack(), active));
+              }
+              saw(failure);
+            });
   }
 
   private void saw(@Nullable Throwable failure) {

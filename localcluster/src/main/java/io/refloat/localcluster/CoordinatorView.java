@@ -8,6 +8,7 @@ import io.refloat.protocol.admin.GetStatusRequest;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,22 @@ public record CoordinatorView(Map<Address, LocateReply> answers, Optional<Cluste
         .filter(answer -> answer.getValue().getActive())
         .max(Comparator.comparingLong(answer -> answer.getValue().getGeneration()))
         .map(Map.Entry::getKey);
+  }
+
+  /** Where to point a browser: at the active coordinator, or else at any that answers. */
+  public Optional<String> console() {
+    return active().or(() -> answers.keySet().stream().findFirst()).flatMap(CoordinatorView::urlOf);
+  }
+
+  /** For a person to read. Every coordinator serves the same console. */
+  public static String consoles(List<Address> coordinators) {
+    return String.join(" or ", coordinators.stream().flatMap(it -> urlOf(it).stream()).toList());
+  }
+
+  /** A node's HTTP port, taking it to use TLS if this process does. */
+  public static Optional<String> urlOf(Address node) {
+    String scheme = ProcessCredentials.folder().isPresent() ? "https://" : "http://";
+    return node.http().map(it -> scheme + it);
   }
 
   /** The servers that the active coordinator knows of. */

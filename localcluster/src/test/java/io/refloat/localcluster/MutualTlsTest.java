@@ -23,6 +23,7 @@ import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
+import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.security.AccessPolicy;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
@@ -61,6 +62,7 @@ class MutualTlsTest {
       List.of(
           AdminGrpc.getServiceDescriptor(),
           DataGrpc.getServiceDescriptor(),
+          InspectionGrpc.getServiceDescriptor(),
           CatalogAdminGrpc.getServiceDescriptor());
 
   @TempDir Path folder;
@@ -176,6 +178,8 @@ class MutualTlsTest {
           MONITOR;
       case "WatchMap", "Read", "Scan" -> READ_ONLY;
       case "Write" -> READ_WRITE;
+      case "GetOverview" -> MONITOR;
+      case "FindShards" -> READ_ONLY;
       default -> ADMIN;
     };
   }

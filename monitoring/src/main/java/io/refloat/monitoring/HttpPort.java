@@ -8,9 +8,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.security.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,8 +23,9 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Serves the {@link MonitoringPages}, one request to a connection. It has one thread of its own, so
- * whatever is sent here costs the node's real work at most one core.
+ * Serves the {@link MonitoringPages}, and on a coordinator the console, one request to a
+ * connection. It has one thread of its own, so whatever is sent here costs the node's real work
+ * little.
  */
 public final class HttpPort implements AutoCloseable {
   /** One more closes the oldest, so that idle connections cannot keep a scraper out. */
@@ -35,10 +38,18 @@ public final class HttpPort implements AutoCloseable {
   /** Used only on that thread. */
   private final SequencedSet<Channel> connections = new LinkedHashSet<>();
 
+  /** The console may put a row key into a query, at two characters a byte. */
+  private final HttpDecoderConfig decoding =
+      new HttpDecoderConfig().setMaxInitialLineLength(3 * Limits.MAX_ROW_KEY_BYTES);
+
   private final Address address;
 
   /** Returns once it listens. With {@code tls}, only for callers whose certificate has a role. */
-  public HttpPort(Address listen, Optional<TlsCredentials> tls, PrometheusMetrics metrics) {
+  public HttpPort(
+      Address listen,
+      Optional<TlsCredentials> tls,
+      PrometheusMetrics metrics,
+      Optional<HttpHandler> otherPaths) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(thread)
@@ -55,7 +66,9 @@ public final class HttpPort implements AutoCloseable {
                                 .addLast(it.forHttp().newHandler(connection.alloc())));
                     connection
                         .pipeline()
-                        .addLast(new HttpServerCodec(), new MonitoringPages(metrics));
+                        .addLast(
+                            new HttpServerCodec(decoding),
+                            new MonitoringPages(metrics, otherPaths));
                   }
                 })
             .bind(listen.host(), listen.port())

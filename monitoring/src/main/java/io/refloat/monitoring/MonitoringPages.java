@@ -1,6 +1,7 @@
 package io.refloat.monitoring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -18,30 +19,43 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.refloat.protocol.security.CertificateHolder;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers the first request of one connection. No page changes anything, or repeats any input. */
+/**
+ * Answers the first request of one connection. No page of its own changes anything, or repeats any
+ * input.
+ */
 final class MonitoringPages extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger log = LoggerFactory.getLogger(MonitoringPages.class);
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
+  private static final Set<String> OWN_PATHS = Set.of("/metrics", "/health", "/ready");
 
   private final PrometheusMetrics metrics;
+  private final Optional<HttpHandler> otherPaths;
   private boolean answered;
 
-  MonitoringPages(PrometheusMetrics metrics) {
+  MonitoringPages(PrometheusMetrics metrics, Optional<HttpHandler> otherPaths) {
     this.metrics = metrics;
+    this.otherPaths = otherPaths;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext connection, HttpObject part) {
     if (part instanceof HttpRequest request && !answered) {
       answered = true;
-      FullHttpResponse response =
-          mayRead(connection)
-              ? answer(request)
-              : page(HttpResponseStatus.FORBIDDEN, "the certificate has no role\n");
-      connection.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+      answer(connection, request)
+          .whenComplete(
+              (response, failure) -> {
+                if (failure == null) {
+                  send(connection, response);
+                } else {
+                  exceptionCaught(connection, failure);
+                }
+              });
     }
   }
 
@@ -51,19 +65,28 @@ final class MonitoringPages extends SimpleChannelInboundHandler<HttpObject> {
     connection.close();
   }
 
-  private static boolean mayRead(ChannelHandlerContext connection) {
-    SslHandler tls = connection.pipeline().get(SslHandler.class);
-    return tls == null || CertificateHolder.peerOf(tls.engine().getSession()).isPresent();
+  private CompletableFuture<FullHttpResponse> answer(
+      ChannelHandlerContext connection, HttpRequest request) {
+    Optional<SslHandler> tls = Optional.ofNullable(connection.pipeline().get(SslHandler.class));
+    Optional<CertificateHolder> caller =
+        tls.flatMap(it -> CertificateHolder.peerOf(it.engine().getSession()));
+    if (tls.isPresent() && caller.isEmpty()) {
+      return completedFuture(page(HttpResponseStatus.FORBIDDEN, "the certificate has no role\n"));
+    }
+    if (request.decoderResult().isFailure()) {
+      return completedFuture(page(HttpResponseStatus.BAD_REQUEST, "that is not HTTP\n"));
+    }
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    return otherPaths.isPresent() && !OWN_PATHS.contains(path)
+        ? otherPaths.get().answer(request, caller)
+        : completedFuture(ownPage(request, path));
   }
 
-  private FullHttpResponse answer(HttpRequest request) {
-    if (request.decoderResult().isFailure()) {
-      return page(HttpResponseStatus.BAD_REQUEST, "that is not HTTP\n");
-    }
+  private FullHttpResponse ownPage(HttpRequest request, String path) {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return page(HttpResponseStatus.METHOD_NOT_ALLOWED, "only GET and HEAD are served\n");
     }
-    return switch (new QueryStringDecoder(request.uri()).rawPath()) {
+    return switch (path) {
       case "/metrics" -> page(HttpResponseStatus.OK, metrics.scrape());
       case "/health" -> page(HttpResponseStatus.OK, "alive\n");
       case "/ready" ->
@@ -78,11 +101,15 @@ final class MonitoringPages extends SimpleChannelInboundHandler<HttpObject> {
     byte[] body = text.getBytes(UTF_8);
     var response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, TEXT);
+    return response;
+  }
+
+  private static void send(ChannelHandlerContext connection, FullHttpResponse response) {
     response
         .headers()
-        .set(HttpHeaderNames.CONTENT_TYPE, TEXT)
-        .set(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .set(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    return response;
+    connection.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
   }
 }

@@ -20,7 +20,7 @@ class HttpPortTest {
 
   @AutoClose
   private final HttpPort port =
-      new HttpPort(new Address("127.0.0.1", 0), Optional.empty(), metrics);
+      new HttpPort(new Address("127.0.0.1", 0), Optional.empty(), metrics, Optional.empty());
 
   @Test
   void metricsAppearUnderTheNamesInTheCodeAndTheJvmsUnderOurs() throws IOException {
@@ -100,7 +100,8 @@ class HttpPortTest {
 
   @Test
   void aPortThatIsTakenIsAClearError() {
-    assertThatThrownBy(() -> new HttpPort(port.address(), Optional.empty(), metrics))
+    assertThatThrownBy(
+            () -> new HttpPort(port.address(), Optional.empty(), metrics, Optional.empty()))
         .hasMessageContaining("cannot listen for HTTP on " + port.address());
   }
 

@@ -47,6 +47,10 @@ public final class Plan<S, C, E> {
     return stages.get(position).name();
   }
 
+  public List<String> names() {
+    return stages.stream().map(Stage::name).toList();
+  }
+
   public Action<S, C, E> action(int position) {
     return stages.get(position).action();
   }

@@ -20,6 +20,7 @@ public record ProcedureStatus(
     String description,
     State state,
     String step,
+    Steps steps,
     boolean committed,
     String reason,
     List<Blocker> blockers,
@@ -43,6 +44,16 @@ public record ProcedureStatus(
     STUCK,
     COMPLETED,
     ROLLED_BACK
+  }
+
+  /**
+   * A live procedure's plan, and how far it has come.
+   *
+   * @param commit as {@link Plan#commitPosition} gives it
+   */
+  public record Steps(List<String> names, int current, int commit) {
+    /** An outcome does not keep its plan. */
+    public static final Steps ENDED = new Steps(List.of(), 0, -1);
   }
 
   /** A procedure that {@code holds} a resource, or else is ahead in the queue for it. */

@@ -24,6 +24,9 @@ public interface View<S> {
   /** Up to {@code limit} procedures with ids above {@code after}, by rising id. */
   List<ProcedureStatus> procedures(ProcedureId after, int limit, boolean onlyLive);
 
+  /** Of the ended procedures that are remembered, up to {@code limit} by falling id. */
+  List<ProcedureStatus> latestEnded(int limit);
+
   /** How many procedures hold their locks and have not ended. */
   int running();
 

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "certs",
     description = "Make the certificates of a cluster that uses TLS.",
     footer = "refloat certs init --dir certs",
-    subcommands = {CertsCommand.Init.class, CertsCommand.Issue.class})
+    subcommands = {CertsCommand.Init.class, CertsCommand.Issue.class, BrowserCommand.class})
 public final class CertsCommand {
   abstract static class Issuing extends Subcommand {
     @Option(

@@ -219,6 +219,6 @@ public final class StatusCommand extends Subcommand {
         catalog.map(leader -> RepairReport.of(leader.status())).orElse(null),
         status.map(ClusterStatus::getClusterId).orElse(null),
         waiting,
-        null);
+        view.console().orElse(null));
   }
 }

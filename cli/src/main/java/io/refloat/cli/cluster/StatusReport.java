@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.refloat.cli.catalog.RepairReport;
 import io.refloat.cli.frame.ByteSizes;
 import io.refloat.cli.frame.TextTable;
+import io.refloat.localcluster.CoordinatorView;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.security.ProcessCredentials;
@@ -35,8 +36,7 @@ record StatusReport(
     /** Where it serves /metrics, /health and /ready. */
     @JsonProperty
     @Nullable String http() {
-      String scheme = ProcessCredentials.folder().isPresent() ? "https://" : "http://";
-      return Address.parse(address).http().map(it -> scheme + it).orElse(null);
+      return CoordinatorView.urlOf(Address.parse(address)).orElse(null);
     }
   }
 
@@ -89,6 +89,7 @@ record StatusReport(
         + (data == null ? "" : data.text())
         + (repair == null ? "" : "\n" + repair.text())
         + waiting.stream().map(why -> "\n" + why + ".").collect(joining())
+        + (console == null ? "" : "\nConsole: " + console)
         + quarantineText();
   }
 

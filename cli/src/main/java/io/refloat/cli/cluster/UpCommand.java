@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.CoordinatorView;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.ProcessCredentials;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,9 +78,16 @@ final class UpCommand extends Subcommand {
     }
     local.up(output()::progress);
     List<String> addresses = local.layout().coordinators().stream().map(Address::toString).toList();
+    // A new cluster had no certificates when this command began, and its console needs https.
+    ProcessCredentials.use(local.credentials(AccessRole.ADMIN));
+    String console =
+        local.layout().coordinators().stream()
+            .findFirst()
+            .flatMap(CoordinatorView::urlOf)
+            .orElse(null);
     output()
         .result(
-            new Serving(local.folder().toString(), shape, addresses),
+            new Serving(local.folder().toString(), shape, addresses, console),
             () -> describe(local, addresses));
   }
 
@@ -98,8 +107,14 @@ final class UpCommand extends Subcommand {
         local.credentials(AccessRole.READ_WRITE).map(it -> " with REFLOAT_TLS=" + it).orElse("");
     return addresses.isEmpty()
         ? up
-        : up + "\nClients connect to " + String.join(",", addresses) + tls;
+        : up
+            + "\nClients connect to "
+            + String.join(",", addresses)
+            + tls
+            + "\nConsole: "
+            + CoordinatorView.consoles(local.layout().coordinators());
   }
 
-  private record Serving(String folder, ClusterShape shape, List<String> coordinators) {}
+  private record Serving(
+      String folder, ClusterShape shape, List<String> coordinators, @Nullable String console) {}
 }

@@ -9,7 +9,9 @@ import io.refloat.drill.rackloss.RackLossPlan;
 import io.refloat.drill.rackloss.RackLossPlan.CoordinatorFate;
 import io.refloat.drill.stage.Shape;
 import io.refloat.drill.stage.Units;
+import io.refloat.localcluster.CoordinatorView;
 import io.refloat.localcluster.Node;
+import io.refloat.protocol.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,8 @@ public final class DemoCommand extends DrillSubcommand {
 
   private void tell(Event event) {
     switch (event) {
+      case Event.ClusterUp(List<Address> coordinators) ->
+          output().note("Watch it in the console: " + CoordinatorView.consoles(coordinators));
       case Event.RackLost(String rack, List<Node> nodes, int orphans) ->
           output().note("%s goes silent, with %s and %d shards.".formatted(rack, nodes, orphans));
       case Event.CoordinatorKilled(Node node, int offline) ->

@@ -1,6 +1,8 @@
 package io.refloat.cli.run;
 
 import io.refloat.cli.frame.Logging;
+import io.refloat.console.Console;
+import io.refloat.console.ConsoleSettings;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.coordinator.api.OperationLog;
@@ -61,5 +63,12 @@ final class CoordinatorCommand extends NodeCommand {
     Coordinator coordinator =
         process.own(Coordinator.start(settings, process.environment(), network, storage));
     process.haltIfFails(coordinator.stopped());
+    process.serve(
+        () ->
+            new Console(
+                new ConsoleSettings(name, advertised(), shared.catalog(), timeouts.get()),
+                () -> coordinator.status().activeName(),
+                network,
+                process.environment()));
   }
 }

@@ -80,7 +80,8 @@ abstract class NodeCommand extends Subcommand {
 
   @Option(
       names = "--no-http",
-      description = "Do not serve /metrics, /health and /ready on the port 1000 above its own.")
+      description =
+          "Do not serve /metrics, /health, /ready and the console on the port 1000 above its own.")
   private boolean noHttp;
 
   @Mixin TimeoutOptions timeouts;
@@ -134,7 +135,7 @@ abstract class NodeCommand extends Subcommand {
         rack);
     var process = new NodeProcess(name, Environment.system(metrics));
     start(process.own(new GrpcNetwork(tls, metrics)), process);
-    http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics)));
+    http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics, process.pages())));
     tls.ifPresent(credentials -> CertificateRenewal.start(credentials, process.environment()));
     process.serveUntilSignalled();
   }

@@ -1,11 +1,15 @@
 package io.refloat.cli.run;
 
+import com.google.common.base.Suppliers;
 import io.refloat.environment.Environment;
+import io.refloat.monitoring.HttpHandler;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +24,7 @@ final class NodeProcess {
   private final String name;
   private final Environment environment;
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+  private Optional<HttpHandler> pages = Optional.empty();
 
   NodeProcess(String name, Environment environment) {
     this.environment = environment;
@@ -36,6 +41,18 @@ final class NodeProcess {
   <T extends AutoCloseable> T own(T part) {
     parts.push(part);
     return part;
+  }
+
+  /**
+   * Has the HTTP port serve more than its own pages. They are made when they are first asked for.
+   */
+  void serve(Supplier<HttpHandler> more) {
+    Supplier<HttpHandler> once = Suppliers.memoize(more::get);
+    pages = Optional.of((request, caller) -> once.get().answer(request, caller));
+  }
+
+  Optional<HttpHandler> pages() {
+    return pages;
   }
 
   /** Ends the process if a part that it cannot do without stops with a failure. */

@@ -34,6 +34,11 @@ final class StorageOption {
     }
   }
 
+  /** Empty on HDFS. */
+  List<Address> catalog() {
+    return catalog;
+  }
+
   /** Only after {@link #check}. With the node's one network, any peer can relay to any other. */
   SharedStorage connect(Timeouts timeouts, Network network, Environment environment) {
     return hdfs == null

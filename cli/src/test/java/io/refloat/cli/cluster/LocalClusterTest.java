@@ -113,8 +113,10 @@ class LocalClusterTest {
     for (JsonNode status : List.of(remote, succeed("status --json").json())) {
       assertThat(status.at("/shards/total").asInt()).isEqualTo(4);
       assertThat(status.at("/operations/queued").isInt()).isTrue();
-      assertThat(status.get("console").isNull()).isTrue();
-      assertThat(status.get("nodes")).filteredOn(node -> node.get("active").asBoolean()).hasSize(1);
+      assertThat(status.get("nodes"))
+          .filteredOn(node -> node.get("active").asBoolean())
+          .extracting(node -> node.get("http"))
+          .containsExactly(status.get("console"));
       assertThat(status.findValuesAsText("name")).contains("server-2", "coordinator-2");
     }
   }

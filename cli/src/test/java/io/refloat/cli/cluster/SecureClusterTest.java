@@ -22,11 +22,16 @@ import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
+import io.refloat.protocol.inspection.GetOverviewRequest;
+import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.protocol.security.TlsCredentials;
@@ -48,6 +53,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -178,6 +184,72 @@ class SecureClusterTest {
     assertThat(succeed("op list").out()).contains("alice");
     Path log = cluster().logs().resolve("coordinator-1.log");
     await().atMost(LONG).until(() -> Files.readString(log).contains("by alice rolled back"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MONITOR, 403, 403",
+    "READ_ONLY, 200, 403",
+    "READ_WRITE, 200, 403",
+    "ADMIN, 200, 200"
+  })
+  void theConsoleShowsKeysOnlyToReadersAndCancelsOnlyForAnAdmin(
+      AccessRole role, int shards, int cancel) throws Exception {
+    Address port = cluster().layout().coordinators().getFirst().http().orElseThrow();
+    var caller = Stranger.holding(of(role), of(role));
+    succeed("table create console-" + role.label() + " --family f");
+    String id = succeed("table hold console-" + role.label() + " --no-wait").out().strip();
+
+    assertThat(caller.get(port, "/api/overview")).startsWith("HTTP/1.1 200");
+    assertThat(caller.get(port, "/api/shards")).startsWith("HTTP/1.1 " + shards);
+    assertThat(caller.post(port, "/api/cancel?id=" + id)).startsWith("HTTP/1.1 " + cancel);
+    assertThat(succeed("op show --json " + id).json().get("reason").isNull())
+        .isEqualTo(cancel != 200);
+  }
+
+  @Test
+  void aBrowserWithAPersonsCertificateCancelsInThatPersonsName() throws Exception {
+    succeed("certs issue bob --role admin --dir " + authority().root());
+    succeed("table create browsed --family f");
+    String id = succeed("table hold browsed --no-wait").out().strip();
+    Path home = folder.resolve("browser");
+    Browser.importCertificate(
+        home, succeed("certs browser --json " + authority().root().resolve("bob")).json());
+
+    try (var browser = new Browser(home)) {
+      browser.open(
+          succeed("status --json").json().get("console").asText() + "/#operation?id=" + id);
+      browser.awaitText(".masthead", "bob (admin)");
+      browser.click("main button:enabled");
+      browser.click("#confirm-cancel");
+      browser.awaitText("main", "rolled back", "cancelled by bob");
+    }
+    Path log = cluster().logs().resolve("coordinator-1.log");
+    await().atMost(LONG).until(() -> Files.readString(log).contains("cancelled by bob"));
+  }
+
+  @Test
+  void onlyANodeIsBelievedAboutWhoCancelsAndWhereAStandbyIs() throws IOException {
+    succeed("table create claimed --family f");
+    long id = Long.parseLong(succeed("table hold claimed --no-wait").out().strip());
+    Address to = cluster().layout().coordinators().getFirst();
+    var standby = LocateRequest.newBuilder();
+    standby.getStandbyBuilder().setName("impostor").setAddress("attacker.test:1");
+    var cancel = CancelRequest.newBuilder().setId(id).setClaimedCaller("alice").build();
+
+    try (var admin =
+        new GrpcNetwork(Optional.of(TlsCredentials.read(of(AccessRole.ADMIN))), Metrics.NONE)) {
+      admin.call(to, AdminGrpc.getCancelMethod(), cancel, LONG).join();
+      admin.call(to, AdminGrpc.getLocateMethod(), standby.build(), LONG).join();
+      var overview =
+          admin.call(
+              to,
+              InspectionGrpc.getGetOverviewMethod(),
+              GetOverviewRequest.getDefaultInstance(),
+              LONG);
+      assertThat(overview.join().getCoordinatorsList()).hasSize(1);
+    }
+    assertThat(succeed("op show " + id).out()).contains("cancelled by admin");
   }
 
   @ParameterizedTest

@@ -73,8 +73,19 @@ record Stranger(SocketFactory sockets) {
   }
 
   String get(Address port, String path) throws IOException {
+    return send(port, "GET " + path + " HTTP/1.1\r\n\r\n");
+  }
+
+  /** With the headers that the console's own page would send. */
+  String post(Address port, String path) throws IOException {
+    String head =
+        "POST %s HTTP/1.1\r\nHost: %s\r\nOrigin: https://%s\r\nX-Refloat-Console: 1\r\n\r\n";
+    return send(port, head.formatted(path, port, port));
+  }
+
+  private String send(Address port, String request) throws IOException {
     try (Socket socket = connect(port, Protocol.HTTP)) {
-      socket.getOutputStream().write(("GET " + path + " HTTP/1.1\r\n\r\n").getBytes(ISO_8859_1));
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
       return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
     }
   }

@@ -26,7 +26,6 @@ import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
-import io.refloat.protocol.security.AccessControl;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.Optional;
@@ -130,7 +129,10 @@ public final class AdminService {
         view -> {
           var reply = ListOperationsReply.newBuilder();
           int bytes = 0;
-          for (ProcedureStatus status : view.procedures(after, limit, request.getOnlyLive())) {
+          for (ProcedureStatus status :
+              request.getLatestEnded()
+                  ? view.latestEnded(limit)
+                  : view.procedures(after, limit, request.getOnlyLive())) {
             Operation operation = Reports.operation(status);
             reply.addOperations(operation);
             bytes += operation.getSerializedSize();
@@ -144,7 +146,7 @@ public final class AdminService {
 
   public CompletableFuture<CancelReply> cancel(CancelRequest request) {
     var id = new ProcedureId(request.getId());
-    String reason = "cancelled" + AccessControl.caller().map(it -> " by " + it.name()).orElse("");
+    String reason = "cancelled" + Requests.canceller(request).map(it -> " by " + it).orElse("");
     return engine.transact(
         transaction -> {
           if (transaction.procedure(id).isEmpty()) {

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.api;
 
+import io.refloat.protocol.admin.ShardSize;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Wire;
@@ -42,6 +43,7 @@ final class Reports {
       if (table.stage() == Table.Stage.SERVING) {
         reply
             .addTablesBuilder()
+            .setOfflineShards(table.offlineShards())
             .setSchema(Wire.schema(table.schema()))
             .setShards(table.shards().size())
             .setStoredBytes(table.files().bytes());
@@ -57,15 +59,19 @@ final class Reports {
       if (reply.getShardsCount() == SHARDS_PER_PAGE) {
         return reply.setNextKey(ByteString.copyFrom(shard.range().start().bytes())).build();
       }
-      reply
-          .addShardsBuilder()
-          .setShardId(id.value())
-          .setFiles(shard.contents().files().size())
-          .setStoredBytes(state.storedBytesOf(shard))
-          .setUnflushedBytes(loads.unflushedBytesOf(shard.server(), id))
-          .setRequestsPerSecond((int) loads.rateOf(shard));
+      reply.addShards(size(state, shard, loads));
     }
     return reply.build();
+  }
+
+  static ShardSize size(ClusterState state, Shard shard, Loads loads) {
+    return ShardSize.newBuilder()
+        .setShardId(shard.id().value())
+        .setFiles(shard.contents().files().size())
+        .setStoredBytes(state.storedBytesOf(shard))
+        .setUnflushedBytes(loads.unflushedBytesOf(shard.server(), shard.id()))
+        .setRequestsPerSecond((int) loads.rateOf(shard))
+        .build();
   }
 
   static ClusterStatus status(
@@ -129,6 +135,13 @@ final class Reports {
             .setSubmitter(status.submitter())
             .setSubmittedMicros(status.submittedMicros())
             .setEndedMicros(status.endedMicros());
+    if (!status.ended()) {
+      operation
+          .getStepsBuilder()
+          .addAllNames(status.steps().names())
+          .setCurrent(status.steps().current())
+          .setCommit(status.steps().commit());
+    }
     status.children().forEach(child -> operation.addChildIds(child.value()));
     for (ProcedureStatus.Blocker blocker : status.blockers()) {
       operation

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.api;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.operations.AlterTable;
@@ -14,8 +15,10 @@ import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.protocol.table.FamilySchema;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -71,10 +75,31 @@ final class Requests {
 
   /** Must be called on the thread that was handed the request. */
   static String submitter(SubmitRequest request) {
-    String claimed = request.getClaimedSubmitter();
-    // It goes into logs and onto terminals, where a control character could forge a line.
-    String shown = CLAIMED_NAME.matcher(claimed).matches() ? claimed : "anonymous";
-    return AccessControl.caller().map(CertificateHolder::name).orElse(shown + " (unverified)");
+    return AccessControl.caller()
+        .map(CertificateHolder::name)
+        .orElse(unverified(request.getClaimedSubmitter()));
+  }
+
+  /** Must be called on the thread that was handed the request. */
+  static Optional<String> canceller(CancelRequest request) {
+    Optional<CertificateHolder> caller = AccessControl.caller();
+    String claimed = request.getClaimedCaller();
+    if (claimed.isEmpty()) {
+      return caller.map(CertificateHolder::name);
+    }
+    return Optional.of(
+        caller
+            .map(it -> it.role() == AccessRole.NODE ? printable(claimed) : it.name())
+            .orElse(unverified(claimed)));
+  }
+
+  private static String unverified(String claimed) {
+    return (CLAIMED_NAME.matcher(claimed).matches() ? claimed : "anonymous") + " (unverified)";
+  }
+
+  /** A name goes into logs and onto terminals, where a control character could forge a line. */
+  private static String printable(String name) {
+    return CharMatcher.javaIsoControl().replaceFrom(name, '?');
   }
 
   static String token(SubmitRequest request) {

@@ -8,6 +8,9 @@ import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.environment.Metrics;
 import io.refloat.procedure.Transaction;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +19,11 @@ import org.slf4j.LoggerFactory;
 public final class Evictions {
   private static final Logger log = LoggerFactory.getLogger(Evictions.class);
 
+  /** More than the recoveries that the state remembers, unless very many are running. */
+  private static final int DETECTION_TIMES_KEPT = 1_000;
+
   private final Metrics metrics;
+  private final SequencedMap<Incarnation, Duration> detectionTimes = new LinkedHashMap<>();
 
   public Evictions(Metrics metrics) {
     this.metrics = metrics;
@@ -41,6 +48,22 @@ public final class Evictions {
               log.warn("Recovering {}: {} ({})", dead, cause.text, evidence);
               counterOf(cause).increment();
             }));
+  }
+
+  /** For how long a server that was evicted in this term had shown its symptom, or else zero. */
+  public Duration detectionTimeOf(Incarnation server) {
+    return detectionTimes.getOrDefault(server, Duration.ZERO);
+  }
+
+  void evict(
+      Transaction<ClusterState, Change, Effect> transaction,
+      Incarnation server,
+      FailureDetector.Diagnosis why) {
+    detectionTimes.putIfAbsent(server, why.lasted());
+    if (detectionTimes.size() > DETECTION_TIMES_KEPT) {
+      detectionTimes.pollFirstEntry();
+    }
+    evict(transaction, server, why.cause(), why.evidence());
   }
 
   private Metrics.Counter counterOf(Cause cause) {

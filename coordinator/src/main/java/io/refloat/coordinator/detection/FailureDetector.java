@@ -57,7 +57,7 @@ public final class FailureDetector {
   /** What a tick has found: who is dead, and whether another coordinator would do better. */
   record Verdict(Map<Incarnation, Diagnosis> dead, boolean cutOff) {}
 
-  record Diagnosis(Cause cause, String evidence) {}
+  record Diagnosis(Cause cause, Duration lasted, String evidence) {}
 
   public FailureDetector(Timeouts timeouts, long nowNanos) {
     this.timeouts = timeouts;
@@ -234,12 +234,13 @@ public final class FailureDetector {
   }
 
   private Diagnosis diagnose(ServerHealth health, Cause cause) {
-    long millis = Duration.ofNanos(clock - health.onset(cause)).toMillis();
+    Duration lasted = Duration.ofNanos(clock - health.onset(cause));
     Spread spread = spreadOf(cause);
     return new Diagnosis(
         cause,
+        lasted,
         "for %d ms; %d of %d servers are affected"
-            .formatted(millis, spread.affected(), spread.servers()));
+            .formatted(lasted.toMillis(), spread.affected(), spread.servers()));
   }
 
   private void assess(Symptom symptom) {

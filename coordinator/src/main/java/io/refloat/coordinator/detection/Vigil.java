@@ -51,7 +51,7 @@ public final class Vigil {
               // A starved server with no shards harms nobody, and would only join and be evicted
               // again.
               if (why.cause() != Cause.STARVED || !transaction.state().shardsOn(server).isEmpty()) {
-                evictions.evict(transaction, server, why.cause(), why.evidence());
+                evictions.evict(transaction, server, why);
               }
             });
     if (verdict.cutOff()) {

@@ -41,6 +41,15 @@ public record RecoverServer(Incarnation server, String name)
     }
   }
 
+  /** How many of its orphans a recovery still waits for. */
+  public static int shardsMissing(ClusterState state, Recovery recovery) {
+    return switch (recovery.stage()) {
+      case FENCING -> recovery.orphans().size();
+      case REOPENING -> (int) recovery.orphans().stream().filter(id -> isMissed(state, id)).count();
+      case ENDED -> 0;
+    };
+  }
+
   @Override
   public List<Lock> locks(ClusterState state) {
     return List.of(Resource.named("server " + server.value()).exclusive());
@@ -61,11 +70,15 @@ public record RecoverServer(Incarnation server, String name)
 
   private Next awaitOrphans(Step<ClusterState, Change, Effect> step) {
     for (ShardId id : recovery(step).orphans()) {
-      if (step.state().findShard(id).filter(RecoverServer::isMissed).isPresent()) {
+      if (isMissed(step.state(), id)) {
         return step.waitFor(id);
       }
     }
     return step.change(new Change.RecoveryEnded(server, step.wallMicros())).done();
+  }
+
+  private static boolean isMissed(ClusterState state, ShardId id) {
+    return state.findShard(id).filter(RecoverServer::isMissed).isPresent();
   }
 
   private static boolean isMissed(Shard shard) {

@@ -16,6 +16,7 @@ import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +38,8 @@ public final class RackLossDrill implements Drill {
 
   /** What someone who watches the drill may like to be told. */
   public sealed interface Event {
+    record ClusterUp(List<Address> coordinators) implements Event {}
+
     record RackLost(String rack, List<Node> nodes, int orphans) implements Event {}
 
     record CoordinatorKilled(Node node, int offline) implements Event {}
@@ -73,6 +76,7 @@ public final class RackLossDrill implements Drill {
     List<Node> lost = LocalSite.chooseLost(cluster.layout(), plan.loss());
     cluster.tune(plan.options().after(Backlog.tuning(plan, lost)));
     cluster.up(run::progress);
+    audience.accept(new Event.ClusterUp(cluster.layout().coordinators()));
     try (var stage = new Stage(run, cluster, rated.load())) {
       return play(run, new LocalSite(run, stage, plan.loss(), audience), rated);
     }

@@ -118,6 +118,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   }
 
   @Override
+  public List<ProcedureStatus> latestEnded(int limit) {
+    return statuses.latestEnded(limit);
+  }
+
+  @Override
   public int running() {
     return ledger.started();
   }

@@ -1,8 +1,10 @@
 package io.refloat.procedure.core;
 
+import io.refloat.procedure.Plan;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.ProcedureStatus.State;
+import io.refloat.procedure.ProcedureStatus.Steps;
 import io.refloat.procedure.ledger.Ledger;
 import io.refloat.procedure.ledger.Outcome;
 import java.util.Comparator;
@@ -53,8 +55,16 @@ final class Statuses {
         .toList();
   }
 
+  List<ProcedureStatus> latestEnded(int limit) {
+    return ledger.outcomes().descendingMap().values().stream()
+        .limit(limit)
+        .map(this::ofEnded)
+        .toList();
+  }
+
   private ProcedureStatus ofLive(Run<?, ?, ?> run) {
     String abortReason = Objects.requireNonNullElse(run.progress.abortReason(), "");
+    Plan<?, ?, ?> plan = run.definition.plan();
     return new ProcedureStatus(
         run.id(),
         Optional.ofNullable(run.progress.submitted().parent()),
@@ -62,6 +72,7 @@ final class Statuses {
         run.definition.description(),
         stateOf(run),
         run.progress.locks() == null ? "" : run.stepName(),
+        new Steps(plan.names(), run.progress.position(), plan.commitPosition()),
         run.committed(),
         run.trouble.isEmpty() ? abortReason : run.trouble,
         run.lockRequest == null
@@ -92,6 +103,7 @@ final class Statuses {
         outcome.ended().description(),
         completed ? State.COMPLETED : State.ROLLED_BACK,
         "",
+        Steps.ENDED,
         completed,
         Objects.requireNonNullElse(outcome.abortReason(), ""),
         List.of(),

@@ -29,8 +29,12 @@ public final class AccessControl extends ServerTransportFilter implements Server
   private final Metrics.Counter denied;
 
   public AccessControl(Metrics metrics) {
-    denied =
-        metrics.counter("refloat_access_denied_total", "Calls that the caller's role forbids.");
+    denied = deniedCounter(metrics);
+  }
+
+  /** For whatever else checks a role. */
+  public static Metrics.Counter deniedCounter(Metrics metrics) {
+    return metrics.counter("refloat_access_denied_total", "Calls that the caller's role forbids.");
   }
 
   /** Whose call this thread has just been handed. Without TLS nobody knows. */

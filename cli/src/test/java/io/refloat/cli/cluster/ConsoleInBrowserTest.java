@@ -1,0 +1,260 @@
+package io.refloat.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
+import com.sun.net.httpserver.HttpServer;
+import io.refloat.cli.Invocation;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console of one real cluster, in Chromium. The tests that damage the cluster come last. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleInBrowserTest {
+  private static final String ATTACK =
+      "\"'><img src=x onerror=\"window.pwned=1\"><script>window.pwned=1</script>";
+
+  @TempDir static Path folder;
+  private Browser browser;
+  private String console;
+
+  @BeforeAll
+  void start() throws IOException {
+    Invocation up = refloat("cluster", "up", "--racks=4", "--servers=5");
+    refloat("table", "create", "metrics", "--family=m", "--shards=120");
+    console = refloat("status", "--json").json().get("console").asText();
+    assertThat(up.out()).contains(console);
+    browser = new Browser(folder.resolve("browser"));
+  }
+
+  @AfterEach
+  void thePageThrewNothing() {
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @AfterAll
+  void stop() throws InterruptedException {
+    LocalCluster.killStrays(folder);
+    browser.close();
+  }
+
+  @Test
+  void tablesAndShardsCanBeSearched() {
+    browser.open(console + "/#tables");
+    browser.type("#search", "nothing");
+    browser.awaitText("main", "No table has that");
+
+    browser.open(console + "/#shards?table=metrics");
+    browser.type("#key", "f0000001");
+    browser.awaitText("tbody tr:first-child", "eeeeeeee", "f1111111", "open");
+    assertThat(browser.text("tbody").lines().filter(it -> it.contains("metrics"))).hasSize(8);
+    assertThat(browser.run("return document.activeElement.id").asText()).isEqualTo("key");
+  }
+
+  @Test
+  void aWaitingOperationShowsItsStepsAndItsHolderWhichCanBeCancelled() throws IOException {
+    String hold = holdNewTable("orders");
+    String split = refloat("shard", "split", "orders", "k", "--no-wait").out().strip();
+
+    browser.open(console);
+    browser.awaitText("#blocked", "1 operation waits for #" + hold + " hold orders");
+    browser.open(console + "/#operation?id=" + split);
+    browser.awaitText(".steps", "close the parent", "commit point");
+    browser.awaitText(".chain", "table orders, held by", "#" + hold + " hold orders");
+    browser.screenshot("waiting-operation");
+    browser.click(".chain button");
+    browser.click("#confirm-cancel");
+
+    browser.awaitText("main header", "completed");
+    assertThat(operation(hold).get("reason").asText())
+        .isEqualTo("cancelled by console (unverified)");
+  }
+
+  @Test
+  void hostileKeysAndSearchesStayText() {
+    refloat("table", "create", "hostile", "--family=f");
+    refloat("shard", "split", "hostile", ATTACK + "\u202e");
+
+    browser.open(console + "/#shards?table=hostile");
+    browser.awaitText("tbody", ATTACK + "\\xe2\\x80\\xae");
+    assertUnharmed();
+    browser.open(console + "/#operations?ended=1");
+    browser.awaitText("tbody", "<img src=x onerror=");
+    assertUnharmed();
+    // No table can have such a name, but a link can claim that one has.
+    for (String page : List.of("shards?table=", "tables?search=", "operation?id=")) {
+      browser.run("location.hash = arguments[0] + encodeURIComponent(arguments[1])", page, ATTACK);
+      browser.awaitText("main", page.startsWith("operation") ? "malformed" : "No ");
+      assertUnharmed();
+    }
+  }
+
+  @Test
+  void markupWouldBeRefusedEvenIfThePageTriedToInsertIt() {
+    browser.open(console);
+
+    String attempt = "try { document.body.innerHTML = arguments[0]; } catch (e) { return e.name; }";
+
+    assertThat(browser.run(attempt, ATTACK).asText()).isEqualTo("TypeError");
+    assertThat(browser.errors()).singleElement().asString().contains("TrustedHTML");
+  }
+
+  @Test
+  void aForeignPageCanNeitherCancelNorFrameNorRebind() throws IOException {
+    String hold = holdNewTable("coveted");
+    String cancel = "/api/cancel?id=" + hold;
+    HttpServer attacker = serveEmptyPage();
+    try {
+      for (String host : List.of(Browser.FOREIGN_HOST, "127.0.0.1")) {
+        browser.open("http://" + host + ":" + attacker.getAddress().getPort());
+        browser.run(
+            """
+            const send = options => fetch(arguments[0], {method: 'POST', ...options}).catch(() => {});
+            return Promise.all([send({mode: 'no-cors'}), send({headers: {'X-Refloat-Console': '1'}})]);
+            """,
+            console + cancel);
+        assertThat(framedTitle()).as("framed by " + host).doesNotContain("Refloat");
+        browser.run(
+            "Object.assign(document.forms[0], {action: arguments[0]}).submit()", console + cancel);
+        browser.awaitText("body", "page may");
+      }
+    } finally {
+      attacker.stop(0);
+    }
+    // After rebinding, the attacker's origin leads to the console, and its script is of that
+    // origin.
+    browser.open(console.replace("127.0.0.1", Browser.FOREIGN_HOST) + "/health");
+    String own =
+        "return fetch(arguments[0], {method: 'POST', headers: {'X-Refloat-Console': '1'}}).then(it => it.status)";
+    assertThat(browser.run(own, cancel).asInt()).isEqualTo(403);
+
+    assertThat(operation(hold).get("state").asText()).isEqualTo("running");
+    var _ = browser.errors(); // the attacker's
+    browser.open(console);
+    assertThat(browser.run(own, cancel).asInt()).as("the same from our own page").isEqualTo(200);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void anOpenPageFollowsTheLossOfTheRackThatServesIt() throws Exception {
+    LocalCluster cluster = LocalCluster.open(folder);
+    JsonNode active = nodeAt(console);
+    String rack = active.get("rack").asText();
+    browser.open(console);
+    browser.awaitText("#verdict", "Every shard is serving");
+    browser.awaitText("#down", "Every node is up");
+    browser.awaitText(".racks", "standby");
+
+    cluster.refresh();
+    cluster.pause(cluster.layout().inRack(rack));
+
+    browser.awaitText("#verdict", "Every shard is serving, but " + rack + " is lost");
+    browser.awaitText("#down", rack, "coordinator", "file node", "server", "Fell silent");
+    browser.awaitText("#coming-back", "shards came back");
+    browser.awaitText(".timeline", "fell silent", "back in");
+    assertThat(browser.run("return document.querySelectorAll('.track .phase').length").asInt())
+        .isGreaterThanOrEqualTo(3);
+    assertThat(browser.text("#peak")).containsPattern("At most [1-9]\\d+ shards");
+    assertThat(browser.text("#source")).doesNotContain(active.get("name").asText());
+    browser.screenshot("rack-lost");
+
+    cluster.kill(cluster.layout().inRack(rack));
+    refloat("cluster", "up");
+    browser.awaitText("#down", "Every node is up");
+    browser.open(console);
+    browser.awaitText("#source", "Served by standby " + active.get("name").asText());
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aRecoveryThatCannotEndAndThenALostClusterAreNotHidden() throws Exception {
+    LocalCluster cluster = LocalCluster.open(folder);
+    browser.open(console);
+    cluster.refresh();
+
+    cluster.kill(cluster.layout().withRole(Role.SERVER));
+    browser.awaitText("#verdict", "shards are offline");
+    browser.awaitText("#coming-back", "Waiting for a live server");
+    browser.screenshot("no-servers");
+
+    cluster.kill(cluster.layout().nodes());
+    browser.awaitText("#no-contact", "does not answer", " old.");
+    browser.screenshot("no-contact");
+  }
+
+  private void assertUnharmed() {
+    assertThat(
+            browser
+                .run("return window.pwned ?? document.querySelector('main img, main script')")
+                .isNull())
+        .isTrue();
+  }
+
+  /** The title of the console in a frame, which the driver can see though the page cannot. */
+  private String framedTitle() {
+    browser.run(
+        """
+        const frame = document.body.appendChild(document.createElement('iframe'));
+        return new Promise(loaded => Object.assign(frame, {onload: () => loaded(), src: arguments[0]}));
+        """,
+        console);
+    return browser.titleOfFirstFrame();
+  }
+
+  private static HttpServer serveEmptyPage() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getResponseHeaders().set("Content-Type", "text/html");
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("<form method=post></form>".getBytes(UTF_8));
+          }
+        });
+    server.start();
+    return server;
+  }
+
+  private static JsonNode nodeAt(String url) throws IOException {
+    return refloat("status", "--json")
+        .json()
+        .get("nodes")
+        .valueStream()
+        .filter(node -> node.get("http").asText().equals(url))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static String holdNewTable(String name) {
+    refloat("table", "create", name, "--family=f");
+    return refloat("table", "hold", name, "--no-wait").out().strip();
+  }
+
+  private static JsonNode operation(String id) throws IOException {
+    return refloat("op", "show", "--json", id).json();
+  }
+
+  private static Invocation refloat(String... words) {
+    Invocation invocation = Invocation.inProcess(ObjectArrays.concat(words, "--cluster=" + folder));
+    assertThat(invocation.exitCode()).as(invocation.err()).isZero();
+    return invocation;
+  }
+}

@@ -1,0 +1,167 @@
+package io.refloat.console;
+
+import io.grpc.MethodDescriptor;
+import io.refloat.environment.Environment;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelReply;
+import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.admin.GetOperationRequest;
+import io.refloat.protocol.admin.ListOperationsRequest;
+import io.refloat.protocol.admin.ListTablesReply;
+import io.refloat.protocol.admin.ListTablesRequest;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.CatalogStatusRequest;
+import io.refloat.protocol.inspection.FindShardsReply;
+import io.refloat.protocol.inspection.FindShardsRequest;
+import io.refloat.protocol.inspection.GetOverviewRequest;
+import io.refloat.protocol.inspection.InspectionGrpc;
+import io.refloat.protocol.inspection.Overview;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * All that the console asks of the cluster. Whatever is long is fetched in small pages, one after
+ * another, so the core does its own work between them. Every method blocks, and never retries: the
+ * page asks again within a second anyway.
+ */
+final class ClusterReader {
+  static final int OPERATIONS_PER_CALL = 250;
+
+  /** The oldest are read first, and those are the ones that hold the locks. */
+  static final int MOST_LIVE_OPERATIONS = 25_000;
+
+  private static final int ENDED_OPERATIONS = 1_000;
+
+  private final ConsoleSettings settings;
+  private final Supplier<String> activeAddress;
+  private final Network network;
+  private final ReadCache cache;
+
+  ClusterReader(
+      ConsoleSettings settings,
+      Supplier<String> activeAddress,
+      Network network,
+      Environment environment) {
+    this.settings = settings;
+    this.activeAddress = activeAddress;
+    this.network = network;
+    cache = new ReadCache(environment);
+  }
+
+  Overview overview() {
+    return shared(InspectionGrpc.getGetOverviewMethod(), GetOverviewRequest.getDefaultInstance());
+  }
+
+  ListTablesReply tables() {
+    return shared(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance());
+  }
+
+  Operation operation(long id) {
+    var request = GetOperationRequest.newBuilder().setId(id).build();
+    return shared(AdminGrpc.getGetOperationMethod(), request);
+  }
+
+  OperationIndex liveOperations() {
+    return cache.get("live operations", this::readLiveOperations);
+  }
+
+  OperationIndex endedOperations() {
+    var request =
+        ListOperationsRequest.newBuilder().setLatestEnded(true).setLimit(ENDED_OPERATIONS).build();
+    List<Operation> ended =
+        shared(AdminGrpc.getListOperationsMethod(), request).getOperationsList();
+    return new OperationIndex(ended, ended.size() < ENDED_OPERATIONS);
+  }
+
+  FindShardsReply shards(FindShardsRequest request) {
+    return cache.get(request, calls -> readShards(request, calls));
+  }
+
+  /**
+   * Straight from the catalog's leader, so that it is known even while no coordinator is active.
+   */
+  CatalogStatus storage() {
+    return cache.get("storage", _ -> readStorage());
+  }
+
+  CancelReply cancel(long id, String caller) {
+    try {
+      var request = CancelRequest.newBuilder().setId(id).setClaimedCaller(caller).build();
+      return call(AdminGrpc.getCancelMethod(), request);
+    } finally {
+      cache.clear();
+    }
+  }
+
+  private OperationIndex readLiveOperations(AtomicInteger calls) {
+    var live = new ArrayList<Operation>();
+    var request =
+        ListOperationsRequest.newBuilder().setOnlyLive(true).setLimit(OPERATIONS_PER_CALL);
+    while (live.size() < MOST_LIVE_OPERATIONS) {
+      calls.incrementAndGet();
+      var page = call(AdminGrpc.getListOperationsMethod(), request.build()).getOperationsList();
+      if (page.isEmpty()) {
+        return new OperationIndex(live, true);
+      }
+      live.addAll(page);
+      request.setAfterId(page.getLast().getId());
+    }
+    return new OperationIndex(live, false);
+  }
+
+  private FindShardsReply readShards(FindShardsRequest request, AtomicInteger calls) {
+    var found = FindShardsReply.newBuilder().setNext(request.getFrom());
+    while (found.hasNext() && found.getShardsCount() < request.getLimit()) {
+      calls.incrementAndGet();
+      int wanted = request.getLimit() - found.getShardsCount();
+      var rest = request.toBuilder().setFrom(found.getNext()).setLimit(wanted).build();
+      found.clearNext().mergeFrom(call(InspectionGrpc.getFindShardsMethod(), rest));
+    }
+    return found.build();
+  }
+
+  private CatalogStatus readStorage() {
+    var first = new CompletableFuture<CatalogStatus>();
+    var request = CatalogStatusRequest.getDefaultInstance();
+    var calls = new ArrayList<CompletableFuture<?>>();
+    for (Address member : settings.catalog()) {
+      calls.add(
+          network
+              .call(
+                  member, CatalogAdminGrpc.getStatusMethod(), request, settings.timeouts().stall())
+              .thenAccept(first::complete));
+    }
+    CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (_, _) ->
+                first.completeExceptionally(
+                    HttpFailure.unavailable("no leader of the catalog answers")));
+    return first.join();
+  }
+
+  private <Q, R> R shared(MethodDescriptor<Q, R> method, Q request) {
+    return cache.get(request, _ -> call(method, request));
+  }
+
+  private <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    String active = activeAddress.get();
+    if (active.isEmpty()) {
+      throw HttpFailure.unavailable("no coordinator is known to have been active yet");
+    }
+    try {
+      return network
+          .call(Address.parse(active), method, request, settings.timeouts().silence())
+          .join();
+    } catch (CompletionException e) {
+      throw HttpFailure.ofCall(e);
+    }
+  }
+}

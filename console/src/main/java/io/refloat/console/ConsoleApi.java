@@ -1,0 +1,144 @@
+package io.refloat.console;
+
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.refloat.environment.Metrics;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.inspection.FindShardsRequest;
+import io.refloat.protocol.inspection.InspectionGrpc;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.AccessPolicy;
+import io.refloat.protocol.security.AccessRole;
+import io.refloat.protocol.security.CertificateHolder;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The paths under {@code /api}. The console calls the cluster as a node, so it checks roles itself:
+ * each path needs the role that the {@link AccessPolicy} asks for the call that it stands for.
+ */
+final class ConsoleApi {
+  private static final Logger log = LoggerFactory.getLogger(ConsoleApi.class);
+
+  private final ConsoleSettings settings;
+  private final ClusterReader cluster;
+  private final Metrics.Counter denied;
+  private final Map<String, Endpoint> reads;
+
+  private record Endpoint(MethodDescriptor<?, ?> call, Function<QueryStringDecoder, Object> read) {}
+
+  /** {@code viewer} is null without TLS. */
+  record Viewing(
+      String coordinator, @Nullable String viewer, boolean mayCancel, boolean hasCatalog) {}
+
+  record Detail(OperationIndex.Tree tree, List<OperationIndex.Link> chain) {}
+
+  ConsoleApi(ConsoleSettings settings, ClusterReader cluster, Metrics metrics) {
+    this.settings = settings;
+    this.cluster = cluster;
+    denied = AccessControl.deniedCounter(metrics);
+    reads =
+        Map.of(
+            "/api/overview",
+                new Endpoint(InspectionGrpc.getGetOverviewMethod(), _ -> cluster.overview()),
+            "/api/storage",
+                new Endpoint(CatalogAdminGrpc.getStatusMethod(), _ -> cluster.storage()),
+            "/api/tables", new Endpoint(AdminGrpc.getListTablesMethod(), _ -> cluster.tables()),
+            "/api/shards", new Endpoint(InspectionGrpc.getFindShardsMethod(), this::shards),
+            "/api/operations", new Endpoint(AdminGrpc.getListOperationsMethod(), this::operations),
+            "/api/operation", new Endpoint(AdminGrpc.getGetOperationMethod(), this::operation));
+  }
+
+  Object get(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
+    if (uri.rawPath().equals("/api/viewing")) {
+      return new Viewing(
+          settings.coordinator(),
+          caller.map(CertificateHolder::toString).orElse(null),
+          may(caller, AdminGrpc.getCancelMethod()),
+          !settings.catalog().isEmpty());
+    }
+    Endpoint endpoint = reads.get(uri.rawPath());
+    if (endpoint == null) {
+      throw notFound();
+    }
+    require(caller, endpoint.call);
+    return endpoint.read.apply(uri);
+  }
+
+  Object post(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
+    if (!uri.rawPath().equals("/api/cancel")) {
+      throw notFound();
+    }
+    long id = Long.parseLong(parameter(uri, "id"));
+    if (!may(caller, AdminGrpc.getCancelMethod())) {
+      log.warn("The console refused to cancel operation {} for {}", id, caller.orElseThrow());
+    }
+    require(caller, AdminGrpc.getCancelMethod());
+    return cluster.cancel(id, caller.map(CertificateHolder::name).orElse("console"));
+  }
+
+  private Object shards(QueryStringDecoder uri) {
+    var request =
+        FindShardsRequest.newBuilder()
+            .setServer(parameter(uri, "server"))
+            .setOnlyOffline(!parameter(uri, "offline").isEmpty())
+            .setOnlyThatTable(!parameter(uri, "table").isEmpty())
+            .setLimit(OperationIndex.PAGE);
+    request
+        .getFromBuilder()
+        .setTable(parameter(uri, request.getOnlyThatTable() ? "table" : "from_table"))
+        .setKey(ByteString.copyFrom(HexFormat.of().parseHex(parameter(uri, "from_key"))));
+    return cluster.shards(request.build());
+  }
+
+  private Object operations(QueryStringDecoder uri) {
+    String offset = parameter(uri, "offset");
+    OperationIndex index =
+        parameter(uri, "ended").isEmpty() ? cluster.liveOperations() : cluster.endedOperations();
+    return index.page(parameter(uri, "search"), offset.isEmpty() ? 0 : Integer.parseInt(offset));
+  }
+
+  /** The operation itself is always fresh, though a long list of the others may be seconds old. */
+  private Object operation(QueryStringDecoder uri) {
+    Operation operation = cluster.operation(Long.parseLong(parameter(uri, "id")));
+    OperationIndex others =
+        operation.hasSteps() ? cluster.liveOperations() : cluster.endedOperations();
+    return new Detail(others.tree(operation), others.chain(operation));
+  }
+
+  private void require(Optional<CertificateHolder> caller, MethodDescriptor<?, ?> call) {
+    if (!may(caller, call)) {
+      denied.increment();
+      throw new HttpFailure(
+          HttpResponseStatus.FORBIDDEN,
+          "this needs the role %s, and the certificate is of %s"
+              .formatted(roleFor(call).label(), caller.orElseThrow()));
+    }
+  }
+
+  private static boolean may(Optional<CertificateHolder> caller, MethodDescriptor<?, ?> call) {
+    return caller.map(it -> it.role().includes(roleFor(call))).orElse(true);
+  }
+
+  private static AccessRole roleFor(MethodDescriptor<?, ?> call) {
+    return AccessPolicy.leastRoleFor(call.getFullMethodName());
+  }
+
+  private static String parameter(QueryStringDecoder uri, String name) {
+    return uri.parameters().getOrDefault(name, List.of("")).getFirst();
+  }
+
+  private static HttpFailure notFound() {
+    return new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no such path");
+  }
+}

@@ -1,0 +1,68 @@
+// Shards offline over time.
+
+import {h} from './dom.js';
+import {SECOND, clock, count, duration, number, sum} from './format.js';
+import {choices, href, panel} from './widgets.js';
+
+const SPAN_NAMES = ['2 min', '30 min', '24 h'];
+const WIDTH = 1000;
+const HEIGHT = 100;
+
+export function offlineChart(cluster, chosenSpan) {
+  const {overview, now} = cluster;
+  const series = overview.offline.find(it => it.span_seconds === Number(chosenSpan)) ?? fitting(cluster);
+  const from = now - series.span_seconds * SECOND;
+  const known = visible(series.points, from);
+  const earlier = visible(fromRecoveries(cluster), from);
+  const peak = Math.max(0, ...[...known, ...earlier].map(point => point.peak));
+  const top = roundUp(peak);
+  const x = micros => (WIDTH * Math.max(micros - from, 0)) / (now - from);
+  const y = shards => HEIGHT * (1 - shards / top);
+  const spans = overview.offline.map((it, i) => [SPAN_NAMES[i], href('overview', {span: it.span_seconds}), it === series]);
+  const label = `At most ${count(peak, 'shard')} offline in the last ${duration(now - from)}`;
+  return panel('Shards offline', choices(spans),
+    h('div.chart',
+      h('div.y', [top, top / 2, 0].map(value => h('span', number(value)))),
+      h('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: 'none', role: 'img', 'aria-label': label},
+        h('path.grid', {d: [0, HEIGHT / 2, HEIGHT].map(at => `M0 ${at}H${WIDTH}`).join('')}),
+        h('path.earlier', {d: steps(earlier, x, y, overview.active_since_micros)}),
+        h('path.offline', {d: steps(known, x, y, now)}),
+        h('path.zero', {d: `M${x(overview.active_since_micros)} ${HEIGHT}H${WIDTH}`})),
+      h('div.x', h('span', clock(from)), h('span', clock((from + now) / 2)), h('span', 'now'))),
+    h('p.note', {id: 'peak'}, `${label}.`,
+      earlier.some(point => point.peak > 0) && ' Dashed: an upper bound, from before this coordinator took over.'));
+}
+
+/** The shortest span that shows the latest incident, since that is what the operator came for. */
+function fitting({overview, incidents, now}) {
+  const age = now - (incidents[0]?.start ?? now);
+  return overview.offline.find(it => it.span_seconds * SECOND > age) ?? overview.offline[0];
+}
+
+/** A takeover loses the history, but not the records of recoveries. */
+function fromRecoveries({recoveries, overview}) {
+  const times = recoveries.flatMap(it => [it.detected_micros, it.end]).filter(at => at < overview.active_since_micros);
+  return times.sort((a, b) => a - b).map(micros => {
+    const offline = sum(recoveries, it => (it.detected_micros <= micros && micros < it.end ? it.shards : 0));
+    return {micros, peak: offline, last: offline};
+  });
+}
+
+/** Of the points before the span, only the level that the last one left matters. */
+function visible(points, from) {
+  const before = points.findLast(point => point.micros < from);
+  const within = points.filter(point => point.micros >= from);
+  return before ? [{micros: from, peak: before.last, last: before.last}, ...within] : within;
+}
+
+function steps(points, x, y, until) {
+  if (points.length === 0) return '';
+  const changes = points.map(point => `H${x(point.micros)}V${y(point.peak)}V${y(point.last)}`);
+  return `M${x(points[0].micros)} ${HEIGHT}${changes.join('')}H${x(until)}V${HEIGHT}`;
+}
+
+/** To a round number whose half is whole. */
+function roundUp(value) {
+  const unit = 2 * 10 ** Math.max(0, Math.floor(Math.log10(value / 2)));
+  return Math.max(unit * Math.ceil(value / unit), 2);
+}

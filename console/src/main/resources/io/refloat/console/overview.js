@@ -1,0 +1,49 @@
+// The first page.
+
+import {offlineChart} from './chart.js';
+import {h} from './dom.js';
+import {bytes, compact, count, number, sum} from './format.js';
+import {racksPanel} from './racks.js';
+import {latestRecovery} from './recoveries.js';
+import {summary} from './summary.js';
+import {href} from './widgets.js';
+
+export function overviewPage(cluster, parameters) {
+  return [
+    summary(cluster),
+    figures(cluster),
+    h('div.pair', offlineChart(cluster, parameters.span), latestRecovery(cluster)),
+    racksPanel(cluster),
+    upkeep(cluster),
+  ];
+}
+
+function figures({status, nodes, catalog}) {
+  const withRole = role => nodes.filter(node => node.role === role);
+  const up = all => all.filter(node => node.level !== 'bad');
+  const servers = withRole('server');
+  return h('section.figures',
+    share('Shards serving', status.shards - status.offline_shards, status.shards, href('shards')),
+    share('Servers', up(servers).length, servers.length),
+    catalog && share('File nodes', up(withRole('file node')).length, withRole('file node').length),
+    catalog && share('Catalog members', catalog.members.filter(it => it.alive).length, catalog.members.length),
+    share('Coordinators', up(withRole('coordinator')).length, withRole('coordinator').length),
+    figure('Requests', compact(sum(up(servers), it => it.requests_per_second)), 'a second'),
+    figure('Operations', number(status.running_operations), `running, ${number(status.queued_operations)} queued`, href('operations')));
+}
+
+function upkeep({status, catalog}) {
+  return h('section.figures',
+    figure('Stored, one copy', bytes(status.stored_bytes), `in ${count(status.files, 'file')}`, href('tables')),
+    figure('Files a shard', (status.files / Math.max(status.shards, 1)).toFixed(1), `at most ${number(status.most_files_per_shard)}`),
+    figure('Unflushed log', bytes(status.unflushed_bytes)),
+    catalog && figure('Files that lack a copy', number(catalog.under_replicated), catalog.surveying && 'still counting'));
+}
+
+function share(title, part, whole, to) {
+  return figure(title, h(part < whole ? 'span.bad' : 'span', number(part)), `of ${number(whole)}`, to);
+}
+
+function figure(title, value, rest, to) {
+  return h(to ? 'a' : 'div', {href: to}, h('h2', title), h('strong', value), ' ', h('span.detail', rest));
+}

@@ -1,0 +1,118 @@
+// The top of the overview: one sentence, and then what died, what is coming back, and what is blocked.
+
+import {h} from './dom.js';
+import {ago, count, duration, number, some, sum} from './format.js';
+import {live} from './live.js';
+import {link, mark, meter, sentence} from './widgets.js';
+
+const MOST_ITEMS = 4;
+
+/** The worst thing that is true, as [level, words]. */
+export function verdict({overview, status, nodes, racks, recoveries, catalog, catalogError}) {
+  const down = nodes.filter(node => node.level === 'bad').length + silentMembers(catalog).length;
+  const lost = racks.filter(rack => rack.lost).map(rack => rack.name);
+  const loss = lost.length > 0 ? `${some(lost)} ${lost.length > 1 ? 'are' : 'is'} lost` : `${count(down, 'node is', 'nodes are')} down`;
+  const offline = `${number(status.offline_shards)} of ${count(status.shards, 'shard')} ${status.offline_shards === 1 ? 'is' : 'are'} offline`;
+  const serving = status.offline_shards === 0 ? 'Every shard is serving' : sentence(offline).slice(0, -1);
+  const suspects = nodes.filter(node => node.state === 'suspect');
+  if (status.offline_shards > 0 && recoveries.some(it => it.running)) return ['bad', down > 0 ? `${offline}: ${loss}` : offline];
+  if (status.storage_full) return ['bad', 'Storage is full, so writes are refused'];
+  if (catalogError) return ['bad', 'The catalog has no leader that answers'];
+  if (suspects.length > 0) return ['warning', `${count(suspects.length, 'server is', 'servers are')} not responding well`];
+  if (down > 0) return ['warning', `${serving}, ${status.offline_shards ? 'and' : 'but'} ${loss}`];
+  if (overview.stuck_operations > 0) return ['warning', `${serving}, but ${count(overview.stuck_operations, 'operation is', 'operations are')} stuck`];
+  if (catalog?.under_replicated > 0) return ['warning', `${serving}, but some files lack a copy`];
+  if (status.offline_shards > 0) return ['busy', `${offline} for operations`];
+  if (!nodes.some(node => node.role === 'server')) return ['warning', 'No server has joined yet'];
+  return ['good', status.shards > 0 ? serving : 'The cluster is up, and has no tables yet'];
+}
+
+export function summary(cluster) {
+  const [level, words] = verdict(cluster);
+  return h(`section.summary.${level}`,
+    h('h1', {id: 'verdict', role: 'status'}, mark(level), words),
+    h('div.questions',
+      question('down', 'Down', down(cluster), 'Every node is up.'),
+      question('coming-back', 'Coming back', comingBack(cluster), 'Nothing needs to.'),
+      question('blocked', 'Blocked', blocked(cluster), 'Nothing waits for a lock.')));
+}
+
+function question(id, title, items, otherwise) {
+  const more = items.length - MOST_ITEMS;
+  return h('div', {id}, h('h2', title), h('ul',
+    items.length > 0 ? items.slice(0, MOST_ITEMS) : h('li.quiet', mark('good'), otherwise),
+    more > 0 && h('li.quiet', `and ${number(more)} more`)));
+}
+
+function item(level, title, ...details) {
+  return h('li', mark(level), h('div', h('strong', title), details.map(detail => detail && h('div.detail', detail))));
+}
+
+function silentMembers(catalog) {
+  return (catalog?.members ?? []).filter(member => !member.alive).map(member => member.address);
+}
+
+function down({racks, nodes, catalog, catalogError, status, now}) {
+  const members = silentMembers(catalog);
+  const ailing = nodes.filter(node => node.level === 'warning');
+  return [
+    ...racks.filter(rack => rack.down.length > 0).map(rack => downInRack(rack, now)),
+    catalogError && item('bad', 'The catalog’s leader', 'No shard can be recovered without one, and the file nodes’ health is unknown.'),
+    members.length > 0 && item('bad', `${members.length} of ${catalog.members.length} catalog members`, some(members)),
+    ...[...Map.groupBy(ailing, node => node.state)].map(([state, alike]) =>
+      item('warning', `${count(alike.length, alike[0].role)}: ${state}`, some(alike.map(node => node.name)))),
+    status.storage_detail && item(status.storage_full ? 'bad' : 'warning', 'Disks are full', status.storage_detail),
+  ].filter(Boolean);
+}
+
+function downInRack({name, down, lost}, now) {
+  const roles = [...Map.groupBy(down, node => node.role)].map(([role, alike]) => count(alike.length, role));
+  const death = down.map(node => node.death).filter(Boolean).sort((a, b) => b.detected_micros - a.detected_micros)[0];
+  return item('bad', `${name}: ${lost ? roles.join(', ') : some(down.map(node => node.name))}`,
+    death && `${sentence(death.cause).slice(0, -1)}, ${ago(death.start, now)}`);
+}
+
+function comingBack({recoveries, incidents, status, catalog, nodes, now}) {
+  const running = recoveries.filter(recovery => recovery.running);
+  const joining = nodes.filter(node => node.state === 'joining').map(node => node.name);
+  const quarantined = link('shards', {offline: 1}, `${count(status.quarantined_shards, 'shard')} in quarantine`);
+  return [
+    running.length > 0 && recovering(incidents[0].recoveries, running, nodes, now),
+    status.quarantined_shards > 0 && item('bad', quarantined, 'Servers die while they open these. Start an empty server with a larger heap.'),
+    running.length === 0 && nodes.some(node => node.death) && incidents.length > 0 && recovered(incidents[0], now),
+    catalog?.under_replicated > 0 && item('busy', `${count(catalog.under_replicated, 'file')} to be copied again`, 'Stop no other file node until that is done.'),
+    joining.length > 0 && item('busy', `${count(joining.length, 'server')} joining`, some(joining)),
+  ].filter(Boolean);
+}
+
+function recovering(all, running, nodes, now) {
+  const total = sum(all, it => it.shards);
+  const back = total - sum(running, it => it.shards_missing);
+  const fencing = running.filter(it => it.fenced_micros === 0).length;
+  const noHeirs = !nodes.some(node => node.role === 'server' && node.level !== 'bad');
+  const phase = fencing > 0 ? `Fencing ${count(fencing, 'log')}` : noHeirs ? 'Waiting for a live server' : 'Reopening';
+  return item('busy', link('shards', {offline: 1}, `${number(back)} of ${count(total, 'shard')} are back`),
+    meter(back / total), `${phase}, ${duration(now - Math.min(...running.map(it => it.detected_micros)))} after detection`);
+}
+
+function recovered({recoveries, end}, now) {
+  const detected = Math.min(...recoveries.map(it => it.detected_micros));
+  return item('good', link('recoveries', {}, `${count(sum(recoveries, it => it.shards), 'shard')} came back`),
+    `In ${duration(end - detected)} from detection, ${ago(end, now)}`);
+}
+
+function blocked({overview, status, now}) {
+  if (status.queued_operations + overview.stuck_operations === 0) return [];
+  const holders = live('operations').data?.holders ?? [];
+  if (holders.length === 0) {
+    return [item('idle', link('operations', {}, `${number(status.queued_operations)} queued, ${number(overview.stuck_operations)} stuck`))];
+  }
+  return holders.map(({operation, keeps_waiting}) => {
+    const name = link('operation', {id: operation.id}, `#${operation.id} ${operation.description}`);
+    const by = operation.submitter && ` by ${operation.submitter}`;
+    const stuck = operation.state === 'stuck';
+    const waiting = `${count(keeps_waiting, 'operation waits', 'operations wait')} for `;
+    return item(stuck ? 'bad' : 'warning', keeps_waiting > 0 ? [waiting, name] : name,
+      stuck && `Stuck at “${operation.step}”: ${operation.reason}`, `Submitted${by} ${ago(operation.submitted_micros, now)}`);
+  });
+}

@@ -1,0 +1,83 @@
+package io.refloat.coordinator;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.admin.CoordinatorIdentity;
+import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.inspection.CoordinatorStatus;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.AccessRole;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The coordinators that this process has heard from. Nothing lists them, but every standby keeps
+ * asking the active one whether it lives. Only for display, and safe to use from any thread.
+ */
+final class KnownCoordinators {
+  private static final int MOST_KEPT = 16;
+
+  private final Environment environment;
+  private final Duration silence;
+
+  /** By name, from the one that has been silent for longest. */
+  private final SequencedMap<String, Heard> others = new LinkedHashMap<>();
+
+  private volatile CoordinatorIdentity own = CoordinatorIdentity.getDefaultInstance();
+
+  private record Heard(CoordinatorIdentity identity, long nanos) {}
+
+  KnownCoordinators(Environment environment, Timeouts timeouts) {
+    this.environment = environment;
+    this.silence = timeouts.silence();
+  }
+
+  static CoordinatorIdentity identity(String name, String rack, Address address) {
+    return CoordinatorIdentity.newBuilder()
+        .setName(name)
+        .setRack(rack)
+        .setAddress(address.toString())
+        .build();
+  }
+
+  void setOwn(CoordinatorIdentity identity) {
+    own = identity;
+  }
+
+  /**
+   * Must be called on the thread that was handed the request. Only a node is believed, because the
+   * console sends a browser to these addresses.
+   */
+  void askedBy(LocateRequest request) {
+    if (request.hasStandby()
+        && AccessControl.caller().map(it -> it.role() == AccessRole.NODE).orElse(true)) {
+      heard(request.getStandby());
+    }
+  }
+
+  synchronized void heard(CoordinatorIdentity other) {
+    others.putLast(other.getName(), new Heard(other, environment.nanos()));
+    if (others.size() > MOST_KEPT) {
+      others.pollFirstEntry();
+    }
+  }
+
+  /** This one, and then the others by name. */
+  synchronized List<CoordinatorStatus> all() {
+    var all = new ArrayList<>(List.of(status(own, true)));
+    others.values().stream()
+        .sorted(Comparator.comparing(it -> it.identity.getName()))
+        .map(it -> status(it.identity, environment.since(it.nanos).compareTo(silence) < 0))
+        .forEach(all::add);
+    return all;
+  }
+
+  private static CoordinatorStatus status(CoordinatorIdentity identity, boolean answering) {
+    return CoordinatorStatus.newBuilder().setIdentity(identity).setAnswering(answering).build();
+  }
+}

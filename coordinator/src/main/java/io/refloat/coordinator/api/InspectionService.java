@@ -1,0 +1,76 @@
+package io.refloat.coordinator.api;
+
+import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.Evictions;
+import io.refloat.coordinator.detection.FailureDetector;
+import io.refloat.coordinator.placement.Loads;
+import io.refloat.coordinator.recovery.RecoverServer;
+import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Recovery;
+import io.refloat.coordinator.state.Server;
+import io.refloat.procedure.View;
+import io.refloat.protocol.inspection.CoordinatorStatus;
+import io.refloat.protocol.inspection.FindShardsReply;
+import io.refloat.protocol.inspection.FindShardsRequest;
+import io.refloat.protocol.inspection.Overview;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What the web console shows, beyond what {@link AdminService} tells every operator. */
+public final class InspectionService {
+  private final ListingQueue listings = new ListingQueue();
+  private final Term term;
+  private final FailureDetector detector;
+  private final Evictions evictions;
+  private final Loads loads;
+  private final OfflineHistory history;
+
+  public InspectionService(
+      Term term,
+      FailureDetector detector,
+      Evictions evictions,
+      Loads loads,
+      OfflineHistory history) {
+    this.term = term;
+    this.detector = detector;
+    this.evictions = evictions;
+    this.loads = loads;
+    this.history = history;
+  }
+
+  public CompletableFuture<Overview> overview(List<CoordinatorStatus> coordinators) {
+    return listings.add(
+        () ->
+            term.engine()
+                .transact(view -> overview(view).addAllCoordinators(coordinators).build()));
+  }
+
+  public CompletableFuture<FindShardsReply> findShards(FindShardsRequest request) {
+    return listings.add(
+        () -> term.engine().transact(view -> new ShardSearch(view.state(), loads, request).run()));
+  }
+
+  /** It looks at each server, and at no shards but those of the recoveries that are running. */
+  private Overview.Builder overview(View<ClusterState> view) {
+    ClusterState state = view.state();
+    var overview =
+        Overview.newBuilder()
+            .setWallMicros(view.wallMicros())
+            .setStuckOperations(view.stuck())
+            .setStatus(Reports.status(view, term.engine().generation(), term.storage(), loads));
+    for (Server server : state.servers().latest()) {
+      if (server.stage() == Server.Stage.LIVE && detector.isSuspect(server.incarnation())) {
+        overview.addSuspectServers(server.name());
+      }
+    }
+    for (Recovery recovery : state.servers().recoveries()) {
+      overview
+          .addProgressBuilder()
+          .setShardsMissing(RecoverServer.shardsMissing(state, recovery))
+          .setDetectionMicros(evictions.detectionTimeOf(recovery.incarnation()).toNanos() / 1_000);
+    }
+    history.sample(view);
+    history.addTo(overview);
+    return overview;
+  }
+}
