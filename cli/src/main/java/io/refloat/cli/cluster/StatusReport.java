@@ -9,7 +9,6 @@ import io.refloat.cli.frame.TextTable;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
-import io.refloat.protocol.security.ProcessCredentials;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

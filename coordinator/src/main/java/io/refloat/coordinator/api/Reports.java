@@ -1,6 +1,5 @@
 package io.refloat.coordinator.api;
 
-import io.refloat.protocol.admin.ShardSize;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Wire;
@@ -22,6 +21,7 @@ import io.refloat.protocol.admin.ListTablesReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.admin.ShardSize;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageSpace;
 import java.util.List;

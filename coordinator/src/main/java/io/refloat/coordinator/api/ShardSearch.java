@@ -10,7 +10,6 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.coordinator.state.SortedFile;
 import io.refloat.coordinator.state.Table;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.inspection.FindShardsReply;

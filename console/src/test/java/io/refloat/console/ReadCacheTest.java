@@ -1,0 +1,30 @@
+package io.refloat.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Environment;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadCacheTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40, 120})
+  void howeverOftenViewersAskAQuestionCostsAboutTwentyCallsASecond(int callsForAnAnswer) {
+    Simulation.run(
+        1,
+        simulation -> {
+          Environment environment = simulation.driver();
+          var cache = new ReadCache(environment);
+          var made = new AtomicInteger();
+          for (int i = 0; i < 6_000; i++) {
+            var _ =
+                cache.get("question", calls -> made.addAndGet(calls.addAndGet(callsForAnAnswer)));
+            environment.sleep(Duration.ofMillis(10));
+          }
+          assertThat(made.get()).as("in a minute").isBetween(100, 1_200 + callsForAnAnswer);
+        });
+  }
+}
