@@ -179,7 +179,7 @@ class MutualTlsTest {
       case "WatchMap", "Read", "Scan" -> READ_ONLY;
       case "Write" -> READ_WRITE;
       case "GetOverview" -> MONITOR;
-      case "FindShards" -> READ_ONLY;
+      case "FindShards", "ListShardSizes" -> READ_ONLY;
       default -> ADMIN;
     };
   }

@@ -47,6 +47,18 @@ final class FleetCommand extends DrillSubcommand {
   private int snapshots = 2;
 
   @Option(
+      names = "--queued",
+      paramLabel = "N",
+      description = "Operations that wait for a lock while the rack is lost. Default: none.")
+  private int queued;
+
+  @Option(
+      names = "--viewers",
+      paramLabel = "N",
+      description = "People who have the console open meanwhile. Not with --tls. Default: none.")
+  private int viewers;
+
+  @Option(
       names = "--jvm-option",
       paramLabel = "OPTION",
       description = "For each coordinator's JVM, as in --jvm-option=-Xmx8g. Repeatable.")
@@ -55,6 +67,6 @@ final class FleetCommand extends DrillSubcommand {
   @Override
   protected Drill drill() {
     return new FleetDrill(
-        new FleetPlan(servers, shards, followers, operate, snapshots, jvmOptions));
+        new FleetPlan(servers, shards, followers, operate, snapshots, queued, viewers, jvmOptions));
   }
 }

@@ -78,9 +78,10 @@ record Stranger(SocketFactory sockets) {
 
   /** With the headers that the console's own page would send. */
   String post(Address port, String path) throws IOException {
-    String head =
-        "POST %s HTTP/1.1\r\nHost: %s\r\nOrigin: https://%s\r\nX-Refloat-Console: 1\r\n\r\n";
-    return send(port, head.formatted(path, port, port));
+    return send(
+        port,
+        "POST %s HTTP/1.1\r\nHost: %s\r\nOrigin: https://%s\r\nX-Refloat-Console: 1\r\n\r\n"
+            .formatted(path, port, port));
   }
 
   private String send(Address port, String request) throws IOException {

@@ -2,12 +2,14 @@ package io.refloat.drill.fleet;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.WaitTimes;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Role;
 import io.refloat.localcluster.Tuning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Takes a coordinator through the life of a very large cluster, and says what each part cost it.
@@ -34,6 +36,7 @@ public final class FleetDrill implements Drill {
    * @param snapshots those written meanwhile
    * @param snapshotDelayMs the longest that a query waited meanwhile, for whatever reason
    * @param liveHeapMb of the active coordinator, after a full collection
+   * @param console how long its viewers waited for each path
    */
   public record Figures(
       int servers,
@@ -52,6 +55,7 @@ public final class FleetDrill implements Drill {
       double snapshotDelayMs,
       long liveHeapMb,
       int healthyEvicted,
+      Map<String, WaitTimes.Summary> console,
       List<String> jvmOptions,
       List<Cost> phases) {}
 

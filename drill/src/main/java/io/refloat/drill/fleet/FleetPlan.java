@@ -11,6 +11,8 @@ import java.util.List;
  * @param churn the least time for which shards are split, merged and moved
  * @param snapshots how many must be written meanwhile, of which the first may have been begun
  *     before
+ * @param queued operations that wait for a lock during the rest and the loss of the rack
+ * @param viewers who have the console open for that time
  * @param jvmOptions for the coordinators, after the drill's own
  */
 public record FleetPlan(
@@ -19,6 +21,8 @@ public record FleetPlan(
     int followers,
     Duration churn,
     int snapshots,
+    int queued,
+    int viewers,
     List<String> jvmOptions) {
   public FleetPlan {
     if (servers < StandIns.RACKS) {

@@ -9,6 +9,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
+import io.refloat.drill.WaitTimes;
 import io.refloat.drill.fleet.FleetDrill.Cost;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.standin.Churn;
@@ -30,6 +31,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,7 +64,12 @@ final class Voyage implements AutoCloseable {
   private final Churn churn;
   private final Logbook logbook;
 
-  private record Loss(int orphans, Duration fenced, Duration reassigned, Duration known) {}
+  private record Loss(
+      int orphans,
+      Duration fenced,
+      Duration reassigned,
+      Duration known,
+      Map<String, WaitTimes.Summary> console) {}
 
   private record Operations(long perSecond, int snapshots, long snapshotBytes, double delayMs) {}
 
@@ -92,7 +99,7 @@ final class Voyage implements AutoCloseable {
         var standby = new Gauges(cluster.process(coordinators.getLast()).orElseThrow());
         var audience = new Audience(cluster, plan.followers(), Churn.TABLE)) {
       long files = found(active, audience);
-      Loss loss = loseRack(active, audience);
+      Loss loss = restAndLoseRack(coordinators.getFirst(), active, audience);
       Operations operations = operate(active);
       check("after the operations", audience, generation);
       takeOver(coordinators.getFirst(), standby);
@@ -121,6 +128,7 @@ final class Voyage implements AutoCloseable {
               operations.delayMs(),
               standby.liveHeapBytes() >> 20,
               servers.evictions(),
+              loss.console(),
               jvmOptions,
               logbook.costs()));
     }
@@ -150,11 +158,29 @@ final class Voyage implements AutoCloseable {
           audience.start();
           audience.catchUp();
         });
-    logbook.phase("rest", coordinator, () -> Thread.sleep(REST));
     return reports.get() * FILES_PER_SHARD;
   }
 
-  private Loss loseRack(Gauges coordinator, Audience audience) throws Exception {
+  private Loss restAndLoseRack(Node active, Gauges coordinator, Audience audience)
+      throws Exception {
+    HeldTable held = plan.queued() > 0 ? new HeldTable(admin, plan.queued()) : null;
+    Loss loss;
+    try (var viewers =
+        new ConsoleViewers(plan.viewers(), active.address(), servers.all().getFirst().name())) {
+      logbook.phase("rest", coordinator, () -> Thread.sleep(REST));
+      loss = loseRack(coordinator, audience, viewers);
+      if (viewers.failures() > 0) {
+        run.violations().add("the console failed " + viewers.failures() + " requests");
+      }
+    }
+    if (held != null) {
+      held.release();
+    }
+    return loss;
+  }
+
+  private Loss loseRack(Gauges coordinator, Audience audience, ConsoleViewers viewers)
+      throws Exception {
     try (var rack = new LostRack(servers, admin, storage)) {
       requirePromise(logbook.phase("rack_loss", coordinator, rack::lose));
       var loss =
@@ -162,7 +188,8 @@ final class Voyage implements AutoCloseable {
               rack.orphans(),
               rack.fencing(),
               rack.reassignment(),
-              rack.sinceDetection(audience.catchUp()));
+              rack.sinceDetection(audience.catchUp()),
+              viewers.waits());
       rack.restart();
       awaitAllLive();
       return loss;
