@@ -77,12 +77,11 @@ function alarm([level, words]) {
 /** An old picture must never pass for the present one. */
 function noContact(overview, storage) {
   const age = overview.data && ` What is shown below is ${duration(1000 * (performance.now() - overview.at))} old.`;
-  const leaderless = storage.error && storage.error !== overview.error;
-  const advice = leaderless
+  const advice = storage.error && !storage.unreachable
     ? ` Also, ${storage.error}, and no coordinator can take over without one.`
     : ' If another coordinator is running, this page goes on with it within seconds.';
   return h('div.alarm.bad', {id: 'no-contact', role: 'alert'}, mark('bad'), h('div',
-    h('strong', 'No news from the cluster. '), overview.error && sentence(overview.error), advice, age));
+    h('strong', 'No news from the cluster.', age), h('div', overview.error && sentence(overview.error), advice)));
 }
 
 const update = keepRendering(render);

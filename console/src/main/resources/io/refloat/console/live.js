@@ -8,7 +8,10 @@ const feeds = new Map();
 let asked = new Set();
 let onNews = () => {};
 
-/** Gives {data, error, at}. After an error, `data` is still the last good answer, from `at`. */
+/**
+ * Gives {data, at, error, unreachable}. After an error, `data` is still the last good answer, from
+ * `at`. If the console itself was unreachable, the error says nothing about the cluster.
+ */
 export function live(path, parameters = {}) {
   const url = `api/${path}?${query(parameters)}`;
   asked.add(url);
@@ -53,17 +56,17 @@ async function refresh(url) {
   if (feed.waiting) return;
   feed.waiting = true;
   try {
-    Object.assign(feed, {data: await request(url), error: null, at: performance.now()});
+    Object.assign(feed, {data: await request(url), error: null, unreachable: false, at: performance.now()});
   } catch (error) {
-    feed.error = error.message;
+    Object.assign(feed, {error: error.message, unreachable: error.cause !== undefined});
   }
   feed.waiting = false;
   onNews();
 }
 
 async function request(url, options) {
-  const response = await fetch(url, {...options, signal: AbortSignal.timeout(PATIENCE_MILLIS)}).catch(() => {
-    throw new Error('the coordinator that serves this page does not answer');
+  const response = await fetch(url, {...options, signal: AbortSignal.timeout(PATIENCE_MILLIS)}).catch(cause => {
+    throw new Error('the coordinator that serves this page does not answer', {cause});
   });
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);

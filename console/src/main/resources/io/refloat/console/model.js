@@ -7,7 +7,8 @@ const INCIDENT_GAP = 3 * SECOND;
 
 /** There is no `catalog` on HDFS, or while its leader does not answer. */
 export function describeCluster(overview, storage) {
-  const catalog = storage.error ? undefined : storage.data;
+  const catalogError = !storage.unreachable && storage.error;
+  const catalog = catalogError ? undefined : storage.data;
   const now = overview.wall_micros;
   const rackOf = new Map(overview.status.servers.map(server => [server.name, server.rack]));
   const recoveries = overview.status.recoveries
@@ -22,7 +23,7 @@ export function describeCluster(overview, storage) {
     .sort((a, b) => a.start - b.start);
   const nodes = [...servers(overview, recoveries), ...fileNodes(catalog), ...coordinators(overview)];
   return {
-    now, overview, status: overview.status, catalog, catalogError: storage.error,
+    now, overview, status: overview.status, catalog, catalogError,
     nodes, racks: racks(nodes), recoveries, incidents: incidents(recoveries),
   };
 }
@@ -52,13 +53,13 @@ function coordinators(overview) {
   });
 }
 
-/** Those in trouble come first. A rack is lost when none of its servers lives. */
+/** Those in trouble come first. A rack is lost when none of its several nodes lives. */
 function racks(nodes) {
   return [...Map.groupBy(nodes.toSorted((a, b) => byName(a.name, b.name)), node => node.rack)]
     .map(([name, members]) => {
       const servers = members.filter(node => node.role === 'server');
       const down = members.filter(node => node.level === 'bad');
-      const lost = servers.length > 0 && down.length > 1 && servers.every(server => server.level === 'bad');
+      const lost = members.length > 1 && down.length === members.length;
       return {name, members, servers, down, lost};
     })
     .sort((a, b) => b.lost - a.lost || (b.down.length > 0) - (a.down.length > 0) || byName(a.name, b.name));

@@ -54,7 +54,7 @@ function row(recovery, origin, span, detailed) {
     h('span.track', bars),
     running
       ? badge('busy', `${number(shards - shards_missing)} of ${number(shards)} back`)
-      : badge('good', `${number(shards)} back in ${duration(end - detected_micros)}`),
+      : badge('good', shards > 0 ? `${number(shards)} back in ${duration(end - detected_micros)}` : 'had no shards'),
     detailed && h('span.detail.facts', [...phases.map(told), log].filter(Boolean).join(' · ')));
 }
 

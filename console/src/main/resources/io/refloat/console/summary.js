@@ -8,23 +8,35 @@ import {link, mark, meter, sentence} from './widgets.js';
 const MOST_ITEMS = 4;
 
 /** The worst thing that is true, as [level, words]. */
-export function verdict({overview, status, nodes, racks, recoveries, catalog, catalogError}) {
-  const down = nodes.filter(node => node.level === 'bad').length + silentMembers(catalog).length;
-  const lost = racks.filter(rack => rack.lost).map(rack => rack.name);
-  const loss = lost.length > 0 ? `${some(lost)} ${lost.length > 1 ? 'are' : 'is'} lost` : `${count(down, 'node is', 'nodes are')} down`;
+export function verdict(cluster) {
+  const {overview, status, nodes, recoveries, catalog, catalogError} = cluster;
+  const loss = lossIn(cluster);
   const offline = `${number(status.offline_shards)} of ${count(status.shards, 'shard')} ${status.offline_shards === 1 ? 'is' : 'are'} offline`;
-  const serving = status.offline_shards === 0 ? 'Every shard is serving' : sentence(offline).slice(0, -1);
+  const serving = status.offline_shards === 0 ? 'Every shard is serving' : offline;
+  const but = status.offline_shards === 0 ? `${serving}, but` : `${offline}, and`;
   const suspects = nodes.filter(node => node.state === 'suspect');
-  if (status.offline_shards > 0 && recoveries.some(it => it.running)) return ['bad', down > 0 ? `${offline}: ${loss}` : offline];
+  if (status.offline_shards > 0 && recoveries.some(it => it.running)) return ['bad', loss ? `${offline}: ${loss}` : offline];
   if (status.storage_full) return ['bad', 'Storage is full, so writes are refused'];
   if (catalogError) return ['bad', 'The catalog has no leader that answers'];
   if (suspects.length > 0) return ['warning', `${count(suspects.length, 'server is', 'servers are')} not responding well`];
-  if (down > 0) return ['warning', `${serving}, ${status.offline_shards ? 'and' : 'but'} ${loss}`];
-  if (overview.stuck_operations > 0) return ['warning', `${serving}, but ${count(overview.stuck_operations, 'operation is', 'operations are')} stuck`];
-  if (catalog?.under_replicated > 0) return ['warning', `${serving}, but some files lack a copy`];
+  if (loss) return ['warning', `${but} ${loss}`];
+  if (overview.stuck_operations > 0) return ['warning', `${but} ${count(overview.stuck_operations, 'operation is', 'operations are')} stuck`];
+  if (catalog?.under_replicated > 0) return ['warning', `${but} some files lack a copy`];
   if (status.offline_shards > 0) return ['busy', `${offline} for operations`];
   if (!nodes.some(node => node.role === 'server')) return ['warning', 'No server has joined yet'];
   return ['good', status.shards > 0 ? serving : 'The cluster is up, and has no tables yet'];
+}
+
+/** Nothing says in which rack a member of the catalog stands, so a lost rack is taken to explain it. */
+function lossIn({nodes, racks, catalog}) {
+  const servers = nodes.filter(node => node.role === 'server');
+  const lost = racks.filter(rack => rack.lost).map(rack => rack.name);
+  const others = sum(racks, rack => (rack.lost ? 0 : rack.down.length));
+  const down = others + silentMembers(catalog).length;
+  if (servers.length > 0 && servers.every(server => server.level === 'bad')) return 'no server is alive';
+  if (lost.length === 0) return down > 0 && `${count(down, 'node is', 'nodes are')} down`;
+  const racksLost = `${some(lost)} ${lost.length > 1 ? 'are' : 'is'} lost`;
+  return others > 0 ? `${racksLost}, and ${count(others, 'other node')} too` : racksLost;
 }
 
 export function summary(cluster) {
@@ -72,12 +84,13 @@ function downInRack({name, down, lost}, now) {
     death && `${sentence(death.cause).slice(0, -1)}, ${ago(death.start, now)}`);
 }
 
-function comingBack({recoveries, incidents, status, catalog, nodes, now}) {
+function comingBack(cluster) {
+  const {recoveries, incidents, status, catalog, nodes, now} = cluster;
   const running = recoveries.filter(recovery => recovery.running);
   const joining = nodes.filter(node => node.state === 'joining').map(node => node.name);
   const quarantined = link('shards', {offline: 1}, `${count(status.quarantined_shards, 'shard')} in quarantine`);
   return [
-    running.length > 0 && recovering(incidents[0].recoveries, running, nodes, now),
+    running.length > 0 && recovering(incidents[0].recoveries, running, cluster),
     status.quarantined_shards > 0 && item('bad', quarantined, 'Servers die while they open these. Start an empty server with a larger heap.'),
     running.length === 0 && nodes.some(node => node.death) && incidents.length > 0 && recovered(incidents[0], now),
     catalog?.under_replicated > 0 && item('busy', `${count(catalog.under_replicated, 'file')} to be copied again`, 'Stop no other file node until that is done.'),
@@ -85,9 +98,10 @@ function comingBack({recoveries, incidents, status, catalog, nodes, now}) {
   ].filter(Boolean);
 }
 
-function recovering(all, running, nodes, now) {
-  const total = sum(all, it => it.shards);
-  const back = total - sum(running, it => it.shards_missing);
+/** A shard whose heir dies too counts in both recoveries, hence the limits. */
+function recovering(all, running, {status, nodes, now}) {
+  const total = Math.min(sum(all, it => it.shards), status.shards);
+  const back = total - Math.min(sum(running, it => it.shards_missing), status.offline_shards);
   const fencing = running.filter(it => it.fenced_micros === 0).length;
   const noHeirs = !nodes.some(node => node.role === 'server' && node.level !== 'bad');
   const phase = fencing > 0 ? `Fencing ${count(fencing, 'log')}` : noHeirs ? 'Waiting for a live server' : 'Reopening';

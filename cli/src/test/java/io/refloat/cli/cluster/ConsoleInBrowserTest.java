@@ -190,7 +190,7 @@ class ConsoleInBrowserTest {
     cluster.refresh();
 
     cluster.kill(cluster.layout().withRole(Role.SERVER));
-    browser.awaitText("#verdict", "shards are offline");
+    browser.awaitText("#verdict", "shards are offline: no server is alive");
     browser.awaitText("#coming-back", "Waiting for a live server");
     browser.screenshot("no-servers");
 
