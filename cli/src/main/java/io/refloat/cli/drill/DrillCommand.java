@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
     footer = "refloat drill storage",
     subcommands = {
       RackLossCommand.class,
+      PowerLossCommand.class,
       ZombieCommand.class,
       ChaosCommand.class,
       HostileCommand.class,

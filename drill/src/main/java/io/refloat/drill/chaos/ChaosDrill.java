@@ -25,7 +25,7 @@ import java.util.List;
  */
 public record ChaosDrill(Duration length) implements Drill {
   /** Five racks, so that the catalog has five members and two racks can be lost at once. */
-  private static final ClusterShape SHAPE = new ClusterShape(5, 4, 5, 2);
+  static final ClusterShape SHAPE = new ClusterShape(5, 4, 5, 2);
 
   private static final int SHARDS = 24;
   private static final int WRITES_PER_SECOND = 500;
@@ -39,7 +39,7 @@ public record ChaosDrill(Duration length) implements Drill {
    * that flushes, compactions, snapshots and trimming happen all the time, and that many a dead log
    * is long enough for splitters.
    */
-  private static final Tuning TUNING =
+  static final Tuning TUNING =
       Tuning.DEFAULTS
           .withJvmOptions(
               _ -> true, "-Xmx256m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1")
@@ -70,23 +70,30 @@ public record ChaosDrill(Duration length) implements Drill {
     if (cluster.layout().racks().size() < 3) {
       throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
     }
-    // Nodes that are running already have not loaded the shim.
-    cluster.down();
-    var hardware = new Hardware(cluster);
-    cluster.tune(tuningFor(run.seed()).withEnvironment(hardware.environment()));
-    cluster.up(run::progress);
-    LoadPlan plan =
-        LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND)
-            .withWritesPerRead(3)
-            .withRowBytes(ROW_BYTES);
-    try (hardware;
-        var stage = new Stage(run, cluster, plan);
+    try (var hardware = startOnShim(run, cluster, tuningFor(run.seed()));
+        var stage = new Stage(run, cluster, loadFor(run.seed()));
         var client = RefloatClient.connect(stage.coordinators(), ClientOptions.DEFAULT);
         var model = modelLoad(run, client, stage.table());
         var lookout = new Lookout(cluster.layout());
         var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {
       return new Season(run, stage, model, hardware, lookout, catalog).last(length);
     }
+  }
+
+  static Hardware startOnShim(DrillRun run, LocalCluster cluster, Tuning tuning)
+      throws IOException, InterruptedException {
+    // Nodes that are running already have not loaded the shim.
+    cluster.down();
+    var hardware = new Hardware(cluster);
+    cluster.tune(tuning.withEnvironment(hardware.environment()));
+    cluster.up(run::progress);
+    return hardware;
+  }
+
+  static LoadPlan loadFor(long seed) {
+    return LoadPlan.of(seed, SHARDS, WRITES_PER_SECOND)
+        .withWritesPerRead(3)
+        .withRowBytes(ROW_BYTES);
   }
 
   /** A light load, with randomness of its own, so that a seed's faults do not depend on it. */

@@ -72,7 +72,7 @@ public record Call(
   }
 
   /** Whether this is a request that the client library was to see through. */
-  boolean isRouted() {
+  public boolean isRouted() {
     return kind != Kind.SCANNED && argument != STRAIGHT;
   }
 

@@ -85,7 +85,13 @@ public final class Stage extends Session {
   }
 
   public static void await(String what, BooleanSupplier condition) throws InterruptedException {
-    awaitValue(what, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
+    await(what, POLL, condition);
+  }
+
+  public static void await(String what, Duration lookEvery, BooleanSupplier condition)
+      throws InterruptedException {
+    awaitValue(
+        what, lookEvery, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty());
   }
 
   /**
@@ -93,6 +99,11 @@ public final class Stage extends Session {
    * connections suffer from its faults too, and that breaks no promise.
    */
   public static <T> T awaitValue(String what, Supplier<Optional<T>> look)
+      throws InterruptedException {
+    return awaitValue(what, POLL, look);
+  }
+
+  private static <T> T awaitValue(String what, Duration lookEvery, Supplier<Optional<T>> look)
       throws InterruptedException {
     RuntimeException lost = null;
     for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); ) {
@@ -107,7 +118,7 @@ public final class Stage extends Session {
         }
         lost = e;
       }
-      Thread.sleep(POLL);
+      Thread.sleep(lookEvery);
     }
     throw new IllegalStateException(
         "waited " + PATIENCE.toSeconds() + " s in vain until " + what, lost);

@@ -1,0 +1,210 @@
+package io.refloat.drill.chaos;
+
+import static io.refloat.drill.stage.Units.seconds;
+
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.history.Outage;
+import io.refloat.drill.history.Window;
+import io.refloat.drill.load.Canaries;
+import io.refloat.drill.load.Load;
+import io.refloat.drill.load.LoadPlan;
+import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.stage.NodeOptions;
+import io.refloat.drill.stage.Stage;
+import io.refloat.drill.stage.Usage;
+import io.refloat.localcluster.CatalogView;
+import io.refloat.localcluster.ClusterShape;
+import io.refloat.localcluster.CoordinatorView;
+import io.refloat.localcluster.Layout;
+import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Role;
+import io.refloat.localcluster.Tuning;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.ServerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+
+/**
+ * Takes the power from every node at once, so that unsynced writes are lost, and starts them all
+ * again while the clients go on asking. It times each stage of the way back.
+ *
+ * @param load for a seed
+ * @param outage how long the nodes stay off, and so how large a backlog awaits them
+ */
+public record PowerLossDrill(
+    ClusterShape shape, Tuning tuning, LongFunction<LoadPlan> load, int losses, Duration outage)
+    implements Drill {
+  private static final Duration CALM = Duration.ofSeconds(10);
+
+  /** Seldom enough that the questions add little to the work of a starved machine. */
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /**
+   * One return. The times count from the moment at which the first process is started.
+   *
+   * @param servingS until every shard had answered a get, a scan and a check-and-put
+   * @param backlogS until every request that was due before then had been answered
+   * @param cpuS what each role had spent when the last shard was open
+   */
+  public record Return(
+      double listeningS,
+      double catalogS,
+      double coordinatorS,
+      double shardsOpenS,
+      double servingS,
+      double backlogS,
+      Map<String, Double> cpuS) {}
+
+  /**
+   * What the drill measured.
+   *
+   * @param calmCores the processors that each role kept busy before the first loss
+   */
+  public record Figures(Map<String, Double> calmCores, List<Return> returns) {}
+
+  /** The moments of one return, on the load's clock. */
+  private record Timeline(
+      long start,
+      long listening,
+      long catalog,
+      long coordinator,
+      long shardsOpen,
+      long serving,
+      Map<String, Double> cpuS) {}
+
+  public PowerLossDrill {
+    if (losses < 1 || outage.isNegative()) {
+      throw new IllegalArgumentException("there must be a loss, and no outage is negative");
+    }
+  }
+
+  /** With the cluster, the settings and the traffic of {@link ChaosDrill}. */
+  public static PowerLossDrill likeChaos(NodeOptions options, int losses, Duration outage) {
+    return new PowerLossDrill(
+        ChaosDrill.SHAPE, options.after(ChaosDrill.TUNING), ChaosDrill::loadFor, losses, outage);
+  }
+
+  @Override
+  public Findings run(DrillRun run) throws IOException, InterruptedException {
+    LocalCluster cluster = run.prepareCluster(shape);
+    try (var hardware = ChaosDrill.startOnShim(run, cluster, tuning);
+        var stage = new Stage(run, cluster, load.apply(run.seed()))) {
+      stage.load().startTraffic();
+      run.pass(CALM, "warming up");
+      Map<String, Double> calmCores = calmCores(run, stage);
+      var timelines = new ArrayList<Timeline>();
+      for (int loss = 0; loss < losses; loss++) {
+        timelines.add(loseAndReturn(run, stage, hardware));
+        run.pass(CALM, "the cluster is back");
+      }
+      LoadReport report = stage.verify();
+      List<Return> returns = timelines.stream().map(it -> summary(it, report)).toList();
+      return new Findings(report.acknowledgedWrites(), new Figures(calmCores, returns));
+    }
+  }
+
+  private static Map<String, Double> calmCores(DrillRun run, Stage stage)
+      throws InterruptedException {
+    Map<String, Double> before = cpuSeconds(stage);
+    run.pass(CALM, "live traffic");
+    Map<String, Double> cores = cpuSeconds(stage);
+    cores.replaceAll(
+        (role, after) ->
+            Math.round(1e3 * (after - before.getOrDefault(role, 0.0)) / seconds(CALM)) / 1e3);
+    return cores;
+  }
+
+  private static Map<String, Double> cpuSeconds(Stage stage) {
+    var spent = new LinkedHashMap<String, Double>();
+    for (Role role : Role.values()) {
+      spent.put(
+          role.label(), seconds(Usage.of(stage, stage.cluster().layout().withRole(role)).cpu()));
+    }
+    return spent;
+  }
+
+  private Timeline loseAndReturn(DrillRun run, Stage stage, Hardware hardware)
+      throws IOException, InterruptedException {
+    Load traffic = stage.load();
+    LocalCluster cluster = stage.cluster();
+    Layout layout = cluster.layout();
+    Canaries canaries = traffic.plantCanaries(traffic.shards().stream().map(Load::rowsOf).toList());
+    long lastBefore =
+        stage.liveServers().stream().mapToLong(ServerStatus::getIncarnation).max().orElseThrow();
+    hardware.writeBack();
+    long cut = traffic.now();
+    cluster.kill(layout.nodes());
+    hardware.losePower(layout.nodes(), new SplittableRandom(run.seed() + cut));
+    run.pass(outage, "every node has lost power");
+
+    run.step("starting every node");
+    long start = traffic.now();
+    traffic.excuseOutages(new Window(cut, start));
+    List<CompletableFuture<Outage>> probes = canaries.probe();
+    cluster.start(layout.nodes());
+    long listening = traffic.now();
+    long catalog =
+        when(stage, "the catalog has a leader", () -> layout.hdfs().isPresent() || isLed(stage));
+    long coordinator = when(stage, "a coordinator is active", () -> ask(stage).active().isPresent());
+    long open =
+        when(
+            stage,
+            "every shard is open",
+            () -> ask(stage).status().filter(it -> isWhole(it, lastBefore)).isPresent());
+    Map<String, Double> cpu = cpuSeconds(stage);
+    long serving = probes.stream().mapToLong(it -> it.join().window().to()).max().orElseThrow();
+    return new Timeline(start, listening, catalog, coordinator, open, serving, cpu);
+  }
+
+  private static long when(Stage stage, String what, BooleanSupplier condition)
+      throws InterruptedException {
+    Stage.await(what, LOOK_EVERY, condition);
+    return stage.load().now();
+  }
+
+  private static boolean isLed(Stage stage) {
+    return CatalogView.ask(stage.network(), stage.cluster().layout().catalog(), CALM).isPresent();
+  }
+
+  private static CoordinatorView ask(Stage stage) {
+    return CoordinatorView.ask(stage.network(), stage.coordinators(), CALM);
+  }
+
+  /** Until the former incarnations are known to be dead, their shards still count as open. */
+  private static boolean isWhole(ClusterStatus status, long lastBefore) {
+    return status.getOfflineShards() == 0
+        && status.getServersList().stream()
+            .noneMatch(
+                it -> it.getState() == ServerStatus.State.LIVE && it.getIncarnation() <= lastBefore);
+  }
+
+  private static Return summary(Timeline line, LoadReport report) {
+    long[] lastAnswer = {line.serving()};
+    report
+        .history()
+        .forEach(
+            call -> {
+              if (call.isRouted() && call.due() <= line.serving()) {
+                lastAnswer[0] = Math.max(lastAnswer[0], call.returned());
+              }
+            });
+    LongFunction<Double> since = nanos -> seconds(Duration.ofNanos(nanos - line.start()));
+    return new Return(
+        since.apply(line.listening()),
+        since.apply(line.catalog()),
+        since.apply(line.coordinator()),
+        since.apply(line.shardsOpen()),
+        since.apply(line.serving()),
+        since.apply(lastAnswer[0]),
+        line.cpuS());
+  }
+}
