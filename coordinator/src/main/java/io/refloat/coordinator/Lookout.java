@@ -32,6 +32,7 @@ final class Lookout implements AutoCloseable {
   // Each look begins when the one before has ended.
   private long generation;
   private boolean hasAnswered;
+  private boolean isAnswering;
   private int refusals;
   private boolean hasBeenActive;
 
@@ -68,6 +69,7 @@ final class Lookout implements AutoCloseable {
     if (status.generation() != generation) {
       generation = status.generation();
       hasAnswered = false;
+      isAnswering = false;
       refusals = 0;
     }
     if (status.activeName().isEmpty() || status.activeName().equals(own.getAddress())) {
@@ -75,9 +77,16 @@ final class Lookout implements AutoCloseable {
       return;
     }
     Address active = Address.parse(status.activeName());
-    var request = LocateRequest.newBuilder().setStandby(own).build();
+    // A process that dies breaks the call that it holds, so there is no need to ask often.
+    Duration hold = isAnswering ? timeout : Duration.ZERO;
+    var request =
+        LocateRequest.newBuilder()
+            .setStandby(own)
+            .setKnownGeneration(Long.MAX_VALUE)
+            .setWaitMillis((int) hold.toMillis())
+            .build();
     network
-        .call(active, AdminGrpc.getLocateMethod(), request, timeout)
+        .call(active, AdminGrpc.getLocateMethod(), request, timeout.plus(hold))
         .whenComplete(
             (reply, failure) -> {
               if (failure == null) {
@@ -88,7 +97,8 @@ final class Lookout implements AutoCloseable {
   }
 
   private void saw(@Nullable Throwable failure) {
-    hasAnswered |= failure == null;
+    isAnswering = failure == null;
+    hasAnswered |= isAnswering;
     refusals = failure != null && Network.refused(failure) ? refusals + 1 : 0;
     // Two coordinators with a firewall between them must not depose each other for ever.
     if (hasAnswered ? refusals > 0 : refusals >= REFUSALS_FROM_A_STRANGER && !hasBeenActive) {

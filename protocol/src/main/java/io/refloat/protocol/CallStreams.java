@@ -10,17 +10,30 @@ import io.refloat.protocol.calls.Answered;
 import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * What both ends know about calls that share a stream. A gRPC call of its own costs headers,
  * trailers and a timer at each end, which is more than the work of a small read or write.
  */
 final class CallStreams {
+  /** By name, so that a client need not load their classes. */
+  private static final Set<String> CEASELESS =
+      Set.of(
+          "refloat.files.group.CatalogPeer/AppendEntries",
+          "refloat.files.group.CatalogPeer/Term",
+          "refloat.files.Catalog/Heartbeat",
+          "refloat.files.Copies/Follow");
+
   private CallStreams() {}
 
-  /** Only clients' reads and writes are frequent enough to gain. */
+  /**
+   * Only calls that one process makes to another several times a second gain: clients' reads and
+   * writes, and the calls that never cease.
+   */
   static boolean mayShare(MethodDescriptor<?, ?> method) {
-    return DataGrpc.SERVICE_NAME.equals(method.getServiceName());
+    return DataGrpc.SERVICE_NAME.equals(method.getServiceName())
+        || CEASELESS.contains(method.getFullMethodName());
   }
 
   /** Each method has its own, so that no write's answer stands behind a page of a scan. */

@@ -18,7 +18,8 @@ public interface Network extends AutoCloseable {
    * Sends one request. The future completes on a thread that must not be blocked, and fails with a
    * {@link io.grpc.StatusRuntimeException}: {@code DEADLINE_EXCEEDED} after silence, {@code
    * UNAVAILABLE} for a broken or refused connection (see {@link #neverSent}), or the handler's own.
-   * The timeout of a read or write may run over by half. Cancelling the future abandons the call.
+   * The timeout of a frequent kind of call may run over by half. Cancelling the future abandons the
+   * call.
    */
   <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,6 +23,9 @@ import picocli.CommandLine.TypeConversionException;
 public final class Commands {
   private static final int FAILED = 1;
   private static final int MISUSED = 2;
+
+  /** A file of options has sections for other commands, which are checked too. */
+  public static final String CONFIG = "--config";
 
   private final Object root;
   private final List<Class<?>> children;
@@ -42,7 +46,24 @@ public final class Commands {
         children.stream()
             .filter(child -> child.getAnnotation(Command.class).name().equals(first))
             .toList();
-    return parserFor(named.isEmpty() ? children : named).execute(arguments);
+    if (named.isEmpty()) {
+      return parser().execute(arguments);
+    }
+    return parserFor(List.of(narrowed(named.getFirst(), arguments))).execute(arguments);
+  }
+
+  /** A group with only the command that is named in it, unless the others may be needed. */
+  private static Object narrowed(Class<?> child, String[] arguments) {
+    Command group = child.getAnnotation(Command.class);
+    if (arguments.length < 2 || Stream.of(arguments).anyMatch(it -> it.startsWith(CONFIG))) {
+      return child;
+    }
+    for (Class<?> member : group.subcommands()) {
+      if (member.getAnnotation(Command.class).name().equals(arguments[1])) {
+        return new CommandLine(CommandSpec.create().name(group.name())).addSubcommand(member);
+      }
+    }
+    return child;
   }
 
   /** The parser, for those that look at the commands rather than run them. */
@@ -50,7 +71,7 @@ public final class Commands {
     return parserFor(children);
   }
 
-  private CommandLine parserFor(List<Class<?>> commands) {
+  private CommandLine parserFor(List<?> commands) {
     var parser = new CommandLine(root).addMixin(SharedOptions.NAME, new SharedOptions(output));
     commands.forEach(parser::addSubcommand);
     styleHelp(parser);

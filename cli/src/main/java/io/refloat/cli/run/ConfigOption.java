@@ -2,6 +2,7 @@ package io.refloat.cli.run;
 
 import com.google.common.collect.Maps;
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.Commands;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ParameterException;
  * refloat run ROLE} before they are parsed. The file's values then pass the same checks as options.
  */
 final class ConfigOption implements IParameterPreprocessor {
-  static final String NAME = "--config";
+  static final String NAME = Commands.CONFIG;
 
   @Override
   @SuppressWarnings("JdkObsolete") // The stack is picocli's, and has the next word on top.

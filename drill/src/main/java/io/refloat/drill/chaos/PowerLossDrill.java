@@ -154,7 +154,8 @@ public record PowerLossDrill(
     long listening = traffic.now();
     long catalog =
         when(stage, "the catalog has a leader", () -> layout.hdfs().isPresent() || isLed(stage));
-    long coordinator = when(stage, "a coordinator is active", () -> ask(stage).active().isPresent());
+    long coordinator =
+        when(stage, "a coordinator is active", () -> ask(stage).active().isPresent());
     long open =
         when(
             stage,
@@ -184,7 +185,8 @@ public record PowerLossDrill(
     return status.getOfflineShards() == 0
         && status.getServersList().stream()
             .noneMatch(
-                it -> it.getState() == ServerStatus.State.LIVE && it.getIncarnation() <= lastBefore);
+                it ->
+                    it.getState() == ServerStatus.State.LIVE && it.getIncarnation() <= lastBefore);
   }
 
   private static Return summary(Timeline line, LoadReport report) {

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * an open one whose writer has acknowledged it. Only the catalog can say that the log has ended.
  */
 final class ChainReader implements LogReader {
-  /** How long the current segment may be quiet before the writer is looked for in the others. */
-  private static final Duration WATCH_CURRENT = Duration.ofMillis(25);
+  /**
+   * How long the current segment may be quiet before the writer is looked for in the others, which
+   * takes twenty calls. A writer that leaves it, dies or is fenced ends the wait at once.
+   */
+  private static final Duration WATCH_CURRENT = Duration.ofMillis(250);
 
   /** How long all may be quiet before the catalog is asked for news. */
   private static final Duration WATCH_ALL = Duration.ofMillis(100);
@@ -112,16 +115,18 @@ final class ChainReader implements LogReader {
   }
 
   /** Whether there is news: an entry to read, or the end. */
-  private boolean findLive(Duration wait) {
+  private boolean findLive(Duration whole) {
+    long start = environment.nanos();
     if (cursor != null
         && chain.open().contains(cursor.segment())
-        && watchCurrent(cursor.segment(), wait)) {
+        && watchCurrent(cursor.segment(), whole)) {
       return true;
     }
+    Duration wait = whole.minus(environment.since(start));
     try {
       reload();
     } catch (StorageException e) {
-      if (e.reason() == Reason.UNAVAILABLE && watch(chain.open(), wait, WATCH_ALL)) {
+      if (e.reason() == Reason.UNAVAILABLE && watchAll(wait)) {
         return true;
       }
       throw e;
@@ -130,24 +135,26 @@ final class ChainReader implements LogReader {
       return true;
     }
     if (chain.open().isEmpty()) {
-      pause(shorter(wait, WATCH_CURRENT));
+      pause(shorter(wait, WATCH_ALL));
       return false;
     }
-    return watch(chain.open(), wait, WATCH_ALL);
+    return watchAll(wait);
   }
 
   private boolean watchCurrent(Segment current, Duration wait) {
     try {
-      return watch(List.of(current), wait, WATCH_CURRENT);
+      return take(follower.awaitWhileWritable(current, position, shorter(wait, WATCH_CURRENT)));
     } catch (StorageException e) {
       reload(); // for the next try: the writer may have sealed it and gone elsewhere
       throw e;
     }
   }
 
-  private boolean watch(List<Segment> segments, Duration wait, Duration longest) {
-    Optional<Follower.Sighting> sighting =
-        follower.await(segments, position, shorter(wait, longest));
+  private boolean watchAll(Duration wait) {
+    return take(follower.await(chain.open(), position, shorter(wait, WATCH_ALL)));
+  }
+
+  private boolean take(Optional<Follower.Sighting> sighting) {
     sighting.ifPresent(seen -> readFrom(seen.segment(), seen.acknowledged()));
     return sighting.isPresent();
   }

@@ -26,18 +26,26 @@ record Follower(NodeDirectory nodes) {
 
   /** Asks every copy of {@code segments}. That none answers is a failure, not a lack of news. */
   Optional<Sighting> await(List<Segment> segments, long entry, Duration wait) {
+    return await(segments, requestFor(entry, wait));
+  }
+
+  /** The same for the segment that the writer is in, and only until it has left that one. */
+  Optional<Sighting> awaitWhileWritable(Segment segment, long entry, Duration wait) {
+    return await(List.of(segment), requestFor(entry, wait).setWhileWritable(true));
+  }
+
+  private static FollowRequest.Builder requestFor(long entry, Duration wait) {
+    return FollowRequest.newBuilder().setEntry(entry).setWaitMillis((int) wait.toMillis());
+  }
+
+  private Optional<Sighting> await(List<Segment> segments, FollowRequest.Builder request) {
     Duration timeout = nodes.timeouts().silence();
     // The copies hold their answers for as long as each other, which says nothing of their speed.
     Duration forStragglers = nodes.health().limit(Duration.ZERO, Cost.EXTRA_CALL);
     var answers = new Answers<Asked, FollowReply>(nodes.environment());
     for (Segment segment : segments) {
       for (Node node : nodes.holding(segment.getCopiesList())) {
-        var request =
-            FollowRequest.newBuilder()
-                .setNode(node.name())
-                .setSegment(segment.getId())
-                .setEntry(entry)
-                .setWaitMillis((int) wait.toMillis());
+        request.setNode(node.name()).setSegment(segment.getId());
         answers.expect(
             new Asked(segment, node),
             nodes.call(node, CopiesGrpc.getFollowMethod(), request.build(), timeout));
@@ -53,7 +61,7 @@ record Follower(NodeDirectory nodes) {
       if (reply != null) {
         heard = true;
         FrameRange acknowledged = FrameRange.of(reply.getAcknowledged());
-        if (acknowledged.contains(entry)) {
+        if (acknowledged.contains(request.getEntry())) {
           return Optional.of(new Sighting(answer.get().from().segment, acknowledged));
         }
       }

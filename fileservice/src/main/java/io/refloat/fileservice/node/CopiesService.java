@@ -46,6 +46,11 @@ final class CopiesService implements AutoCloseable {
 
   private static final int MAX_FOLLOW_MILLIS = 5_000;
 
+  /** A page of the inventory ends with the bucket that brings it to this many copies or buckets. */
+  private static final int PAGE_COPIES = 1_000;
+
+  private static final int PAGE_BUCKETS = 32;
+
   private final Environment environment;
   private final String name;
   private final CopyStore store;
@@ -178,7 +183,11 @@ final class CopiesService implements AutoCloseable {
     int millis = Math.clamp(request.getWaitMillis(), 0, MAX_FOLLOW_MILLIS);
     Optional<LiveCopy> copy = store.live(SegmentId.of(request.getSegment()));
     CompletableFuture<FrameRange> news =
-        copy.map(live -> live.follow(request.getEntry())).orElseGet(CompletableFuture::new);
+        copy.map(live -> live.follow(request.getEntry(), request.getWhileWritable()))
+            .orElseGet(CompletableFuture::new);
+    if (copy.isEmpty() && request.getWhileWritable()) {
+      news.complete(FrameRange.EMPTY);
+    }
     Environment.Alarm timeUp =
         environment.after(Duration.ofMillis(millis), () -> news.complete(FrameRange.EMPTY));
     return news.whenComplete((_, _) -> timeUp.cancel())
@@ -199,10 +208,14 @@ final class CopiesService implements AutoCloseable {
       throw new IllegalArgumentException("no such page of the inventory: " + page);
     }
     var reply = InventoryReply.newBuilder().setStamp(fetcher.stamp());
-    store
-        .lengths(page)
-        .forEach((segment, length) -> reply.addCopies(Heartbeats.heldCopy(segment, length)));
-    return reply.setNextPage((page + 1) % CopyFolder.BUCKETS).build();
+    int bucket = page;
+    do {
+      store
+          .lengths(bucket)
+          .forEach((segment, length) -> reply.addCopies(Heartbeats.heldCopy(segment, length)));
+      bucket = (bucket + 1) % CopyFolder.BUCKETS;
+    } while (bucket % PAGE_BUCKETS != 0 && reply.getCopiesCount() < PAGE_COPIES);
+    return reply.setNextPage(bucket).build();
   }
 
   private DeleteCopiesReply delete(DeleteCopiesRequest request) throws IOException {

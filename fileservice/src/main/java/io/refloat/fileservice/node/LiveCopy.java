@@ -57,11 +57,15 @@ final class LiveCopy {
   /** Destroys the token. Nothing beyond the result is ever acknowledged, even if it is mid-sync. */
   FrameRange revoke() {
     Runnable evict;
+    List<Follower> released;
     synchronized (this) {
       revoked = true;
       evict = evictWriter;
       evictWriter = null;
+      released = followers.stream().filter(Follower::whileWritable).toList();
+      followers.removeAll(released);
     }
+    released.forEach(follower -> follower.news.complete(FrameRange.EMPTY));
     if (evict != null) {
       evict.run();
     }
@@ -91,15 +95,17 @@ final class LiveCopy {
   }
 
   /** What is acknowledged, as soon as that reaches {@code entry}. The caller may end the wait. */
-  synchronized CompletableFuture<FrameRange> follow(long entry) {
+  synchronized CompletableFuture<FrameRange> follow(long entry, boolean whileWritable) {
     followers.removeIf(follower -> follower.news.isDone());
-    if (entry < acknowledged.end() || followers.size() == MAX_FOLLOWERS) {
+    if (entry < acknowledged.end()
+        || (revoked && whileWritable)
+        || followers.size() == MAX_FOLLOWERS) {
       return CompletableFuture.completedFuture(acknowledged);
     }
     var news = new CompletableFuture<FrameRange>();
-    followers.add(new Follower(entry, news));
+    followers.add(new Follower(entry, whileWritable, news));
     return news;
   }
 
-  private record Follower(long entry, CompletableFuture<FrameRange> news) {}
+  private record Follower(long entry, boolean whileWritable, CompletableFuture<FrameRange> news) {}
 }

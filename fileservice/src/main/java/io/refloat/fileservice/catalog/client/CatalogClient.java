@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +35,18 @@ public final class CatalogClient {
 
   private static final Duration SLOW = Duration.ofMillis(50);
 
+  /** Where every call takes long, the machine is busy, and a search would only add to its work. */
+  private static final int SLOW_TIMES_THE_USUAL = 4;
+
+  private static final int CALLS_AVERAGED = 8;
+
   private final Network network;
   private final Environment environment;
   private final LeaderFinder finder;
   private final Duration oneTry;
+
+  /** A moving average of how long the leader takes over a call that it does not hold. */
+  private final AtomicLong usualNanos = new AtomicLong();
 
   /** One of {@code members} that is still in the group is enough to find the rest. */
   public CatalogClient(Network network, Environment environment, List<Address> members) {
@@ -113,6 +122,17 @@ public final class CatalogClient {
     finder.learnOf(newMember);
   }
 
+  private Duration slow() {
+    return Duration.ofNanos(
+        Math.min(
+            Math.max(SLOW_TIMES_THE_USUAL * usualNanos.get(), SLOW.toNanos()),
+            oneTry.toNanos() / 3));
+  }
+
+  private void noteAnswerAfter(Duration wait) {
+    usualNanos.updateAndGet(usual -> usual + (wait.toNanos() - usual) / CALLS_AVERAGED);
+  }
+
   private final class Call<Q, R> {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
@@ -162,17 +182,22 @@ public final class CatalogClient {
       reply.whenComplete((value, failure) -> news.raise());
       try {
         while (!reply.isDone() && hasTime() && !finder.knowsOtherThan(leader)) {
-          Duration untilSlow = hold.plus(SLOW).minus(environment.since(start));
+          Duration untilSlow = hold.plus(slow()).minus(environment.since(start));
           if (!untilSlow.isPositive()) {
             finder.search();
           }
-          news.await(untilSlow.isPositive() ? untilSlow : SLOW);
+          news.await(untilSlow.isPositive() ? untilSlow : slow());
         }
       } finally {
         reply.cancel(false);
       }
       return switch (reply.state()) {
-        case SUCCESS -> reply.resultNow();
+        case SUCCESS -> {
+          if (hold.isZero()) {
+            noteAnswerAfter(environment.since(start));
+          }
+          yield reply.resultNow();
+        }
         case FAILED -> failed(leader.member(), reply.exceptionNow());
         case CANCELLED, RUNNING -> null;
       };

@@ -10,7 +10,7 @@ import java.time.Duration;
  * does. One that answers at once is asked ever more seldom. Its owner guards it.
  */
 final class Inquiry {
-  static final Duration HOLD = Duration.ofSeconds(1);
+  static final Duration HOLD = Duration.ofSeconds(2);
 
   private static final Backoff PAUSES = new Backoff(Duration.ofMillis(25), Duration.ofMillis(400));
 

@@ -62,9 +62,7 @@ final class LeaderFinder {
   }
 
   @Nullable Contact leader() {
-    if (isRefreshDue()) {
-      search();
-    }
+    ask(beginRefresh());
     synchronized (this) {
       return leader;
     }
@@ -101,16 +99,19 @@ final class LeaderFinder {
 
   /** Asks who leads, of every member that may be asked again. Never blocks. */
   void search() {
-    beginInquiries()
-        .forEach(
-            (member, hold) ->
-                network
-                    .call(
-                        member,
-                        CatalogAdminGrpc.getLocateMethod(),
-                        LocateRequest.newBuilder().setWaitMillis((int) hold.toMillis()).build(),
-                        PATIENCE)
-                    .whenComplete((reply, failure) -> heard(member, reply, failure)));
+    ask(beginInquiries(members()));
+  }
+
+  private void ask(Map<Address, Duration> holds) {
+    holds.forEach(
+        (member, hold) ->
+            network
+                .call(
+                    member,
+                    CatalogAdminGrpc.getLocateMethod(),
+                    LocateRequest.newBuilder().setWaitMillis((int) hold.toMillis()).build(),
+                    PATIENCE)
+                .whenComplete((reply, failure) -> heard(member, reply, failure)));
   }
 
   synchronized void learnOf(Address member) {
@@ -123,15 +124,18 @@ final class LeaderFinder {
     return all;
   }
 
-  private synchronized boolean isRefreshDue() {
-    return environment.since(lastSearchNanos).compareTo(REFRESH_EVERY) >= 0;
+  /** The leader knows every member, so nobody else is asked. */
+  private synchronized Map<Address, Duration> beginRefresh() {
+    return leader == null || environment.since(lastSearchNanos).compareTo(REFRESH_EVERY) < 0
+        ? Map.of()
+        : beginInquiries(Set.of(leader.member()));
   }
 
   /** The members to ask now, and how long each may hold the call. */
-  private synchronized Map<Address, Duration> beginInquiries() {
+  private synchronized Map<Address, Duration> beginInquiries(Set<Address> members) {
     lastSearchNanos = environment.nanos();
     var holds = new LinkedHashMap<Address, Duration>();
-    for (Address member : members()) {
+    for (Address member : members) {
       Inquiry inquiry = inquiryAt(member);
       if (inquiry.isDue(leader != null && leader.member().equals(member))) {
         holds.put(member, inquiry.begin());

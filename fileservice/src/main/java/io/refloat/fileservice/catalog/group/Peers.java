@@ -171,6 +171,14 @@ final class Peers {
     return roster.get().members().size() / 2;
   }
 
+  /**
+   * After this long a member that has not answered is asked in another way, or others are. It grows
+   * with the election timeout, so that a busy machine is not given more work for being busy.
+   */
+  Duration slowReply() {
+    return electionTimeout.current().multipliedBy(2).dividedBy(5);
+  }
+
   /** For a call that is answered from memory. */
   private Duration quick() {
     return electionTimeout.current().multipliedBy(4);

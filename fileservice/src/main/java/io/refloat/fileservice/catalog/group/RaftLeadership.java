@@ -10,11 +10,9 @@ import io.refloat.fileservice.catalog.state.Change;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.group.Command;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -36,6 +34,7 @@ final class RaftLeadership implements Leadership {
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private final SharedRounds confirmations = new SharedRounds(this::poll);
+  private volatile Set<Address> lastMajority = Set.of();
 
   RaftLeadership(RaftServer.Division division, long term, CatalogState state, Peers peers) {
     this.division = division;
@@ -116,26 +115,18 @@ final class RaftLeadership implements Leadership {
   }
 
   private void poll(CompletableFuture<Void> round) {
-    Roster roster = roster();
-    Set<Address> loyal = ConcurrentHashMap.newKeySet();
-    var answers = new ArrayList<CompletableFuture<Void>>();
-    for (Address member : roster.everyone()) {
-      answers.add(
-          termOf(member)
-              .thenAccept(
-                  theirs -> {
-                    if (theirs <= term
-                        && loyal.add(member)
-                        && roster.isMajority(loyal)
-                        && holds()) {
-                      round.complete(null);
-                    }
-                  }));
-    }
-    CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .whenComplete(
-            (ignored, failure) -> {
-              if (!round.isDone()) {
+    var poll =
+        new TermPoll(
+            roster(),
+            member -> termOf(member).thenApply(theirs -> theirs <= term),
+            peers.environment());
+    poll.run(lastMajority, peers.slowReply())
+        .thenAccept(
+            majority -> {
+              lastMajority = majority;
+              if (!majority.isEmpty() && holds()) {
+                round.complete(null);
+              } else {
                 round.completeExceptionally(deposed());
               }
             });

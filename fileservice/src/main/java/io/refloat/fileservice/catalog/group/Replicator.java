@@ -1,6 +1,7 @@
 package io.refloat.fileservice.catalog.group;
 
 import com.google.protobuf.ByteString;
+import io.refloat.environment.Backoff;
 import io.refloat.environment.Signal;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.group.RaftMessage;
@@ -38,7 +39,9 @@ import org.slf4j.LoggerFactory;
 final class Replicator extends LogAppenderBase {
   private static final Logger log = LoggerFactory.getLogger(Replicator.class);
   private static final Duration RETRY_AFTER = Duration.ofMillis(50);
-  private static final Duration SLOW_REPLY = Duration.ofMillis(100);
+
+  /** A member that is down is called about as often as one that is up. */
+  private static final Backoff UNREACHABLE = new Backoff(RETRY_AFTER, ElectionTimeout.SHORTEST);
 
   private final Peers peers;
   private final Consumer<Exception> onLogFailure;
@@ -46,7 +49,7 @@ final class Replicator extends LogAppenderBase {
   private final Signal work;
   private final DiskWatch ownDisk = new DiskWatch();
   private final AtomicReference<Runnable> onceConfirmed = new AtomicReference<>(() -> {});
-  private boolean reachable = true;
+  private int failures;
 
   Replicator(
       RaftServer.Division server,
@@ -145,7 +148,7 @@ final class Replicator extends LogAppenderBase {
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply = exchange(request);
     if (reply == null) {
-      peers.environment().sleep(RETRY_AFTER);
+      peers.environment().sleep(UNREACHABLE.after(failures));
       return;
     }
     stillFollows(reply.getTerm(), request.getLeaderTerm());
@@ -183,16 +186,15 @@ final class Replicator extends LogAppenderBase {
     CompletableFuture<RaftMessage> reply = peers.appendEntries(follower, request);
     while (true) {
       try {
-        ByteString content = peers.environment().await(reply, SLOW_REPLY).getContent();
-        reachable = true;
+        ByteString content = peers.environment().await(reply, peers.slowReply()).getContent();
+        failures = 0;
         return AppendEntriesReplyProto.parseFrom(content.toByteArray());
       } catch (TimeoutException e) {
         peers.term(follower).thenAccept(term -> stillFollows(term, request.getLeaderTerm()));
       } catch (ExecutionException | IOException e) {
-        if (reachable) {
+        if (failures++ == 0) {
           log.info("Catalog member {} does not follow: {}", follower, e.getMessage());
         }
-        reachable = false;
         return null;
       }
     }
