@@ -9,6 +9,8 @@ import io.refloat.environment.Metrics;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
+import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -43,6 +45,11 @@ final class Rehearsal {
           "op list",
           "--help");
 
+  private static final Tuning SNAPSHOTS =
+      Tuning.DEFAULTS.withArguments(
+          node -> node.role() == Role.CATALOG || node.role() == Role.COORDINATOR,
+          "--snapshot-every=50");
+
   private Rehearsal() {}
 
   /** Takes a folder with certificates in {@code certs}, which the caller deletes afterwards. */
@@ -52,6 +59,7 @@ final class Rehearsal {
     Logging.forCommand();
     LocalCluster cluster =
         LocalCluster.openOrCreate(Path.of(arguments[0]), new ClusterShape(3, 1, 3, 1));
+    cluster.tune(SNAPSHOTS);
     for (Node node : cluster.layout().nodes()) {
       String[] words = cluster.commandOf(node).toArray(String[]::new);
       environment.startDedicated(node.name(), () -> execute(words));
@@ -61,6 +69,7 @@ final class Rehearsal {
     COMMANDS.forEach(command -> execute((command + where).split(" ", -1)));
     execute("status", "--json", "--cluster=" + cluster.folder());
     RecoveryRehearsal.play(cluster.layout());
+    RestartRehearsal.play(cluster.layout(), Path.of(arguments[0], "restarted"));
     shakeHands(TlsCredentials.read(Path.of(arguments[0], "certs", AccessRole.NODE.label())));
     Runtime.getRuntime().halt(0);
   }

@@ -48,6 +48,8 @@ public record Machine(int cores, long memoryMib) {
     var options =
         commonOptions(role, processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
+    // At its usual address the start-up cache need not be rewritten, so all nodes share its pages.
+    options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     boolean resized = tuned.stream().anyMatch(option -> option.startsWith("-Xm"));
     // A virtual machine may take over a second of CPU for each GB that is first touched. In a
     // recovery all nodes would pay that at once, and mostly inside the collector's pauses.

@@ -22,7 +22,7 @@ record Follower(NodeDirectory nodes) {
   /** A segment, and the frames of it that are acknowledged. */
   record Sighting(Segment segment, FrameRange acknowledged) {}
 
-  private record Asked(Segment segment, Node node) {}
+  private record Asked(int segment, Node node) {}
 
   /** Asks every copy of {@code segments}. That none answers is a failure, not a lack of news. */
   Optional<Sighting> await(List<Segment> segments, long entry, Duration wait) {
@@ -43,11 +43,12 @@ record Follower(NodeDirectory nodes) {
     // The copies hold their answers for as long as each other, which says nothing of their speed.
     Duration forStragglers = nodes.health().limit(Duration.ZERO, Cost.EXTRA_CALL);
     var answers = new Answers<Asked, FollowReply>(nodes.environment());
-    for (Segment segment : segments) {
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
       for (Node node : nodes.holding(segment.getCopiesList())) {
         request.setNode(node.name()).setSegment(segment.getId());
         answers.expect(
-            new Asked(segment, node),
+            new Asked(index, node),
             nodes.call(node, CopiesGrpc.getFollowMethod(), request.build(), timeout));
       }
     }
@@ -62,7 +63,7 @@ record Follower(NodeDirectory nodes) {
         heard = true;
         FrameRange acknowledged = FrameRange.of(reply.getAcknowledged());
         if (acknowledged.contains(request.getEntry())) {
-          return Optional.of(new Sighting(answer.get().from().segment, acknowledged));
+          return Optional.of(new Sighting(segments.get(answer.get().from().segment), acknowledged));
         }
       }
     }

@@ -40,22 +40,27 @@ final class Sealer {
    * open; empty if the log has been deleted. What it could seal stays sealed if it fails.
    */
   Optional<SegmentChain> seal(LogRef log, List<Segment> open) {
-    var attempts = new Answers<Segment, Segment>(nodes.environment());
+    // Not by the message, whose first hash code loads two hundred classes of protobuf's reflection.
+    var attempts = new Answers<SegmentId, Segment>(nodes.environment());
     for (Segment segment : open) {
       attempts.expect(
-          segment,
+          SegmentId.of(segment.getId()),
           CompletableFuture.supplyAsync(
               () -> close(segment), work -> nodes.environment().start("sealer of " + log, work)));
     }
-    var ended = new ArrayList<Answer<Segment, Segment>>();
+    var ended = new ArrayList<Answer<SegmentId, Segment>>();
     while (!attempts.isExhausted()) {
       ended.add(attempts.next());
     }
     List<Segment> sealed = ended.stream().map(Answer::reply).filter(Objects::nonNull).toList();
     Optional<SegmentChain> chain =
         names.sealAndRead(log, sealed).map(now -> new SegmentChain(log.path(), now));
-    List<Segment> stillOpen = chain.map(SegmentChain::open).orElse(List.of());
-    for (Answer<Segment, Segment> attempt : ended) {
+    List<SegmentId> stillOpen =
+        chain.stream()
+            .flatMap(now -> now.open().stream())
+            .map(it -> SegmentId.of(it.getId()))
+            .toList();
+    for (Answer<SegmentId, Segment> attempt : ended) {
       // A failure is nothing if a rival has sealed that segment meanwhile.
       if (attempt.failure() != null && stillOpen.contains(attempt.from())) {
         throw explain(log, attempt.failure());
