@@ -1,6 +1,7 @@
 package io.refloat.protocol;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
@@ -95,7 +96,9 @@ public final class GrpcNetwork implements Network {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    if (!CallStreams.mayShare(method) || Intake.isLarge(request)) {
+    if (!CallStreams.mayShare(method)
+        || !(request instanceof MessageLite)
+        || Intake.isLarge(request)) {
       return callAlone(peer(to), method, request, timeout);
     }
     return peer(to)

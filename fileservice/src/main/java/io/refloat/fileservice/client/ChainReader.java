@@ -40,10 +40,13 @@ final class ChainReader implements LogReader {
   private final NodeDirectory nodes;
   private final Names names;
   private final Retries retries;
-  private final Follower follower;
   private final long end;
   private SegmentChain chain;
   private @Nullable SegmentCursor cursor;
+
+  /** Of the cursor's segment. It may outlast a caller's wait, so that short waits cost no calls. */
+  private @Nullable Follower follower;
+
   private long position;
   private int catalogFailures;
 
@@ -54,7 +57,6 @@ final class ChainReader implements LogReader {
     this.nodes = nodes;
     this.names = names;
     this.retries = retries;
-    this.follower = new Follower(nodes);
     this.chain = chain;
     this.end = end;
     this.position = from;
@@ -122,6 +124,9 @@ final class ChainReader implements LogReader {
         && watchCurrent(cursor.segment(), whole)) {
       return true;
     }
+    if (follower != null && follower.isWaitingFor(position)) {
+      return false;
+    }
     Duration wait = whole.minus(environment.since(start));
     try {
       reload();
@@ -143,7 +148,12 @@ final class ChainReader implements LogReader {
 
   private boolean watchCurrent(Segment current, Duration wait) {
     try {
-      return take(follower.awaitWhileWritable(current, position, shorter(wait, WATCH_CURRENT)));
+      // A caller that will not wait wants to know how things stand now.
+      if (follower == null || !follower.isWaitingFor(position) || !wait.isPositive()) {
+        Duration hold = wait.isPositive() ? WATCH_CURRENT : Duration.ZERO;
+        follower = Follower.ofCurrent(nodes, current, position, hold);
+      }
+      return take(follower.await(shorter(wait, WATCH_CURRENT)));
     } catch (StorageException e) {
       reload(); // for the next try: the writer may have sealed it and gone elsewhere
       throw e;
@@ -151,7 +161,8 @@ final class ChainReader implements LogReader {
   }
 
   private boolean watchAll(Duration wait) {
-    return take(follower.await(chain.open(), position, shorter(wait, WATCH_ALL)));
+    Duration hold = shorter(wait, WATCH_ALL);
+    return take(Follower.ofAll(nodes, chain.open(), position, hold).await(hold));
   }
 
   private boolean take(Optional<Follower.Sighting> sighting) {
@@ -198,6 +209,7 @@ final class ChainReader implements LogReader {
       throw new StorageException(Reason.NOT_FOUND, chain.ref() + " has been deleted");
     }
     chain = new SegmentChain(chain.path(), now);
+    follower = null;
   }
 
   private void checkNotTrimmed() {

@@ -14,47 +14,75 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Watches open segments for an entry. Only the writer's word, passed on by a node, makes an entry
- * safe: even one that is on every copy may be cut off by the writer's own seal.
+ * One question to every copy of some open segments, which they hold until an entry is acknowledged.
+ * Only the writer's word, passed on by a node, makes an entry safe: even one that is on every copy
+ * may be cut off by the writer's own seal. For one thread.
  */
-record Follower(NodeDirectory nodes) {
-
+final class Follower {
   /** A segment, and the frames of it that are acknowledged. */
   record Sighting(Segment segment, FrameRange acknowledged) {}
 
+  /** By its place in the list, since a message's first hash code loads protobuf's reflection. */
   private record Asked(int segment, Node node) {}
 
-  /** Asks every copy of {@code segments}. That none answers is a failure, not a lack of news. */
-  Optional<Sighting> await(List<Segment> segments, long entry, Duration wait) {
-    return await(segments, requestFor(entry, wait));
-  }
+  private final NodeDirectory nodes;
+  private final List<Segment> segments;
+  private final long entry;
+  private final long holdEndsNanos;
+  private final Answers<Asked, FollowReply> answers;
+  private boolean over;
 
-  /** The same for the segment that the writer is in, and only until it has left that one. */
-  Optional<Sighting> awaitWhileWritable(Segment segment, long entry, Duration wait) {
-    return await(List.of(segment), requestFor(entry, wait).setWhileWritable(true));
-  }
-
-  private static FollowRequest.Builder requestFor(long entry, Duration wait) {
-    return FollowRequest.newBuilder().setEntry(entry).setWaitMillis((int) wait.toMillis());
-  }
-
-  private Optional<Sighting> await(List<Segment> segments, FollowRequest.Builder request) {
-    Duration timeout = nodes.timeouts().silence();
-    // The copies hold their answers for as long as each other, which says nothing of their speed.
-    Duration forStragglers = nodes.health().limit(Duration.ZERO, Cost.EXTRA_CALL);
-    var answers = new Answers<Asked, FollowReply>(nodes.environment());
+  private Follower(NodeDirectory nodes, List<Segment> segments, FollowRequest.Builder request) {
+    this.nodes = nodes;
+    this.segments = segments;
+    this.entry = request.getEntry();
+    this.holdEndsNanos =
+        nodes.environment().nanos() + Duration.ofMillis(request.getWaitMillis()).toNanos();
+    this.answers = new Answers<>(nodes.environment());
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
       for (Node node : nodes.holding(segment.getCopiesList())) {
         request.setNode(node.name()).setSegment(segment.getId());
         answers.expect(
             new Asked(index, node),
-            nodes.call(node, CopiesGrpc.getFollowMethod(), request.build(), timeout));
+            nodes.call(node, CopiesGrpc.getFollowMethod(), request.build(), timeout()));
       }
     }
+  }
+
+  /** Looks for the writer in any of {@code segments}. */
+  static Follower ofAll(NodeDirectory nodes, List<Segment> segments, long entry, Duration hold) {
+    return new Follower(nodes, segments, requestFor(entry, hold));
+  }
+
+  /** Watches the segment that the writer is in, and only until it has left that one. */
+  static Follower ofCurrent(NodeDirectory nodes, Segment segment, long entry, Duration hold) {
+    return new Follower(nodes, List.of(segment), requestFor(entry, hold).setWhileWritable(true));
+  }
+
+  private static FollowRequest.Builder requestFor(long entry, Duration hold) {
+    return FollowRequest.newBuilder().setEntry(entry).setWaitMillis((int) hold.toMillis());
+  }
+
+  /** Whether the copies may still be holding the question for {@code wanted}. */
+  boolean isWaitingFor(long wanted) {
+    return !over && entry == wanted;
+  }
+
+  /**
+   * Gives up after {@code wait} if the copies may hold the question for longer, and can then be
+   * called again. That none answers is a failure, not a lack of news.
+   */
+  Optional<Sighting> await(Duration wait) {
+    boolean outlasted =
+        wait.compareTo(Duration.ofNanos(holdEndsNanos - nodes.environment().nanos())) < 0;
+    over = true;
+    // The copies hold their answers for as long as each other, which says nothing of their speed.
+    Duration forStragglers = nodes.health().limit(Duration.ZERO, Cost.EXTRA_CALL);
     boolean heard = false;
     while (true) {
-      Optional<Answer<Asked, FollowReply>> answer = answers.next(heard ? forStragglers : timeout);
+      Optional<Answer<Asked, FollowReply>> answer =
+          answers.next(heard ? forStragglers : outlasted ? wait : timeout());
       if (answer.isEmpty()) {
         break;
       }
@@ -62,14 +90,19 @@ record Follower(NodeDirectory nodes) {
       if (reply != null) {
         heard = true;
         FrameRange acknowledged = FrameRange.of(reply.getAcknowledged());
-        if (acknowledged.contains(request.getEntry())) {
+        if (acknowledged.contains(entry)) {
           return Optional.of(new Sighting(segments.get(answer.get().from().segment), acknowledged));
         }
       }
     }
-    if (!heard) {
+    over = heard || !outlasted || answers.isExhausted();
+    if (over && !heard) {
       throw new StorageException(Reason.UNAVAILABLE, "no copy of an open segment answers");
     }
     return Optional.empty();
+  }
+
+  private Duration timeout() {
+    return nodes.timeouts().silence();
   }
 }

@@ -30,10 +30,6 @@ final class Standby<S, C, E> {
   private final Environment environment;
   private final Archive<S, C, E> archive;
   private final Duration poll;
-
-  /** Longer than a live writer is quiet, since a look that finds nothing is the costly kind. */
-  private final Duration look;
-
   private final boolean freshProcess;
   private final long createdAt;
 
@@ -52,7 +48,6 @@ final class Standby<S, C, E> {
     this.environment = context.environment();
     this.archive = context.archive();
     this.poll = context.settings().heartbeat().dividedBy(3);
-    this.look = context.settings().heartbeat().multipliedBy(2);
     this.freshProcess = freshProcess;
     this.createdAt = environment.nanos();
   }
@@ -120,7 +115,7 @@ final class Standby<S, C, E> {
     long start = environment.nanos();
     Replica.Found found;
     try {
-      found = replica.read(isKnownDead() ? Duration.ZERO : look);
+      found = replica.read(isKnownDead() ? Duration.ZERO : poll);
       troubled = false;
     } catch (StorageException e) {
       restAfter(e);
@@ -142,10 +137,10 @@ final class Standby<S, C, E> {
     };
   }
 
-  private boolean hasWaitedEnough(Duration looked) {
+  private boolean hasWaitedEnough(Duration look) {
     Duration patience = context.settings().timeouts().takeover();
     Duration most = patience.dividedBy(MIN_LOOKS);
-    silence = silence.plus(looked.compareTo(most) < 0 ? looked : most);
+    silence = silence.plus(look.compareTo(most) < 0 ? look : most);
     // Each claim that came to nothing earns the next more time, so slow takers do not duel for
     // ever.
     long factor = Math.clamp(latest - position.generation(), 1, MAX_PATIENCE_FACTOR);
