@@ -2,6 +2,7 @@ package io.refloat.coordinator;
 
 import io.refloat.environment.Environment;
 import io.refloat.procedure.runner.RunnerStatus;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.admin.LocateRequest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -43,7 +44,12 @@ final class Seekers {
       number = ++arrivals;
       waiting.put(number, turn);
     }
-    environment.after(Duration.ofMillis(millis), () -> release(number));
+    Environment.Alarm alarm = environment.after(Duration.ofMillis(millis), () -> release(number));
+    Callers.whenGone(
+        () -> {
+          alarm.cancel();
+          release(number);
+        });
     return turn;
   }
 

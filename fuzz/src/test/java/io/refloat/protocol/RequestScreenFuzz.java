@@ -1,5 +1,6 @@
 package io.refloat.protocol;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
@@ -9,6 +10,7 @@ import io.refloat.fuzz.Samples;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.data.DataGrpc;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,9 +26,17 @@ public final class RequestScreenFuzz implements FuzzTarget {
   public void decode(byte[] input) {
     for (MethodDescriptor<?, ?> method : methods) {
       try {
-        // A stream that does not know its length is screened however short it is.
-        var _ = RequestScreen.guard(method).parseRequest(new ByteArrayInputStream(input)).get();
-      } catch (StatusRuntimeException _) {
+        var kind = (PrototypeMarshaller<?>) method.getRequestMarshaller();
+        var prototype = (Message) Objects.requireNonNull(kind.getMessagePrototype());
+        // The screen would pass so short an input unmeasured.
+        var _ =
+            RequestShape.of(
+                CodedInputStream.newInstance(input),
+                input.length,
+                prototype.getDescriptorForType());
+        var screen = RequestScreen.of(method, new RequestMemory(256 << 20));
+        var _ = screen.parse(new ByteArrayInputStream(input)).request().get();
+      } catch (StatusRuntimeException | IOException _) {
         // The caller is told.
       }
     }

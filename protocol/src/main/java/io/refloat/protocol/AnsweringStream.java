@@ -12,18 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * The server's end of a stream that calls share. It answers each as soon as its handler has, and
  * reads no further request while the caller is not taking its answers.
  */
-final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
+final class AnsweringStream<Q, R> extends ServerCall.Listener<Screened<Asked>> {
   /** The caller is not taking its answers once so much of them waits to be sent. */
   private static final int MOST_UNSENT_BYTES = 64 << 10;
 
-  private final ServerCall<Supplier<Asked>, Answered> call;
+  private final ServerCall<Screened<Asked>, Answered> call;
   private final Routes.Route<Q, R> route;
+  private final RequestScreen<Q> screen;
 
   // Used only in gRPC's callbacks, which come one at a time.
   private boolean reading = true;
@@ -37,7 +37,11 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
   private boolean allAsked;
   private boolean ended;
 
-  AnsweringStream(ServerCall<Supplier<Asked>, Answered> call, Routes.Route<Q, R> route) {
+  AnsweringStream(
+      ServerCall<Screened<Asked>, Answered> call,
+      Routes.Route<Q, R> route,
+      RequestScreen<Q> screen) {
+    this.screen = screen;
     this.call = call;
     this.route = route;
     call.setOnReadyThreshold(1); // so that "ready" means that everything has been sent
@@ -46,18 +50,17 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
   }
 
   @Override
-  public void onMessage(Supplier<Asked> envelope) {
+  public void onMessage(Screened<Asked> envelope) {
+    envelope.release().run(); // what it holds is screened next
     Asked asked;
     try {
-      asked = envelope.get();
+      asked = envelope.request().get();
     } catch (StatusRuntimeException e) {
       end(e.getStatus());
       return;
     }
     long number = asked.getNumber();
-    CompletableFuture<R> answered =
-        route.parseAndAnswer(
-            () -> CallStreams.decode(route.method().getRequestMarshaller(), asked.getRequest()));
+    CompletableFuture<R> answered = route.answerScreened(screen.parse(asked.getRequest()));
     CompletableFuture<Boolean> sent = StreamGuard.track(answered);
     long serial = ++received; // not the caller's number, which it may have used twice
     synchronized (this) {
@@ -112,7 +115,7 @@ final class AnsweringStream<Q, R> extends ServerCall.Listener<Supplier<Asked>> {
       if (queued) {
         call.sendMessage(answer);
         unsent.add(sent);
-        unsentBytes += answer.getSerializedSize();
+        unsentBytes += UnsentReplies.bytesHeldBy(answer);
       }
       unanswered.remove(serial);
       closeIfDone();

@@ -24,7 +24,7 @@ final class CallMeter<Q, R> implements Function<Q, CompletableFuture<R>> {
 
   static <Q, R> Routes.Route<Q, R> around(Routes.Route<Q, R> route, Metrics metrics) {
     return new Routes.Route<>(
-        route.method(), route.arrivingBytes(), new CallMeter<>(route, metrics));
+        route.method(), route.arrivingBytes(), route.hasRoom(), new CallMeter<>(route, metrics));
   }
 
   @Override

@@ -39,7 +39,7 @@ final class ConnectionLimit {
   private final long mostConnections;
   private final long mostStreams;
 
-  // Guarded by this, as are the connections' counts.
+  // Guarded by this, as are the connections' counts. Both have the least recently used first.
   private final Set<Connection> open = new LinkedHashSet<>();
   private final Set<Connection> idle = new LinkedHashSet<>();
   private long streams;
@@ -95,13 +95,18 @@ final class ConnectionLimit {
     idle.add(connection);
     if (open.size() > mostConnections
         || (open.size() > ALWAYS_ALLOWED && open.size() > Descriptors.FOR_CONNECTIONS)) {
-      evict(idle.iterator().next());
+      // With nearly all in use, the idle are newcomers who have not yet had time to call.
+      evict((idle.size() > Math.max(open.size() / 8, 1) ? idle : open).iterator().next());
     }
   }
 
   private synchronized void count(Connection connection, int change) {
     if (!open.contains(connection)) {
       return;
+    }
+    if (change > 0) {
+      open.remove(connection);
+      open.add(connection);
     }
     connection.streams += change;
     streams += change;

@@ -49,7 +49,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real network: one gRPC connection to each peer, with callbacks on the network's threads. */
@@ -130,6 +130,11 @@ public final class GrpcNetwork implements Network {
 
   @Override
   public Listener listen(Address address, Routes routes, List<ServerServiceDefinition> streaming) {
+    var memory = new RequestMemory(Runtime.getRuntime().maxMemory());
+    List<ServerServiceDefinition> services =
+        Stream.concat(streaming.stream(), Stream.of(paths.service()))
+            .map(service -> RequestScreen.guardService(service, memory))
+            .toList();
     Server server =
         serverFor(new InetSocketAddress(address.host(), address.port()))
             .directExecutor()
@@ -139,10 +144,9 @@ public final class GrpcNetwork implements Network {
             .permitKeepAliveWithoutCalls(true)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .intercept(guard)
-            .addStreamTracerFactory(StreamGuard.factoryFor(routes))
-            .addService(RequestScreen.guardService(paths.service(), RequestLimit.RELAYED))
-            .addServices(streaming)
-            .fallbackHandlerRegistry(registryOf(routes))
+            .addStreamTracerFactory(StreamGuard.factoryFor(routes, streaming))
+            .addServices(services)
+            .fallbackHandlerRegistry(registryOf(routes, memory))
             .build();
     try {
       server.start();
@@ -238,13 +242,14 @@ public final class GrpcNetwork implements Network {
     return status.isOk() ? Status.INTERNAL.withDescription("no reply") : status;
   }
 
-  private MutableHandlerRegistry registryOf(Routes routes) {
+  private MutableHandlerRegistry registryOf(Routes routes, RequestMemory memory) {
     var services = new HashMap<String, ServerServiceDefinition.Builder>();
     for (Routes.Route<?, ?> route : routes.all()) {
       String service = Objects.requireNonNull(route.method().getServiceName());
       addTo(
           services.computeIfAbsent(service, ServerServiceDefinition::builder),
-          CallMeter.around(route, metrics));
+          CallMeter.around(route, metrics),
+          memory);
     }
     var registry = new MutableHandlerRegistry();
     services.values().forEach(service -> registry.addService(service.build()));
@@ -252,21 +257,23 @@ public final class GrpcNetwork implements Network {
   }
 
   private static <Q, R> void addTo(
-      ServerServiceDefinition.Builder service, Routes.Route<Q, R> route) {
-    ServerCallHandler<Supplier<Q>, R> handler =
+      ServerServiceDefinition.Builder service, Routes.Route<Q, R> route, RequestMemory memory) {
+    RequestScreen<Q> screen = route.screen(memory);
+    ServerCallHandler<Screened<Q>, R> handler =
         ServerCalls.asyncUnaryCall((request, caller) -> answer(route, request, caller));
-    service.addMethod(
-        RequestScreen.guard(route.method()), new Intake<>(handler, route.arrivingBytes()));
+    service.addMethod(screen.guard(route.method()), new Intake<>(handler, route.arrivingBytes()));
     if (CallStreams.mayShare(route.method())) {
+      var twin = CallStreams.twinOf(route.method());
       service.addMethod(
-          RequestScreen.guardEnvelopes(CallStreams.twinOf(route.method())),
-          (call, headers) -> new AnsweringStream<>(call, route));
+          RequestScreen.of(twin, memory).guard(twin),
+          (call, headers) -> new AnsweringStream<>(call, route, screen));
     }
   }
 
+  /** gRPC parses a unary call's request just before this, so none that is screened is dropped. */
   private static <Q, R> void answer(
-      Routes.Route<Q, R> route, Supplier<Q> request, StreamObserver<R> caller) {
-    CompletableFuture<R> answered = route.parseAndAnswer(request);
+      Routes.Route<Q, R> route, Screened<Q> request, StreamObserver<R> caller) {
+    CompletableFuture<R> answered = route.answerScreened(request);
     CompletableFuture<Boolean> sent = StreamGuard.track(answered);
     // With a handler set, answering a caller who has left is ignored rather than thrown.
     ((ServerCallStreamObserver<R>) caller).setOnCancelHandler(() -> sent.complete(true));

@@ -1,12 +1,8 @@
 package io.refloat.protocol;
 
-import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import com.google.protobuf.WireFormat;
-import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
@@ -15,151 +11,149 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at a client's request before it is parsed. Two bytes on the wire can be fifty as an object,
- * so a handler's own limits would come after the heap had gone.
- *
- * <p>A refusal is thrown only when the request is asked for. From a parser, gRPC would take it for
- * a bug.
+ * Parses a request only once there is memory for it. Two bytes on the wire can be hundreds as
+ * objects, so a handler's own limits would come after the heap had gone.
  */
-final class RequestScreen<Q> implements Marshaller<Supplier<Q>> {
-  private static final int LEAST_BYTES_OF_A_PART = 2;
+final class RequestScreen<Q> implements Marshaller<Screened<Q>> {
+  /** Such a request is not counted, so that no flood keeps heartbeats and votes out. */
+  private static final int TINY_BYTES = 1 << 10;
 
-  /** Generous, since the handler holds a batch to the exact limit. */
-  private static final int MOST_ITEMS = 2 * Limits.MAX_BATCH_ITEMS;
-
-  /** Never less than a request on a shared stream may have. */
-  private static final int BEARABLE_BYTES =
-      Math.max(Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 512), 2 * Intake.LARGE_BYTES);
+  private static final Status NO_ROOM =
+      Status.RESOURCE_EXHAUSTED.withDescription("too many large requests are being answered");
 
   private final Marshaller<Q> parser;
   private final RequestLimit limit;
+  private final RequestMemory memory;
+  private final LongPredicate handlerHasRoom;
 
-  private RequestScreen(Marshaller<Q> parser, RequestLimit limit) {
+  RequestScreen(
+      Marshaller<Q> parser,
+      RequestLimit limit,
+      RequestMemory memory,
+      LongPredicate handlerHasRoom) {
     this.parser = parser;
     this.limit = limit;
+    this.memory = memory;
+    this.handlerHasRoom = handlerHasRoom;
   }
 
-  static <Q, R> MethodDescriptor<Supplier<Q>, R> guard(MethodDescriptor<Q, R> method) {
-    return guard(method, RequestLimit.of(method));
+  /** For a method whose handler has no say. */
+  static <Q> RequestScreen<Q> of(MethodDescriptor<Q, ?> method, RequestMemory memory) {
+    return new RequestScreen<>(
+        method.getRequestMarshaller(), RequestLimit.of(method), memory, bytes -> true);
+  }
+
+  <R> MethodDescriptor<Screened<Q>, R> guard(MethodDescriptor<Q, R> method) {
+    return method.toBuilder(this, method.getResponseMarshaller()).build();
   }
 
   /** For a service with handlers of its own. A refusal ends the call, and they never see it. */
-  static ServerServiceDefinition guardService(ServerServiceDefinition service, RequestLimit limit) {
+  static ServerServiceDefinition guardService(
+      ServerServiceDefinition service, RequestMemory memory) {
     var guarded = ServerServiceDefinition.builder(service.getServiceDescriptor().getName());
-    service.getMethods().forEach(method -> guarded.addMethod(guardHandler(method, limit)));
+    service.getMethods().forEach(method -> guarded.addMethod(guardHandler(method, memory)));
     return guarded.build();
   }
 
   @SuppressWarnings("unchecked") // a call has the type of its requests only in its descriptor
-  private static <Q, R> ServerMethodDefinition<Supplier<Q>, R> guardHandler(
-      ServerMethodDefinition<Q, R> method, RequestLimit limit) {
+  private static <Q, R> ServerMethodDefinition<Screened<Q>, R> guardHandler(
+      ServerMethodDefinition<Q, R> method, RequestMemory memory) {
     return ServerMethodDefinition.create(
-        guard(method.getMethodDescriptor(), limit),
+        of(method.getMethodDescriptor(), memory).guard(method.getMethodDescriptor()),
         (call, headers) ->
             new ScreenedListener<>(
                 method.getServerCallHandler().startCall((ServerCall<Q, R>) call, headers)));
   }
 
-  /** For a stream whose messages hold requests as plain bytes, in which nothing can be counted. */
-  static <Q, R> MethodDescriptor<Supplier<Q>, R> guardEnvelopes(MethodDescriptor<Q, R> stream) {
-    RequestLimit ofRequest = RequestLimit.DATA;
-    return guard(stream, new RequestLimit(harmlessBytes(ofRequest), ofRequest.parts()));
-  }
-
-  private static <Q, R> MethodDescriptor<Supplier<Q>, R> guard(
-      MethodDescriptor<Q, R> method, RequestLimit limit) {
-    var screen = new RequestScreen<>(method.getRequestMarshaller(), limit);
-    return method.toBuilder(screen, method.getResponseMarshaller()).build();
-  }
-
-  /** So few bytes cannot hold too many parts, nor more than the heap bears for a moment. */
-  private static int harmlessBytes(RequestLimit limit) {
-    return Math.min(Math.min(limit.bytes(), limit.parts() * LEAST_BYTES_OF_A_PART), BEARABLE_BYTES);
+  @Override
+  public InputStream stream(Screened<Q> screened) {
+    return parser.stream(screened.request().get());
   }
 
   @Override
-  public InputStream stream(Supplier<Q> request) {
-    return parser.stream(request.get());
+  public Screened<Q> parse(InputStream wire) {
+    return screen(wire, () -> parser.parse(wire));
   }
 
-  @Override
-  public Supplier<Q> parse(InputStream wire) {
+  /** For a request that came in an envelope, on a stream that calls share. */
+  Screened<Q> parse(ByteString request) {
+    return screen(request.newInput(), () -> CallStreams.decode(parser, request));
+  }
+
+  private Screened<Q> screen(InputStream wire, Supplier<Q> parse) {
+    Runnable release;
     try {
-      boolean passes =
-          limit.equals(RequestLimit.NONE)
-              || (wire instanceof KnownLength && wire.available() <= harmlessBytes(limit));
-      Q request = parser.parse(passes ? wire : new ByteArrayInputStream(screened(wire)));
-      return () -> request;
+      release = reserve(wire);
     } catch (IOException e) {
-      return refusal(e.getMessage());
-    } catch (StatusRuntimeException e) {
-      return refusal("the request cannot be parsed: " + e.getStatus().getDescription());
+      return Screened.refused(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
+    }
+    if (release == null) {
+      return Screened.refused(NO_ROOM);
+    }
+    try {
+      Q request = parse.get();
+      return new Screened<>(() -> request, release);
+    } catch (RuntimeException e) {
+      release.run();
+      String why =
+          e instanceof StatusRuntimeException it ? it.getStatus().getDescription() : e.toString();
+      return Screened.refused(
+          Status.INVALID_ARGUMENT.withDescription("the request cannot be parsed: " + why));
     }
   }
 
-  private Supplier<Q> refusal(@Nullable String why) {
-    return () -> {
-      throw Status.INVALID_ARGUMENT.withDescription(why).asRuntimeException();
-    };
+  /** Null if there is no room now. Throws if there never will be. */
+  private @Nullable Runnable reserve(InputStream wire) throws IOException {
+    if (!wire.markSupported()) {
+      throw new IOException("a request must not be compressed");
+    }
+    int bytes = wire.available();
+    require(bytes, limit.bytes(), "bytes");
+    if (bytes <= TINY_BYTES) {
+      return Screened.HOLDS_NOTHING;
+    }
+    // Most requests are so short that the worst can be assumed, which saves reading them twice.
+    Runnable guessed =
+        bytes > limit.parts() / 2
+            ? null
+            : memory.tryReserveGuess((long) bytes * RequestShape.MOST_HEAP_PER_BYTE);
+    if (guessed != null) {
+      return guessed;
+    }
+    long heapBytes = measure(wire, bytes);
+    return handlerHasRoom.test(heapBytes) ? memory.tryReserve(heapBytes) : null;
   }
 
-  private byte[] screened(InputStream wire) throws IOException {
-    // Of a compressed request, the length is known only by reading it.
-    boolean tooLong = wire.available() > limit.bytes();
-    byte[] bytes = wire.readNBytes(tooLong ? 0 : limit.bytes());
-    if (wire.read() >= 0) {
-      throw new IOException("such a request to this node has at most " + limit.bytes() + " bytes");
-    }
+  private long measure(InputStream wire, int bytes) throws IOException {
     var kind =
         (Message) Objects.requireNonNull(((PrototypeMarshaller<Q>) parser).getMessagePrototype());
-    int parts = partsOf(CodedInputStream.newInstance(bytes), kind.getDescriptorForType());
-    if (parts > limit.parts()) {
+    wire.mark(bytes);
+    var shape =
+        RequestShape.of(CodedInputStream.newInstance(wire), bytes, kind.getDescriptorForType());
+    wire.reset();
+    require(shape.parts(), limit.parts(), "parts");
+    require(shape.items(), limit.items(), "items");
+    long heapBytes = shape.heapBytes(limit.heapPerItem());
+    if (heapBytes > memory.mostForOne()) {
       throw new IOException(
-          "such a request to this node has at most " + limit.parts() + " parts, not " + parts);
+          "the request would take %d MiB of this node's heap, which allows %d for one: send it in pieces"
+              .formatted(heapBytes >> 20, memory.mostForOne() >> 20));
     }
-    int items = itemsOf(CodedInputStream.newInstance(bytes));
-    if (items > MOST_ITEMS) {
-      throw new IOException("a batch has at most " + Limits.MAX_BATCH_ITEMS + " items");
-    }
-    return bytes;
+    return heapBytes;
   }
 
-  /** The outermost parts, which are the costliest as objects. */
-  private static int itemsOf(CodedInputStream wire) throws IOException {
-    int items = 0;
-    for (int tag = wire.readTag(); tag != 0; tag = wire.readTag()) {
-      wire.skipField(tag);
-      items++;
+  private static void require(int count, int most, String what) throws IOException {
+    if (count > most) {
+      throw new IOException(
+          "such a request to this node has at most %d %s, not %d".formatted(most, what, count));
     }
-    return items;
-  }
-
-  /** Counts what would become an object: all but the numbers that a message has a field for. */
-  private static int partsOf(CodedInputStream wire, Descriptor kind) throws IOException {
-    int parts = 0;
-    for (int tag = wire.readTag(); tag != 0; tag = wire.readTag()) {
-      FieldDescriptor field = kind.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
-      int form = WireFormat.getTagWireType(tag);
-      boolean known = field != null && field.getLiteType().getWireType() == form;
-      if (form == WireFormat.WIRETYPE_START_GROUP) {
-        throw new IOException("the request has a group, as no message of ours does");
-      } else if (known && field.getType() == FieldDescriptor.Type.MESSAGE) {
-        int outer = wire.pushLimit(wire.readRawVarint32());
-        parts += 1 + partsOf(wire, field.getMessageType());
-        wire.popLimit(outer);
-      } else {
-        wire.skipField(tag);
-        parts += known && form != WireFormat.WIRETYPE_LENGTH_DELIMITED ? 0 : 1;
-      }
-    }
-    return parts;
   }
 }

@@ -12,7 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,9 +41,25 @@ public final class Routes {
       MethodDescriptor<Q, R> method,
       long arrivingBytes,
       Function<Q, CompletableFuture<R>> handler) {
-    var route = new Route<>(method, arrivingBytes, handler);
-    if (byName.putIfAbsent(method.getFullMethodName(), route) != null) {
-      throw new IllegalStateException("two handlers for " + method.getFullMethodName());
+    return add(new Route<>(method, arrivingBytes, null, handler));
+  }
+
+  /**
+   * The same for a handler that counts the memory of its requests itself. A large one is refused
+   * unparsed unless {@code hasRoom} for the heap that it would take.
+   */
+  public <Q, R> Routes add(
+      MethodDescriptor<Q, R> method,
+      long arrivingBytes,
+      LongPredicate hasRoom,
+      Function<Q, CompletableFuture<R>> handler) {
+    return add(new Route<>(method, arrivingBytes, hasRoom, handler));
+  }
+
+  private Routes add(Route<?, ?> route) {
+    String name = route.method().getFullMethodName();
+    if (byName.putIfAbsent(name, route) != null) {
+      throw new IllegalStateException("two handlers for " + name);
     }
     return this;
   }
@@ -80,14 +98,33 @@ public final class Routes {
   public record Route<Q, R>(
       MethodDescriptor<Q, R> method,
       long arrivingBytes,
+      @Nullable LongPredicate hasRoom,
       Function<Q, CompletableFuture<R>> handler) {
     /** Calls the handler, and never throws. */
     public CompletableFuture<R> answer(Q request) {
-      return parseAndAnswer(() -> request);
+      return answerUnlessRefused(() -> request);
     }
 
-    /** The same for a request that may turn out to be refused, or not to be one at all. */
-    CompletableFuture<R> parseAndAnswer(Supplier<Q> request) {
+    /** The same for a request that holds memory until it is answered, or the handler counts it. */
+    CompletableFuture<R> answerScreened(Screened<Q> screened) {
+      CompletableFuture<R> reply = answerUnlessRefused(screened.request());
+      if (hasRoom != null) {
+        screened.release().run();
+      } else {
+        reply.whenComplete((value, failure) -> screened.release().run());
+      }
+      return reply;
+    }
+
+    RequestScreen<Q> screen(RequestMemory memory) {
+      return new RequestScreen<>(
+          method.getRequestMarshaller(),
+          RequestLimit.of(method),
+          memory,
+          hasRoom != null ? hasRoom : bytes -> true);
+    }
+
+    private CompletableFuture<R> answerUnlessRefused(Supplier<Q> request) {
       try {
         return handler.apply(request.get());
       } catch (RuntimeException e) {

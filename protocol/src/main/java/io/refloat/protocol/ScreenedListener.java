@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 /**
  * Hands on the messages that a {@link RequestScreen} has passed, and resets the call at any other.
  */
-final class ScreenedListener<Q> extends ServerCall.Listener<Supplier<Q>> {
+final class ScreenedListener<Q> extends ServerCall.Listener<Screened<Q>> {
   private final ServerCall.Listener<Q> handler;
   private boolean refused;
 
@@ -16,10 +16,18 @@ final class ScreenedListener<Q> extends ServerCall.Listener<Supplier<Q>> {
   }
 
   @Override
-  public void onMessage(Supplier<Q> screened) {
+  public void onMessage(Screened<Q> screened) {
+    try {
+      handOn(screened.request());
+    } finally {
+      screened.release().run();
+    }
+  }
+
+  private void handOn(Supplier<Q> request) {
     Q message;
     try {
-      message = screened.get();
+      message = request.get();
     } catch (StatusRuntimeException e) {
       // The handler may be sending on another thread, so the call is not ours to close.
       refused = true;

@@ -1,15 +1,13 @@
 package io.refloat.protocol;
 
-import com.google.common.collect.Sets;
-import com.google.protobuf.MessageLite;
 import io.grpc.Context;
 import io.grpc.Metadata;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.refloat.protocol.relay.RelayGrpc;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +31,9 @@ final class StreamGuard extends ServerStreamTracer {
   private static final long UNSENT_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 8, 512 << 20);
 
+  /** These bytes lie outside the heap, where the JVM allows as much as the heap again. */
+  private static final long NODES_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   /** What one port's streams have received of messages that are not yet whole. */
   private record Arriving(AtomicLong bytes, long limit) {}
 
@@ -49,40 +50,44 @@ final class StreamGuard extends ServerStreamTracer {
     this.arriving = arriving;
   }
 
-  /** Guards the methods that clients may call, and leaves the others alone. */
-  static ServerStreamTracer.Factory factoryFor(Routes routes) {
-    return factoryFor(routes, new UnsentReplies(UNSENT_BYTES));
+  /** Nodes send each other far more than clients may, so theirs is counted apart. */
+  static ServerStreamTracer.Factory factoryFor(
+      Routes routes, List<ServerServiceDefinition> streaming) {
+    return factoryFor(routes, streaming, new UnsentReplies(UNSENT_BYTES));
   }
 
-  static ServerStreamTracer.Factory factoryFor(Routes routes, UnsentReplies unsent) {
+  static ServerStreamTracer.Factory factoryFor(
+      Routes routes, List<ServerServiceDefinition> streaming, UnsentReplies unsent) {
     Set<String> unary = new HashSet<>();
-    Set<String> shared = new HashSet<>();
+    Set<String> ofClients = new HashSet<>();
     long intakeBytes = 0;
     for (Routes.Route<?, ?> route : routes.all()) {
       boolean hasIntake = route.arrivingBytes() < Long.MAX_VALUE;
       intakeBytes = Math.max(intakeBytes, hasIntake ? route.arrivingBytes() : 0);
+      unary.add(route.method().getFullMethodName());
       if (hasIntake || !RequestLimit.of(route.method()).equals(RequestLimit.NONE)) {
-        unary.add(route.method().getFullMethodName());
-        shared.add(CallStreams.twinOf(route.method()).getFullMethodName());
+        ofClients.add(route.method().getFullMethodName());
+        ofClients.add(CallStreams.twinOf(route.method()).getFullMethodName());
       }
     }
+    streaming.stream()
+        .flatMap(service -> service.getServiceDescriptor().getMethods().stream())
+        .filter(method -> method.getType().clientSendsOneMessage())
+        .forEach(method -> unary.add(method.getFullMethodName()));
     // Twice what an intake lets in, so that callers who announce their requests seldom meet it.
-    var arriving = new Arriving(new AtomicLong(), 2 * (intakeBytes + Limits.MAX_REQUEST_BYTES));
-    Map<String, Arriving> byMethod = new HashMap<>();
-    Sets.union(unary, shared).forEach(method -> byMethod.put(method, arriving));
+    var fromClients = new Arriving(new AtomicLong(), 2 * (intakeBytes + Limits.MAX_REQUEST_BYTES));
     // A relay's messages are all small, so no honest stream is ever reset for this.
     var relayed = new Arriving(new AtomicLong(), 0);
-    RelayGrpc.getServiceDescriptor()
-        .getMethods()
-        .forEach(it -> byMethod.put(it.getFullMethodName(), relayed));
-    var unguarded = new ServerStreamTracer() {};
+    var fromNodes = new Arriving(new AtomicLong(), NODES_BYTES);
+    var toNodes = new UnsentReplies(NODES_BYTES);
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-        Arriving counted = byMethod.get(method);
-        return counted == null
-            ? unguarded
-            : new StreamGuard(counted, unary.contains(method), unsent);
+        if (ofClients.contains(method)) {
+          return new StreamGuard(fromClients, unary.contains(method), unsent);
+        }
+        Arriving arriving = method.startsWith(RelayGrpc.SERVICE_NAME) ? relayed : fromNodes;
+        return new StreamGuard(arriving, unary.contains(method), toNodes);
       }
     };
   }
@@ -98,7 +103,7 @@ final class StreamGuard extends ServerStreamTracer {
       guard.release();
     }
     if (guard != null && !(reply instanceof TrackedReply)) {
-      unlessGone(reply, sent).thenAccept(message -> guard.countUntil(sent, message));
+      unlessGone(reply, sent).whenComplete((message, failure) -> guard.countUntil(sent, message));
     }
     sent.thenAccept(
         gone -> {
@@ -171,9 +176,10 @@ final class StreamGuard extends ServerStreamTracer {
   }
 
   /** For a reply that its handler does not count, such as a listing or a batch of refusals. */
-  private void countUntil(CompletableFuture<Boolean> sent, Object reply) {
-    int bytes = reply instanceof MessageLite message ? message.getSerializedSize() : 0;
-    if (bytes > TINY_BYTES) {
+  private void countUntil(CompletableFuture<Boolean> sent, @Nullable Object reply) {
+    long bytes = UnsentReplies.bytesHeldBy(reply);
+    // A shared stream may have any number of tiny ones.
+    if (bytes > TINY_BYTES || !unary) {
       unsent.add(this, bytes).forEach(oldest -> oldest.reset("too many replies are not read"));
       sent.thenRun(() -> unsent.remove(this));
     }

@@ -67,6 +67,20 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void connectionsThatEachHoldAStreamCannotKeepANewcomerOut() throws InterruptedException {
+    CompletableFuture<Status> oldest = call(connect());
+    begun.acquire();
+    CompletableFuture<Status> younger = call(connect());
+    begun.acquire();
+
+    CompletableFuture<Status> newcomer = call(connect());
+
+    assertThat(CompletableFuture.anyOf(oldest, newcomer).join()).isSameAs(oldest.getNow(null));
+    begun.acquire();
+    assertThat(younger).isNotDone();
+  }
+
+  @Test
   void oneStreamTooManyClosesTheConnectionThatHasTheMost() throws InterruptedException {
     ManagedChannel greedy = connect();
     var held = List.of(call(greedy), call(greedy), call(greedy));

@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -13,10 +14,15 @@ import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CreateTable;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.calls.Asked;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.ShardLoad;
 import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Column;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Put;
+import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteRequest;
 import java.io.InputStream;
 import java.time.Duration;
@@ -30,6 +36,8 @@ import org.junit.jupiter.api.Test;
 
 class RequestScreenTest {
   private static final int TOO_MANY = Limits.MAX_REQUEST_PARTS + 1;
+
+  private static final long SMALLEST_HEAP = 256 << 20;
 
   private final AtomicInteger parsed = new AtomicInteger();
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
@@ -111,6 +119,79 @@ class RequestScreenTest {
     assertThat(send(DataGrpc.getWriteMethod(), request.build()).isOk()).isTrue();
     assertThat(submit(1 << 20).isOk()).isTrue();
     assertThat(parsed).hasValue(2);
+  }
+
+  @Test
+  void aValidRequestThatThisHeapCouldNeverHoldIsRefusedUnparsed() {
+    var screen = RequestScreen.of(DataGrpc.getScanMethod(), new RequestMemory(SMALLEST_HEAP));
+
+    assertThatThrownBy(screen.parse(selecting(1 << 19)).request()::get)
+        .hasMessageContaining("INVALID_ARGUMENT")
+        .hasMessageContaining("in pieces");
+  }
+
+  @Test
+  void requestsThatTogetherWouldFillTheHeapAreParsedInTurn() {
+    var screen = RequestScreen.of(DataGrpc.getScanMethod(), new RequestMemory(SMALLEST_HEAP));
+    ByteString wide = selecting(1 << 18);
+
+    Screened<ScanRequest> first = screen.parse(wide);
+    assertThatThrownBy(screen.parse(wide).request()::get)
+        .hasMessageContaining("RESOURCE_EXHAUSTED");
+    assertThat(screen.parse(selecting(1_000)).request().get()).isNotNull();
+    first.release().run();
+
+    assertThat(screen.parse(wide).request().get()).isEqualTo(first.request().get());
+  }
+
+  @Test
+  void aRequestThatItsHandlerHasNoRoomForIsNotParsed() {
+    var method = DataGrpc.getScanMethod();
+    var screen =
+        new RequestScreen<>(
+            method.getRequestMarshaller(),
+            RequestLimit.of(method),
+            new RequestMemory(SMALLEST_HEAP),
+            bytes -> false);
+
+    assertThatThrownBy(screen.parse(selecting(1 << 16)).request()::get)
+        .hasMessageContaining("RESOURCE_EXHAUSTED");
+  }
+
+  @Test
+  void theLargestChangeWithTheMostMutationsSuitsTheSmallestHeap() {
+    var put = Put.newBuilder().setFamily("f").setQualifier(bytes(1)).setValue(bytes(151));
+    var change =
+        Change.newBuilder()
+            .addAllMutations(
+                Collections.nCopies(
+                    Limits.MAX_MUTATIONS_PER_CHANGE, Mutation.newBuilder().setPut(put).build()));
+    change.setRow(bytes(Limits.MAX_CHANGE_BYTES - change.build().getSerializedSize()));
+    var screen = RequestScreen.of(DataGrpc.getWriteMethod(), new RequestMemory(SMALLEST_HEAP));
+
+    assertThat(
+            screen
+                .parse(WriteRequest.newBuilder().addChanges(change).build().toByteString())
+                .request()
+                .get())
+        .isNotNull();
+  }
+
+  @Test
+  void whatNodesSendEachOtherIsScreenedToo() {
+    var screen =
+        RequestScreen.of(MembershipGrpc.getHeartbeatMethod(), new RequestMemory(SMALLEST_HEAP));
+    var loads = HeartbeatRequest.newBuilder().addAllLoads(many(ShardLoad.getDefaultInstance()));
+
+    assertThatThrownBy(screen.parse(loads.build().toByteString()).request()::get)
+        .hasMessageContaining("INVALID_ARGUMENT");
+  }
+
+  private static ByteString selecting(int columns) {
+    var column = Column.newBuilder().setFamily("f").setQualifier(bytes(4)).build();
+    var request = ScanRequest.newBuilder();
+    request.getSelectionBuilder().addAllColumns(Collections.nCopies(columns, column));
+    return request.build().toByteString();
   }
 
   private void assertRefused(WriteRequest request, String reason) {

@@ -12,6 +12,8 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ScanReply;
@@ -22,6 +24,7 @@ import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -123,7 +126,7 @@ class StreamGuardTest {
   @Test
   void theOldestUnreadReplyThatNoHandlerCountsIsDroppedWhenTheyAreTooMany() throws Exception {
     var routes = new Routes().add(SCAN, 1 << 20, this::answer);
-    var guards = StreamGuard.factoryFor(routes, new UnsentReplies(50 << 20));
+    var guards = StreamGuard.factoryFor(routes, List.of(), new UnsentReplies(50 << 20));
     var calls = new ArrayList<Context>();
 
     for (int i = 0; i < 4; i++) {
@@ -137,6 +140,52 @@ class StreamGuardTest {
     }
 
     assertThat(calls).map(Context::isCancelled).containsExactly(false, true, false, false);
+  }
+
+  @Test
+  void tinyUnreadRefusalsOnSharedStreamsAreCountedToo() throws Exception {
+    var routes = new Routes().add(SCAN, 1 << 20, this::answer);
+    var guards = StreamGuard.factoryFor(routes, List.of(), new UnsentReplies(50 << 10));
+    String shared = CallStreams.twinOf(SCAN).getFullMethodName();
+    var streams = new ArrayList<Context>();
+    for (int i = 0; i < 3; i++) {
+      streams.add(guards.newServerStreamTracer(shared, new Metadata()).filterContext(Context.ROOT));
+      for (int call = 0; call < 40; call++) {
+        var refusal = CompletableFuture.failedFuture(Status.NOT_FOUND.asException());
+        streams.get(i).run(() -> StreamGuard.track(refusal));
+      }
+    }
+
+    assertThat(streams).map(Context::isCancelled).containsExactly(true, false, false);
+  }
+
+  @Test
+  void aHandlerThatHoldsACallIsToldWhenItsCallerGoes() {
+    var held = new CompletableFuture<Boolean>();
+    var gone = new CompletableFuture<Boolean>();
+    var routes =
+        new Routes()
+            .add(
+                AdminGrpc.getLocateMethod(),
+                request -> {
+                  Callers.whenGone(() -> gone.complete(true));
+                  held.complete(true);
+                  return new CompletableFuture<>();
+                });
+    try (var port = network.listen(new Address("127.0.0.1", 0), routes)) {
+      var call =
+          network.call(
+              port.address(),
+              AdminGrpc.getLocateMethod(),
+              LocateRequest.getDefaultInstance(),
+              Duration.ofHours(1));
+      held.join();
+      assertThat(gone).isNotDone();
+
+      call.cancel(false);
+
+      assertThat(gone.join()).isTrue();
+    }
   }
 
   @Test

@@ -50,7 +50,7 @@ public record ServerSettings(
 
   /** The defaults for a server that has this JVM to itself. */
   public static ServerSettings of(Identity identity, List<Address> coordinators) {
-    long heap = Runtime.getRuntime().maxMemory();
+    long heap = plannable(Runtime.getRuntime().maxMemory());
     return new ServerSettings(
         identity,
         coordinators,
@@ -60,6 +60,14 @@ public record ServerSettings(
         FlushThresholds.forHeap(heap),
         AheadPace.DEFAULT,
         Timeouts.DEFAULT);
+  }
+
+  /**
+   * The JVM's own data and the largest request take as much of a small heap as of a large one. From
+   * 1 GB on, the room that is left for the garbage collector covers them.
+   */
+  private static long plannable(long maxHeap) {
+    return maxHeap - Math.clamp((128 << 20) - maxHeap / 8, 0, maxHeap / 4);
   }
 
   public ServerSettings withLease(Duration lease) {

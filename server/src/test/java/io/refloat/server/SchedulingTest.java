@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.Status;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Column;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.ReadReply;
@@ -24,6 +25,7 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -196,6 +198,34 @@ class SchedulingTest {
           }
 
           assertThat(scans).map(it -> it.join()).map(ScanReply::getRowsCount).containsOnly(1);
+        });
+  }
+
+  @Test
+  void onlyOneCallAtATimeMayTakeMoreThanTheBudgetCountsForIt() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(256 << 20));
+          ShardRecord busy = bed.newShardOn(server);
+          ReadRequest.Builder wide = getsOf(busy, coldRows(bed, server, busy, 1));
+          var column = Column.newBuilder().setFamily("f").build();
+          wide.getGetsBuilder(0)
+              .getSelectionBuilder()
+              .addAllColumns(Collections.nCopies(200_000, column));
+          slowFetchesOf(server, ofSeconds(1));
+
+          var first = server.send(DataGrpc.getReadMethod(), wide.build());
+          bed.sleep(ofMillis(100));
+          ReadReply second = server.send(DataGrpc.getReadMethod(), wide.build()).join();
+          server.put(busy, "small", "v");
+
+          assertThat(second.getResults(0).getRefusal().getReason()).isEqualTo(OVERLOADED);
+          assertThat(first.join().getResults(0).hasRow()).isTrue();
+          bed.sleep(ofMillis(100));
+          assertThat(
+                  server.send(DataGrpc.getReadMethod(), wide.build()).join().getResults(0).hasRow())
+              .isTrue();
         });
   }
 

@@ -97,7 +97,8 @@ final class Lane {
     long bytes = batchBytes;
     while (!queue.isEmpty()
         && batch.size() < key.kind().maxBatch
-        && bytes < FULL_BATCH_BYTES
+        // A server may refuse a call for its size, and a full batch is within what any allows.
+        && (batch.isEmpty() || bytes + queue.element().request.bytes <= FULL_BATCH_BYTES)
         && unansweredBytes < creditBytes) {
       Attempt attempt = queue.remove();
       queuedBytes -= attempt.request.bytes;

@@ -30,11 +30,16 @@ import io.refloat.storage.SharedStorage;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** Operators submit operations, follow them, and ask how the cluster is. */
 public final class AdminService {
+  /** The engine keeps these until their time is up, whether or not their callers still wait. */
+  private static final int MOST_HELD_CALLS =
+      (int) Math.min(Runtime.getRuntime().maxMemory() >> 15, 50_000);
+
   private static final int USUAL_PAGE = 1_000;
   private static final int LONGEST_PAGE = 10_000;
   private static final int PAGE_BYTES = 2 << 20;
@@ -49,6 +54,7 @@ public final class AdminService {
   /** Of the large submissions that are on their way to the core or the log. */
   private final AtomicLong submittingBytes = new AtomicLong();
 
+  private final Semaphore heldCalls = new Semaphore(MOST_HELD_CALLS);
   private final ListingQueue listings = new ListingQueue();
   private final Engine<ClusterState, Change, Effect> engine;
   private final SharedStorage storage;
@@ -113,12 +119,17 @@ public final class AdminService {
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {
     var id = new ProcedureId(request.getId());
+    if (!heldCalls.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new OverloadedException(MOST_HELD_CALLS + " callers wait for operations already"));
+    }
     return engine
         .watch(
             id,
             waitOf(request.getWaitMillis()),
             view -> view.procedure(id).map(ProcedureStatus::ended).orElse(true),
             view -> view.procedure(id))
+        .whenComplete((_, _) -> heldCalls.release())
         .thenApply(status -> Reports.operation(status.orElseThrow(() -> unknown(id))));
   }
 

@@ -9,6 +9,7 @@ import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Table;
 import io.refloat.environment.Environment;
 import io.refloat.procedure.Engine;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.admin.WatchMapReply;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -80,6 +81,7 @@ final class Feed {
       waiting.add(follower);
     }
     Environment.Alarm alarm = environment.after(wait, () -> tellNothing(follower));
+    Callers.whenGone(() -> tellNothing(follower));
     return follower.reply().whenComplete((_, _) -> alarm.cancel());
   }
 

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.catalog;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.Callers;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -29,6 +30,7 @@ final class HeldCalls {
     Runnable letGo = () -> over.complete(null);
     held.add(letGo);
     Environment.Alarm alarm = environment.after(wait, letGo);
+    Callers.whenGone(letGo);
     over.thenRun(
         () -> {
           alarm.cancel();

@@ -10,6 +10,7 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.fileservice.segment.WireBytes;
+import io.refloat.protocol.Callers;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
@@ -190,6 +191,7 @@ final class CopiesService implements AutoCloseable {
     }
     Environment.Alarm timeUp =
         environment.after(Duration.ofMillis(millis), () -> news.complete(FrameRange.EMPTY));
+    Callers.whenGone(() -> news.complete(FrameRange.EMPTY));
     return news.whenComplete((_, _) -> timeUp.cancel())
         .thenApply(frames -> FollowReply.newBuilder().setAcknowledged(frames.toProto()).build());
   }

@@ -1,5 +1,7 @@
 package io.refloat.fileservice.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -46,7 +48,19 @@ public final class WireBytes {
   private WireBytes() {}
 
   /** A message's fields point into the one array that it was read into. */
-  private record Aliasing<T>(Marshaller<T> usual, Parser<T> parser) implements Marshaller<T> {
+  private record Aliasing<T>(Marshaller<T> usual, Parser<T> parser)
+      implements MethodDescriptor.PrototypeMarshaller<T> {
+    @Override
+    public T getMessagePrototype() {
+      return requireNonNull(
+          ((MethodDescriptor.PrototypeMarshaller<T>) usual).getMessagePrototype());
+    }
+
+    @Override
+    public Class<T> getMessageClass() {
+      return ((MethodDescriptor.PrototypeMarshaller<T>) usual).getMessageClass();
+    }
+
     @Override
     public InputStream stream(T message) {
       return usual.stream(message);

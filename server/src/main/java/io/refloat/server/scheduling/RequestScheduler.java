@@ -60,6 +60,7 @@ public final class RequestScheduler {
   private long lastTable = NO_TABLE;
   private long sharedUntilNanos;
   private boolean shared;
+  private boolean hasOversizedCall;
 
   public RequestScheduler(Environment environment, MemoryBudget budget) {
     this.environment = environment;
@@ -73,19 +74,36 @@ public final class RequestScheduler {
    * table may hold as much as is left free, so the busiest is refused first, and a quiet one last.
    */
   public @Nullable Runnable admit(long table, long bytes) {
-    // A call of the largest size must get in without waiting for the server to be idle.
-    long counted = Math.min(bytes, budget.capacity() / 4);
+    long counted = Math.min(bytes, mostCounted());
+    boolean oversized = counted < bytes;
     noteCallFor(table);
     Reservation reservation;
     synchronized (this) {
       boolean fair = !admittedByTable.containsKey(table) || roomFor(table) > 0;
-      reservation = fair ? budget.tryReserve(Use.REQUEST, counted) : null;
+      boolean mayEnter = fair && !(oversized && hasOversizedCall);
+      reservation = mayEnter ? budget.tryReserve(Use.REQUEST, counted) : null;
       if (reservation == null) {
         return null;
       }
+      hasOversizedCall |= oversized;
       admittedByTable.merge(table, counted, Long::sum);
     }
-    return () -> release(table, counted, reservation);
+    return () -> release(table, counted, oversized, reservation);
+  }
+
+  /** Whether a call of this size would probably be admitted, and so is worth parsing. */
+  public synchronized boolean hasRoomFor(long bytes) {
+    return !(bytes > mostCounted() && hasOversizedCall)
+        && (admittedByTable.isEmpty()
+            || Math.min(bytes, mostCounted()) <= budget.available(Use.REQUEST));
+  }
+
+  /**
+   * A call of the largest size must get in without waiting for the server to be idle. So only this
+   * much of it comes from the budget, and the rest from the heap's slack, which has room for one.
+   */
+  private long mostCounted() {
+    return budget.capacity() / 4;
   }
 
   /**
@@ -167,8 +185,9 @@ public final class RequestScheduler {
     return budget.available(Use.REQUEST) - admittedByTable.getOrDefault(table, 0L);
   }
 
-  private void release(long table, long bytes, Reservation reservation) {
+  private void release(long table, long bytes, boolean oversized, Reservation reservation) {
     synchronized (this) {
+      hasOversizedCall &= !oversized;
       admittedByTable.computeIfPresent(table, (_, held) -> held == bytes ? null : held - bytes);
     }
     reservation.close();

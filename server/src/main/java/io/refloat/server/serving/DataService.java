@@ -36,7 +36,7 @@ public final class DataService {
   /** The objects around a call or an item, with a parked thread's if it has one. */
   private static final int HEAP_PER_ITEM = 1 << 10;
 
-  private static final int HEAP_PER_PART = 128;
+  private static final int HEAP_PER_PART = 256;
 
   private final Supplier<@Nullable Desk> current;
   private final RequestScheduler scheduler;
@@ -71,9 +71,9 @@ public final class DataService {
   /** Of each method's large requests, {@code arrivingBytes} may be on their way in. */
   public void addTo(Routes routes, long arrivingBytes) {
     routes
-        .add(DataGrpc.getWriteMethod(), arrivingBytes, this::write)
-        .add(DataGrpc.getReadMethod(), arrivingBytes, this::read)
-        .add(DataGrpc.getScanMethod(), arrivingBytes, this::scan);
+        .add(DataGrpc.getWriteMethod(), arrivingBytes, scheduler::hasRoomFor, this::write)
+        .add(DataGrpc.getReadMethod(), arrivingBytes, scheduler::hasRoomFor, this::read)
+        .add(DataGrpc.getScanMethod(), arrivingBytes, scheduler::hasRoomFor, this::scan);
   }
 
   private CompletableFuture<WriteReply> write(WriteRequest request) {
