@@ -105,9 +105,7 @@ final class Incarnation {
     var lease = new ReadLease(log, settings.lease(), lifetime);
     desk =
         new DataService.Desk(
-            shards,
-            new Writes(shards, host, upkeep, lease, process.budget().mostForOne()),
-            new Reads(shards, lease));
+            shards, new Writes(shards, host, upkeep, lease), new Reads(shards, lease));
     probe = new StorageProbe(process.storage(), lifetime.environment());
     heartbeats =
         new Heartbeats(number, process.coordinator(), host, shards, probe, settings.timeouts());

@@ -31,21 +31,21 @@ class ExcessTest {
   private static final int CLIENTS = 1_000;
 
   @Test
-  void onlyAServerThatCouldNeverCompactItRefusesTheLargestValue() {
+  void evenATinyServerTakesTheLargestValueAndCompactsIt() {
     Testbed.run(
         1,
         bed -> {
-          TestServer small = bed.server("a", settings -> settings.withHeap(512 << 20));
-          TestServer tiny = bed.server("b", settings -> settings.withHeap(256 << 20));
+          TestServer tiny = bed.server("a", settings -> settings.withHeap(64 << 20));
           String largest = "v".repeat(Limits.MAX_VALUE_BYTES);
-          ShardRecord shard = bed.newShardOn(small);
+          ShardRecord shard = bed.newShardOn(tiny);
 
-          small.put(shard, "r", largest);
-          bed.move(shard, small, small);
+          for (int row = 0; row < 5; row++) {
+            tiny.put(shard, "r" + row, largest);
+            bed.move(shard, tiny, tiny);
+          }
+          bed.await("a compaction", () -> tiny.inspect().getCompactions() > 0);
 
-          assertThat(small.valueOf(shard, "r")).hasSameSizeAs(largest);
-          Outcome refused = tiny.write(bed.changes.put(bed.newShardOn(tiny), "r", largest));
-          assertThat(refused.getRefusal().getMessage()).contains("heap allows changes of at most");
+          assertThat(tiny.valueOf(shard, "r0")).hasSameSizeAs(largest);
         });
   }
 

@@ -3,7 +3,6 @@ package io.refloat.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
-import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
@@ -22,7 +21,6 @@ import java.util.function.UnaryOperator;
 final class Contents {
   private final Environment environment;
   private final AtomicReference<Sources> sources;
-  private volatile List<SortedFile> tooManyToRead = List.of();
 
   Contents(Environment environment, Sources initial) {
     this.environment = environment;
@@ -31,14 +29,6 @@ final class Contents {
 
   Sources current() {
     return requireNonNull(sources.get());
-  }
-
-  /**
-   * Whether a read has failed because a block of each of these files was too much to hold. Large
-   * values make large blocks, and nothing about a file tells of them beforehand.
-   */
-  boolean areTooManyToRead(List<SortedFile> files) {
-    return files.size() > 1 && files.equals(tooManyToRead);
   }
 
   /** Swaps the sources for others with the same meaning, and returns the old ones. */
@@ -59,11 +49,6 @@ final class Contents {
       }
       Predicate<SortedFile> needed = file -> start.mayNeed(file, scope);
       return read.apply(held.cursors(through.getAsLong(), needed, file -> file.cursor(scope)));
-    } catch (MemoryMeter.TooLargeException e) {
-      if (scope.isMostlyBlocks()) {
-        tooManyToRead = held.files();
-      }
-      throw e;
     } finally {
       held.readers().leave();
     }

@@ -9,6 +9,7 @@ import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.compaction.Sieve;
 import io.refloat.shard.file.Checkpoint;
+import io.refloat.shard.file.FileLayout;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.SortedFileWriter;
@@ -62,27 +63,30 @@ final class FileMaker {
         plan.canBeHalved()
             ? MemoryMeter.limited(context.budget(), Use.COMPACTION)
             : MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
-      return write(inputs, meter, plan.reach(), checkpoint, cancelled);
+      long bytes = plan.inputs().stream().mapToLong(it -> it.ref().bytes()).sum();
+      return write(
+          inputs, meter, FileLayout.of(blockBytes(), bytes), plan.reach(), checkpoint, cancelled);
     }
   }
 
   /** Writes what is in memory, or in runs. */
   SortedFile write(Inputs inputs, Reach reach, Checkpoint checkpoint, BooleanSupplier cancelled) {
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
-      return write(inputs, meter, reach, checkpoint, cancelled);
+      return write(inputs, meter, FileLayout.small(blockBytes()), reach, checkpoint, cancelled);
     }
   }
 
   private SortedFile write(
       Inputs inputs,
       MemoryMeter meter,
+      FileLayout layout,
       Reach reach,
       Checkpoint checkpoint,
       BooleanSupplier cancelled) {
     check(cancelled);
     StoragePath path = host.newFilePath();
     try (FileWriter file = context.storage().createFile(path)) {
-      var writer = new SortedFileWriter(file::write, blockBytes());
+      var writer = new SortedFileWriter(file::write, layout);
       sift(inputs, meter, reach, writer, cancelled);
       var ref = new FileRef(path, writer.finish(checkpoint), range);
       FileReader stored = context.storage().openFile(path, file.commit());
@@ -112,9 +116,10 @@ final class FileMaker {
         cell != null && cell.isBeforeEndOf(range);
         cells.next(), cell = cells.current()) {
       if (sieve.keeps(cell)) {
-        if (cell.columnBytes() > largestCell) {
-          meter.charge(WRITERS_COPIES * (cell.columnBytes() - largestCell));
-          largestCell = cell.columnBytes();
+        int held = Math.min(cell.columnBytes(), writer.chunkBytes());
+        if (held > largestCell) {
+          meter.charge(WRITERS_COPIES * (held - largestCell));
+          largestCell = held;
         }
         writer.add(cell);
       }

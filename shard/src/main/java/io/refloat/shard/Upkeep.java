@@ -83,11 +83,7 @@ final class Upkeep {
   }
 
   @Nullable CompactionPlan compactionPlan() {
-    List<SortedFile> present = contents.current().files();
-    CompactionPlan usual = CompactionPlan.of(present, files.blockBytes());
-    return usual == null && contents.areTooManyToRead(present)
-        ? CompactionPlan.ofNewest(present)
-        : usual;
+    return CompactionPlan.of(contents.current().files(), files.blockBytes());
   }
 
   void compact(BooleanSupplier cancelled) throws InterruptedException {

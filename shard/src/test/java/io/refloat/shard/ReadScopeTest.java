@@ -23,7 +23,6 @@ import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A read is charged for all that it holds, and waits only where it is allowed to. */
@@ -62,11 +61,29 @@ class ReadScopeTest {
   }
 
   @Test
-  void aLargeNeighbourIsChargedHoweverSmallItIsOnDisk() throws InterruptedException {
+  void aLargeNeighbourCostsNothing() throws InterruptedException {
     shard.write("r", put("f:a", "v"));
     shard.write("s", put("f:a", "v"), put("f:b", "v".repeat(512 << 10)));
+    MemoryBudget budget = budget(16 << 20);
+
+    assertThat(get(reopenCold(1 << 20), ReadScope.waiting(meter(budget))).cells()).hasSize(1);
+    assertThat(budget.used(Use.READ) + budget.used(Use.LARGE_READ)).isLessThan(SMALL_BUDGET);
+  }
+
+  @Test
+  void aLargeValueIsChargedHoweverSmallItIsOnDisk() throws InterruptedException {
+    shard.write("r", put("f:a", "v".repeat(512 << 10)));
 
     assertItNeedsALargeBudget(reopenCold(1 << 20), 1);
+  }
+
+  @Test
+  void aChangeThatReadsALargeValueNeedsNoCache() throws InterruptedException {
+    String large = "v".repeat(1 << 20);
+    shard.write("r", put("f:a", large));
+    HostedShard cold = reopenCold(0);
+
+    assertThat(cold.write("r", increment("f:a", 1))).isEqualTo(new Outcome.NotACounter());
   }
 
   @Test
@@ -91,24 +108,18 @@ class ReadScopeTest {
   }
 
   @Test
-  void filesWhoseBlocksAreTooLargeToReadTogetherAreMerged() throws InterruptedException {
+  void filesOfLargeValuesAreReadTogetherWithLittleMemory() throws InterruptedException {
     for (int i = 0; i < 3; i++) {
       shard.write("r", put("f:a", "small"), put("f:b" + i, "v".repeat(12 << 20)));
       shard.flush();
     }
     var first = new Selection(List.of(), List.of(column("f:a")), 1, 0, 0, 0);
-    Supplier<Row> read =
-        () ->
-            shard
-                .shard()
-                .get(bytes("r"), first, 1 << 20, ReadScope.waiting(meter(budget(30 << 20))));
-    assertThat(shard.shard().needsCompaction()).isFalse();
-    assertThatThrownBy(read::get).isInstanceOf(MemoryMeter.TooLargeException.class);
+    MemoryBudget budget = budget(30 << 20);
 
-    shard.shard().compact(() -> false);
+    Row row = shard.shard().get(bytes("r"), first, 1 << 20, ReadScope.waiting(meter(budget)));
 
-    assertThat(read.get().cells()).hasSize(1);
-    assertThat(shard.shard().needsCompaction()).isFalse();
+    assertThat(row.cells()).hasSize(1);
+    assertThat(budget.used(Use.READ) + budget.used(Use.LARGE_READ)).isLessThan(SMALL_BUDGET);
   }
 
   @Test

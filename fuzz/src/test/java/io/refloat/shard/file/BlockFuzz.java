@@ -16,7 +16,9 @@ public final class BlockFuzz implements FuzzTarget {
         List.<Runnable>of(
             () -> walk(input),
             () -> seek(input),
-            () -> BloomFilter.mayContain(input, input.length * 0x9E3779B97F4A7C15L),
+            () ->
+                BloomFilter.mayContain(
+                    input, 1 + input.length % 2, input.length * 0x9E3779B97F4A7C15L),
             () -> unpack(input.clone()))) {
       try {
         reading.run();
@@ -52,6 +54,6 @@ public final class BlockFuzz implements FuzzTarget {
     var builder = new BlockBuilder();
     SampleCells.first(40).forEach(cell -> builder.add(cell, cell.value()));
     byte[] block = builder.finish();
-    return List.of(block, FuzzTarget.bytesOf(BlockCodec.pack(block)));
+    return List.of(block, FuzzTarget.bytesOf(BlockCodec.pack(new ByteReader(block))));
   }
 }

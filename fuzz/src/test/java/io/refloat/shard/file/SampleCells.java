@@ -3,12 +3,16 @@ package io.refloat.shard.file;
 import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.StoredCell;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Sorted cells for the seeds of blocks and files. */
 final class SampleCells {
   private static final int CELLS_IN_A_ROW = 3;
+
+  /** The cell whose value is too large for a small block. */
+  private static final int CHUNKED = 4;
 
   private SampleCells() {}
 
@@ -26,12 +30,13 @@ final class SampleCells {
   }
 
   private static StoredCell numbered(int number) {
-    var in = new ByteReader(new byte[] {(byte) (number / CELLS_IN_A_ROW), (byte) number, 'v'});
+    byte[] key = {(byte) (number / CELLS_IN_A_ROW), (byte) number};
+    var in = new ByteReader(Arrays.copyOf(key, key.length + (number == CHUNKED ? 300 : 1)));
     var cell = new StoredCell();
     cell.readRow(in, 1);
     cell.readColumn(number % 2 == 0 ? Kind.PUT : Kind.DELETE_COLUMN, 1, in, 1);
     cell.setVersion(number, 1, number + 1L);
-    cell.readValue(in, 1);
+    cell.readValue(in, in.remaining());
     return cell;
   }
 }

@@ -44,7 +44,7 @@ public final class SortedFileFuzz implements FuzzTarget {
   private SortedFileFuzz(boolean asRun) {
     this.asRun = asRun;
     var file = new ByteArrayOutputStream();
-    var writer = new SortedFileWriter(part -> append(part, file), BLOCK_BYTES);
+    var writer = new SortedFileWriter(part -> append(part, file), FileLayout.small(BLOCK_BYTES));
     SampleCells.first(CELLS).forEach(writer::add);
     long length = writer.finish(new Checkpoint(new Sequence(1, CELLS), 0, new byte[1]));
     blocks.removeLast(); // the footer

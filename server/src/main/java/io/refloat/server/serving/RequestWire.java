@@ -1,6 +1,7 @@
 package io.refloat.server.serving;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.ByteViews;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.ColumnOrBuilder;
@@ -22,6 +23,7 @@ import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -31,6 +33,9 @@ import java.util.OptionalLong;
  * wrong with a request is thrown as an {@link InvalidRequestException}.
  */
 final class RequestWire {
+  /** A shard changes no array that it is given, so a large value need not be held twice. */
+  private static final int WORTH_SHARING_BYTES = 1 << 10;
+
   private static final int ROWS_PER_PAGE = 10_000;
 
   private RequestWire() {}
@@ -171,7 +176,12 @@ final class RequestWire {
 
   private static byte[] bytes(String what, ByteString bytes, int limit) {
     checkSize(what, bytes.size(), limit);
-    return bytes.toByteArray();
+    if (bytes.size() < WORTH_SHARING_BYTES) {
+      return bytes.toByteArray();
+    }
+    ByteBuffer view = ByteViews.of(bytes);
+    boolean isWhole = view.arrayOffset() == 0 && view.array().length == bytes.size();
+    return isWhole ? view.array() : bytes.toByteArray();
   }
 
   private static void checkSize(String what, int size, int limit) {

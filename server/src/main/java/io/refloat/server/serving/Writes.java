@@ -17,7 +17,6 @@ import io.refloat.server.log.WriteAheadLog;
 import io.refloat.server.upkeep.Upkeep;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
-import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Outcome.Invalid;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,22 +30,16 @@ import org.jspecify.annotations.Nullable;
  * log; commits them together; and waits until the log has made each durable and applied it.
  */
 public final class Writes {
-  /** The least that a compaction holds: two inputs, packed and unpacked, and its own output. */
-  private static final int COPIES_IN_A_COMPACTION = 8;
-
   private final HostedShards shards;
   private final Host host;
   private final Upkeep upkeep;
   private final ReadLease lease;
-  private final long largestChange;
 
-  /** A change is refused if it could never be compacted within {@code budgetBytes}. */
-  public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease, long budgetBytes) {
+  public Writes(HostedShards shards, Host host, Upkeep upkeep, ReadLease lease) {
     this.shards = shards;
     this.host = host;
     this.upkeep = upkeep;
     this.lease = lease;
-    this.largestChange = budgetBytes / COPIES_IN_A_COMPACTION;
   }
 
   RowOperations<Outcome, WriteReply> of(WriteRequest request) {
@@ -79,7 +72,7 @@ public final class Writes {
       return refusing(Refusals.NOT_HERE);
     }
     try {
-      requireRoomFor(request.getChanges(index).getSerializedSize());
+
       Change change = RequestWire.change(request, index);
       return switch (Route.find(shards, request.getChanges(index).getShardId(), change.row())) {
         case Route.Elsewhere(Refusal refusal) -> refusing(refusal);
@@ -111,14 +104,6 @@ public final class Writes {
     }
     String ofShard = shard.overload();
     return ofShard == null ? null : Refusals.overloaded(ofShard);
-  }
-
-  private void requireRoomFor(int changeBytes) {
-    if (changeBytes > largestChange) {
-      throw new InvalidRequestException(
-          "this server's heap allows changes of at most %d bytes; a heap of 512 MiB allows any value"
-              .formatted(largestChange));
-    }
   }
 
   private static Supplier<Outcome> refusing(Refusal refusal) {

@@ -50,6 +50,10 @@ public final class ByteWriter {
     ByteReader.LONGS.set(bytes, at, value);
   }
 
+  public static int varLongBytes(long value) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+  }
+
   public void writeVarLong(long value) {
     long rest = value;
     while (rest >>> 7 != 0) {

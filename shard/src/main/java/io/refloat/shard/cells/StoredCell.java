@@ -2,6 +2,8 @@ package io.refloat.shard.cells;
 
 import io.refloat.shard.model.KeyRange;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A movable view of a put or a tombstone that lies in an array of bytes, which never change. It
@@ -13,6 +15,7 @@ import java.util.Arrays;
  */
 public final class StoredCell implements Comparable<StoredCell> {
   public static final int NO_FAMILY = -1;
+  public static final int AFTER_FAMILIES = Integer.MAX_VALUE;
 
   /** In the tag of a stored cell whose limits version is not 0, in every format. */
   public static final int HAS_LIMITS_VERSION = 8;
@@ -32,6 +35,11 @@ public final class StoredCell implements Comparable<StoredCell> {
   private int limitsVersion;
   private int valueFrom;
   private int valueTo;
+
+  /** If not null, the bytes in place of the value only say where it lies. */
+  private @Nullable ChunkedValues chunks;
+
+  private int chunkedBytes;
 
   /** A key just before every cell of a row. */
   public static StoredCell beforeRow(byte[] row) {
@@ -65,7 +73,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   /** A key just after everything that a tombstone of this kind would cover, were it here. */
   public StoredCell afterScopeOf(Kind scope) {
     return switch (scope) {
-      case DELETE_ROW -> beforeFamily(Integer.MAX_VALUE);
+      case DELETE_ROW -> beforeFamily(AFTER_FAMILIES);
       case DELETE_FAMILY -> beforeFamily(family + 1);
       case DELETE_COLUMN, PUT -> afterAllOf(Kind.PUT);
     };
@@ -77,6 +85,24 @@ public final class StoredCell implements Comparable<StoredCell> {
     key.kind = kind;
     key.timestamp = -1;
     return key;
+  }
+
+  /** A short key that is not before this cell, and is before {@code next}. */
+  public StoredCell separatorBefore(StoredCell next) {
+    int same = Arrays.mismatch(bytes, rowFrom, rowTo, next.bytes, next.rowFrom, next.rowTo);
+    if (same < 0) {
+      return this;
+    }
+    // The start of the next row, up to its first difference, lies between the two if it is shorter.
+    boolean isShorter = same + 1 < next.rowTo - next.rowFrom;
+    StoredCell key = (isShorter ? next : this).afterScopeOf(Kind.DELETE_ROW);
+    key.rowTo = isShorter ? next.rowFrom + same + 1 : rowTo;
+    return key;
+  }
+
+  /** Whether this is a key just after everything in its row. */
+  public boolean isAfterRow() {
+    return family == AFTER_FAMILIES;
   }
 
   /** A view that stays here when this one moves on. */
@@ -98,6 +124,8 @@ public final class StoredCell implements Comparable<StoredCell> {
     limitsVersion = other.limitsVersion;
     valueFrom = other.valueFrom;
     valueTo = other.valueTo;
+    chunks = other.chunks;
+    chunkedBytes = other.chunkedBytes;
   }
 
   /** Moves to a row key. The qualifier and the value must then be read from the same array. */
@@ -128,6 +156,13 @@ public final class StoredCell implements Comparable<StoredCell> {
   public void readValue(ByteReader in, int length) {
     valueFrom = in.skip(length);
     valueTo = valueFrom + length;
+    chunks = null;
+  }
+
+  /** What has been read as the value holds the places of so many bytes in {@code source}. */
+  public void setChunked(ChunkedValues source, int valueBytes) {
+    chunks = source;
+    chunkedBytes = valueBytes;
   }
 
   public Kind kind() {
@@ -187,17 +222,42 @@ public final class StoredCell implements Comparable<StoredCell> {
     return Arrays.copyOfRange(bytes, qualifierFrom, qualifierTo);
   }
 
+  /** May have to fetch it. */
   public byte[] copyValue() {
-    return Arrays.copyOfRange(bytes, valueFrom, valueTo);
+    if (chunks == null) {
+      return Arrays.copyOfRange(bytes, valueFrom, valueTo);
+    }
+    var value = new ByteWriter(chunkedBytes);
+    forEachPartOfValue(
+        part -> value.write(part.array(), part.position(), part.position() + part.remaining()));
+    return value.array();
   }
 
+  /** May have to fetch them. */
+  public void forEachPartOfValue(Consumer<ByteReader> action) {
+    if (chunks == null) {
+      action.accept(value());
+    } else {
+      chunks.read(value(), chunkedBytes, action);
+    }
+  }
+
+  public boolean isChunked() {
+    return chunks != null;
+  }
+
+  /** Only of a cell that is not chunked. */
   public ByteReader value() {
     return new ByteReader(bytes, valueFrom, valueTo);
   }
 
+  public int valueBytes() {
+    return chunks == null ? valueTo - valueFrom : chunkedBytes;
+  }
+
   /** Of its qualifier and its value. */
   public int columnBytes() {
-    return qualifierTo - qualifierFrom + valueTo - valueFrom;
+    return qualifierTo - qualifierFrom + valueBytes();
   }
 
   /** Writes the qualifier's length and then its bytes. */

@@ -49,19 +49,13 @@ public record CompactionPlan(List<SortedFile> inputs, Reach reach) {
     return new CompactionPlan(byAge, Reach.of(inputs, files));
   }
 
-  /** The newer half of at least two files, whatever their sizes. Those are the cheapest. */
-  public static CompactionPlan ofNewest(List<SortedFile> files) {
-    List<SortedFile> byAge =
-        files.stream().sorted(Comparator.comparing(CompactionPlan::age)).toList();
-    List<SortedFile> inputs = byAge.subList((byAge.size() - 1) / 2, byAge.size());
-    return new CompactionPlan(inputs, Reach.of(inputs, files));
-  }
-
   public boolean canBeHalved() {
     return inputs.size() > 2;
   }
 
-  /** The newer half, for when large values make a block of every input too much to hold. */
+  /**
+   * The newer half, for when long keys or old files make a block of every input too much to hold.
+   */
   public CompactionPlan halved(List<SortedFile> files) {
     List<SortedFile> fewer = inputs.subList(inputs.size() / 2, inputs.size());
     return new CompactionPlan(fewer, Reach.of(fewer, files));

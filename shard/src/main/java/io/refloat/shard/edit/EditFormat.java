@@ -8,6 +8,7 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.retry.OutcomeFormat;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 
 /**
@@ -25,33 +26,48 @@ import java.util.Collection;
 public final class EditFormat {
   static final int FORMAT = 1;
 
-  /** The size of the body and its checksum take at most this much. */
-  private static final int MAX_FRAME_BYTES = 9;
-
   private static final int OWN_TIMESTAMP = 4;
   private static final int USUAL_OVERHEAD = 64;
+  private static final int CELL_OVERHEAD = 24;
 
   private EditFormat() {}
 
   static byte[] encode(byte[] row, Sequence sequence, Receipt receipt, Collection<NewCell> cells) {
-    int estimate = USUAL_OVERHEAD + row.length;
+    var head = new ByteWriter(USUAL_OVERHEAD + row.length + CELL_OVERHEAD * cells.size());
+    head.writeByte(FORMAT);
+    head.writeSized(row, 0, row.length);
+    head.writeVarLong(sequence.epoch());
+    head.writeVarLong(sequence.counter());
+    writeReceipt(head, receipt);
+    // The values are left out at first, so that each is copied once, into an array of the exact
+    // size.
+    var valuesAt = new int[cells.size()];
+    int valueBytes = 0;
+    int index = 0;
     for (NewCell cell : cells) {
-      estimate += Long.BYTES + cell.qualifier().length + cell.value().length;
+      writeCell(head, head.size() + valueBytes, cell, receipt.pickedTimestamp());
+      valuesAt[index++] = head.size();
+      valueBytes += cell.value().length;
     }
-    var body = new ByteWriter(estimate);
-    body.writeByte(FORMAT);
-    body.writeSized(row, 0, row.length);
-    body.writeVarLong(sequence.epoch());
-    body.writeVarLong(sequence.counter());
-    writeReceipt(body, receipt);
+    return frame(head, valuesAt, cells, head.size() + valueBytes);
+  }
+
+  private static byte[] frame(
+      ByteWriter head, int[] valuesAt, Collection<NewCell> cells, int bodyBytes) {
+    int bodyFrom = ByteWriter.varLongBytes(bodyBytes) + Integer.BYTES;
+    var edit = new ByteWriter(bodyFrom + bodyBytes);
+    edit.writeVarLong(bodyBytes);
+    edit.writeInt(0);
+    int copied = 0;
+    int index = 0;
     for (NewCell cell : cells) {
-      writeCell(body, cell, receipt.pickedTimestamp());
+      edit.write(head.array(), copied, valuesAt[index]);
+      edit.write(cell.value(), 0, cell.value().length);
+      copied = valuesAt[index++];
     }
-    var edit = new ByteWriter(body.size() + MAX_FRAME_BYTES);
-    edit.writeVarLong(body.size());
-    edit.writeInt(ByteReader.checksum(body.array(), 0, body.size()));
-    edit.write(body.array(), 0, body.size());
-    return edit.toArray();
+    edit.write(head.array(), copied, head.size());
+    int checksum = ByteReader.checksum(edit.array(), bodyFrom, edit.size());
+    return ByteBuffer.wrap(edit.array()).putInt(bodyFrom - Integer.BYTES, checksum).array();
   }
 
   private static void writeReceipt(ByteWriter out, Receipt receipt) {
@@ -73,9 +89,10 @@ public final class EditFormat {
     return new Receipt(id, OutcomeFormat.read(in), pickedTimestamp);
   }
 
-  private static void writeCell(ByteWriter out, NewCell cell, long pickedTimestamp) {
+  /** All but the bytes of its value. */
+  private static void writeCell(ByteWriter out, int distance, NewCell cell, long pickedTimestamp) {
     boolean ownTimestamp = cell.timestamp() != pickedTimestamp;
-    out.writeVarLong(out.size());
+    out.writeVarLong(distance);
     int hasLimitsVersion = cell.limitsVersion() == 0 ? 0 : StoredCell.HAS_LIMITS_VERSION;
     out.writeByte(cell.kind().code() | (ownTimestamp ? OWN_TIMESTAMP : 0) | hasLimitsVersion);
     out.writeVarLong(cell.family() + 1L);
@@ -86,7 +103,7 @@ public final class EditFormat {
     if (hasLimitsVersion != 0) {
       out.writeVarLong(cell.limitsVersion());
     }
-    out.writeSized(cell.value(), 0, cell.value().length);
+    out.writeVarLong(cell.value().length);
   }
 
   /** Checks all that {@link #readCell} relies on. */

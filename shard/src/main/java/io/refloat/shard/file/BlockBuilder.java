@@ -11,11 +11,15 @@ import io.refloat.shard.cells.StoredCell;
  * <pre>
  * block = cell..., position of every 16th cell..., count of those
  * cell  = tag, row or its position, family + 1, qualifier, timestamp, epoch, counter,
- *         limits version if not 0, value
+ *         limits version if not 0, length of the value if it is chunked, value or its places
  * </pre>
+ *
+ * <p>An index's key that stands for the end of a row has nothing between its row and its value.
  */
 final class BlockBuilder {
   static final int NEW_ROW = 4;
+  static final int AFTER_ROW = 16;
+  static final int CHUNKED = 32;
 
   private static final int CELLS_PER_MARK = 16;
 
@@ -27,30 +31,48 @@ final class BlockBuilder {
 
   /** Adds a cell with the key of {@code cell}, and says whether it begins a row in this block. */
   boolean add(StoredCell cell, ByteReader value) {
+    return add(cell, cell.isAfterRow() ? AFTER_ROW : 0, value);
+  }
+
+  /** The same for a cell whose value has been stored at {@code places}. */
+  boolean addChunked(StoredCell cell, ByteReader places) {
+    return add(cell, CHUNKED, places);
+  }
+
+  private boolean add(StoredCell cell, int form, ByteReader value) {
     if (cells % CELLS_PER_MARK == 0) {
       marks.writeInt(out.size());
     }
     boolean newRow = cells == 0 || !cell.hasRowOf(last);
     int hasLimitsVersion = cell.limitsVersion() == 0 ? 0 : StoredCell.HAS_LIMITS_VERSION;
-    out.writeByte(cell.kind().code() | (newRow ? NEW_ROW : 0) | hasLimitsVersion);
+    out.writeByte(cell.kind().code() | (newRow ? NEW_ROW : 0) | hasLimitsVersion | form);
     if (newRow) {
       rowPosition = out.size();
       out.writeSized(cell.array(), cell.rowFrom(), cell.rowTo());
     } else {
       out.writeVarLong(rowPosition);
     }
-    out.writeVarLong(cell.family() + 1L);
-    cell.writeQualifier(out);
-    out.writeLong(cell.timestamp());
-    out.writeVarLong(cell.epoch());
-    out.writeVarLong(cell.counter());
-    if (hasLimitsVersion != 0) {
-      out.writeVarLong(cell.limitsVersion());
+    if (form != AFTER_ROW) {
+      writeColumn(cell);
+    }
+    if (form == CHUNKED) {
+      out.writeVarLong(cell.valueBytes());
     }
     out.writeSized(value.array(), value.position(), value.position() + value.remaining());
     last.moveTo(cell);
     cells++;
     return newRow;
+  }
+
+  private void writeColumn(StoredCell cell) {
+    out.writeVarLong(cell.family() + 1L);
+    cell.writeQualifier(out);
+    out.writeLong(cell.timestamp());
+    out.writeVarLong(cell.epoch());
+    out.writeVarLong(cell.counter());
+    if (cell.limitsVersion() != 0) {
+      out.writeVarLong(cell.limitsVersion());
+    }
   }
 
   int cells() {

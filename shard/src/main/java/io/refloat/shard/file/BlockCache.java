@@ -27,8 +27,13 @@ public final class BlockCache {
             .build();
   }
 
+  /** What the blocks that are here take. */
+  public long bytes() {
+    return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
   /**
-   * A block, which {@code load} reads if it is not here, or null if {@code load} declines. Those
+   * * A block, which {@code load} reads if it is not here, or null if {@code load} declines. Those
    * who miss it at the same time share one read: a shard that has just opened meets its clients'
    * whole backlog with nothing cached.
    */

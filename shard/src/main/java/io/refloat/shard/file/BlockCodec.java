@@ -21,10 +21,13 @@ final class BlockCodec {
 
   private BlockCodec() {}
 
-  static ByteBuffer pack(byte[] block) {
-    var stored = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(block.length)];
-    int end = HEADER_BYTES + COMPRESSOR.compress(block, 0, block.length, stored, HEADER_BYTES);
-    ByteBuffer buffer = ByteBuffer.wrap(stored, 0, end).putInt(Integer.BYTES, block.length);
+  static ByteBuffer pack(ByteReader block) {
+    int bytes = block.remaining();
+    var stored = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(bytes)];
+    int end =
+        HEADER_BYTES
+            + COMPRESSOR.compress(block.array(), block.position(), bytes, stored, HEADER_BYTES);
+    ByteBuffer buffer = ByteBuffer.wrap(stored, 0, end).putInt(Integer.BYTES, bytes);
     return buffer.putInt(0, ByteReader.checksum(stored, Integer.BYTES, end));
   }
 

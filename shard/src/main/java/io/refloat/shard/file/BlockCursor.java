@@ -1,6 +1,7 @@
 package io.refloat.shard.file;
 
 import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.ChunkedValues;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
@@ -8,13 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes forward through a block that {@link BlockBuilder} made. */
 final class BlockCursor {
+  /** Above what any client may write. */
+  private static final int LARGEST_VALUE_BYTES = 32 << 20;
+
   private final byte[] block;
+  private final @Nullable ChunkedValues values;
   private final int marks;
   private final int cellsEnd;
   private final StoredCell cell = new StoredCell();
   private int nextPosition;
 
   BlockCursor(byte[] block) {
+    this(block, null);
+  }
+
+  /** A block that may have chunked cells. */
+  BlockCursor(byte[] block, @Nullable ChunkedValues values) {
+    this.values = values;
     this.block = block;
     marks = intAt(block.length - Integer.BYTES);
     if (marks < 0 || marks >= block.length / Integer.BYTES) {
@@ -64,12 +75,30 @@ final class BlockCursor {
       var row = new ByteReader(block, in.readVarInt(), cellsEnd);
       cell.readRow(row, row.readVarInt());
     }
-    cell.readColumn(Kind.inTag(tag), in.readVarInt() - 1, in, in.readVarInt());
-    cell.setVersion(in.readLong(), in.readVarLong(), in.readVarLong());
+    if ((tag & BlockBuilder.AFTER_ROW) != 0) {
+      cell.readColumn(Kind.DELETE_ROW, StoredCell.AFTER_FAMILIES, in, 0);
+      cell.setVersion(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    } else {
+      cell.readColumn(Kind.inTag(tag), in.readVarInt() - 1, in, in.readVarInt());
+      cell.setVersion(in.readLong(), in.readVarLong(), in.readVarLong());
+    }
     cell.readLimitsVersion(tag, in);
-    cell.readValue(in, in.readVarInt());
+    if ((tag & BlockBuilder.CHUNKED) != 0) {
+      readChunked(in);
+    } else {
+      cell.readValue(in, in.readVarInt());
+    }
     nextPosition = in.position();
     return cell;
+  }
+
+  private void readChunked(ByteReader in) {
+    int bytes = in.readVarInt();
+    if (values == null || bytes > LARGEST_VALUE_BYTES) {
+      throw new CorruptDataException("a cell has chunks that it cannot have");
+    }
+    cell.readValue(in, in.readVarInt());
+    cell.setChunked(values, bytes);
   }
 
   private int intAt(int position) {

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * nothing, since the cache has paid for it.
  */
 final class BlockReader implements Function<Extent, byte[]> {
-  /** Only a large value makes a larger block. Such a block is charged before it is unpacked. */
-  private static final int ORDINARY_BYTES = 128 << 10;
+  /**
+   * Only long keys make a larger block, or a large value in format 1. It is charged before it is
+   * unpacked.
+   */
+  static final int ORDINARY_BYTES = 128 << 10;
 
   private final StoragePath path;
   private final FileBytes bytes;
@@ -24,6 +27,7 @@ final class BlockReader implements Function<Extent, byte[]> {
   private final boolean cells;
 
   private @Nullable ReadAhead source;
+  private long expectedEnd;
   private long chargedForSource;
   private long chargedForBlock;
 
@@ -47,6 +51,11 @@ final class BlockReader implements Function<Extent, byte[]> {
   /** Reads and unpacks a block, outside any cache or budget. */
   static byte[] load(StoragePath path, Extent extent, ReadAhead source) {
     return checked(path, extent, () -> BlockCodec.unpack(source.read(extent)));
+  }
+
+  /** All from the next block up to {@code end} will be asked for, and is best read at once. */
+  void expectUpTo(long end) {
+    expectedEnd = end;
   }
 
   @Override
@@ -91,6 +100,7 @@ final class BlockReader implements Function<Extent, byte[]> {
       scope.requireMayWait();
     }
     ReadAhead ahead = source != null ? source : new ReadAhead(cells ? bytes.uncached() : bytes);
+    ahead.expectUpTo(expectedEnd);
     chargeForSource(ahead.bytesHeldAfter(extent));
     // Others may wait for a load that goes through the cache, so it must not wait for memory.
     byte[] block =
@@ -101,7 +111,8 @@ final class BlockReader implements Function<Extent, byte[]> {
       block = chargeAndUnpack(extent, ahead.read(extent));
     }
     chargeForBlock(block.length);
-    source = cells && extent.length() <= ORDINARY_BYTES ? ahead : null;
+    boolean readsOn = extent.end() < expectedEnd || (cells && extent.length() <= ORDINARY_BYTES);
+    source = readsOn ? ahead : null;
     chargeForSource(source == null ? 0 : chargedForSource);
     return block;
   }

@@ -6,12 +6,17 @@ import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
 /**
- * Says which rows a section of a file certainly lacks, and is wrong about 1% of the others. It is
- * probed as the plain bytes that the block cache holds.
+ * Says which rows a section of a file certainly lacks. With 10 bits a row it is wrong about 1% of
+ * the others, and with 4 about 15%. It is probed as the plain bytes that the block cache holds.
+ *
+ * <pre>
+ * filter = bits..., number of probes
+ * </pre>
  */
 final class BloomFilter {
-  private static final int BITS_PER_ROW = 10;
-  private static final int PROBES = 7;
+  /** A filter of format 1 is all bits, and does not say. */
+  private static final int PROBES_OF_FORMAT_1 = 7;
+
   private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
   private BloomFilter() {}
@@ -20,23 +25,28 @@ final class BloomFilter {
     return HASH.hash(cell.array(), cell.rowFrom(), cell.rowTo() - cell.rowFrom(), 0);
   }
 
-  static byte[] of(long[] hashes) {
-    var filter = new byte[hashes.length * BITS_PER_ROW / Byte.SIZE + Long.BYTES];
+  static byte[] of(long[] hashes, int bitsPerRow) {
+    int probes = (int) Math.round(bitsPerRow * Math.log(2));
+    int bytes = hashes.length * bitsPerRow / Byte.SIZE + Long.BYTES;
+    var filter = new byte[bytes + 1];
+    filter[bytes] = (byte) probes;
     for (long hash : hashes) {
-      for (int probe = 0; probe < PROBES; probe++) {
-        int bit = bit(filter, hash, probe);
+      for (int probe = 0; probe < probes; probe++) {
+        int bit = bit(bytes, hash, probe);
         filter[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
       }
     }
     return filter;
   }
 
-  static boolean mayContain(byte[] filter, long hash) {
-    if (filter.length == 0) {
+  static boolean mayContain(byte[] filter, int format, long hash) {
+    int bytes = format == 1 ? filter.length : filter.length - 1;
+    if (bytes <= 0) {
       throw new CorruptDataException("a filter is empty");
     }
-    for (int probe = 0; probe < PROBES; probe++) {
-      int bit = bit(filter, hash, probe);
+    int probes = format == 1 ? PROBES_OF_FORMAT_1 : filter[bytes];
+    for (int probe = 0; probe < probes; probe++) {
+      int bit = bit(bytes, hash, probe);
       if ((filter[bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {
         return false;
       }
@@ -44,8 +54,8 @@ final class BloomFilter {
     return true;
   }
 
-  private static int bit(byte[] filter, long hash, int probe) {
+  private static int bit(int bytes, long hash, int probe) {
     long mixed = hash + probe * Long.rotateLeft(hash, Integer.SIZE);
-    return (int) Math.unsignedMultiplyHigh(mixed, (long) filter.length * Byte.SIZE);
+    return (int) Math.unsignedMultiplyHigh(mixed, (long) bytes * Byte.SIZE);
   }
 }

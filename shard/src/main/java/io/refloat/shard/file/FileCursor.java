@@ -1,31 +1,39 @@
 package io.refloat.shard.file;
 
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.ChunkedValues;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Goes through the cells of a file that lie in its reference's range. An index entry is the last
- * cell of what it points to, so the first entry not before a key points to where that key is.
- */
+/** Goes through the cells of a file that lie in its reference's range. */
 final class FileCursor implements CellCursor {
   private static final byte[] EMPTY_BLOCK = new BlockBuilder().finish();
 
   private final SortedFile file;
   private final Function<Extent, byte[]> indexes;
   private final Function<Extent, byte[]> blocks;
-  private BlockCursor top = new BlockCursor(EMPTY_BLOCK);
-  private BlockCursor index = top;
-  private BlockCursor cells = top;
-  private boolean started;
+  private final ChunkedValues values;
 
-  FileCursor(SortedFile file, Function<Extent, byte[]> indexes, Function<Extent, byte[]> blocks) {
+  /** From the root down, the entries that lead to {@link #cells}. */
+  private final List<BlockCursor> path = new ArrayList<>(3);
+
+  private BlockCursor cells = new BlockCursor(EMPTY_BLOCK);
+
+  FileCursor(
+      SortedFile file,
+      Function<Extent, byte[]> indexes,
+      Function<Extent, byte[]> blocks,
+      ChunkedValues values) {
     this.file = file;
     this.indexes = indexes;
     this.blocks = blocks;
+    this.values = values;
   }
 
   @Override
@@ -35,42 +43,31 @@ final class FileCursor implements CellCursor {
       return null;
     }
     StoredCell key = wanted;
-    boolean first = !started;
-    if (first) {
+    int level = 0;
+    if (path.isEmpty()) {
       StoredCell start = StoredCell.beforeRow(range.start());
       key = wanted.compareTo(start) < 0 ? start : wanted;
-      top = new BlockCursor(indexes.apply(file.topIndex()));
-      started = true;
+      path.add(new BlockCursor(indexes.apply(file.topIndex())));
+    } else {
+      while (level < path.size() && path.get(level).current().compareTo(key) >= 0) {
+        level++;
+      }
     }
-    if (first || top.current().compareTo(key) < 0) {
-      if (top.seek(key) == null) {
+    if (level < path.size()) {
+      if (path.get(level).seek(key) == null) {
         return null;
       }
-      index = follow(top, indexes);
-      index.seek(key);
-      cells = follow(index, blocks);
-    } else if (index.current().compareTo(key) < 0) {
-      index.seek(key);
-      cells = follow(index, blocks);
+      descendFrom(level, key);
     }
-    return ifInRange(cells.seek(key));
+    // The key may lie between a block's last cell and the key of its entry.
+    StoredCell cell = cells.seek(key);
+    return ifInRange(cell != null ? cell : firstOfNextBlock());
   }
 
   @Override
   public @Nullable StoredCell next() {
     StoredCell cell = cells.next();
-    if (cell != null) {
-      return ifInRange(cell);
-    }
-    if (index.next() == null) {
-      if (top.next() == null) {
-        return null;
-      }
-      index = follow(top, indexes);
-      index.next();
-    }
-    cells = follow(index, blocks);
-    return ifInRange(cells.next());
+    return ifInRange(cell != null ? cell : firstOfNextBlock());
   }
 
   @Override
@@ -78,8 +75,30 @@ final class FileCursor implements CellCursor {
     return file.newest();
   }
 
-  private static BlockCursor follow(BlockCursor entries, Function<Extent, byte[]> source) {
-    return new BlockCursor(source.apply(Extent.read(entries.current().value())));
+  private @Nullable StoredCell firstOfNextBlock() {
+    for (int level = path.size() - 1; level >= 0; level--) {
+      if (path.get(level).next() != null) {
+        descendFrom(level, null);
+        return cells.next();
+      }
+    }
+    return null;
+  }
+
+  /** Follows the entry at {@code level} down to the block of {@code key}, or else to its first. */
+  private void descendFrom(int level, @Nullable StoredCell key) {
+    path.subList(level + 1, path.size()).clear();
+    IndexEntry entry = IndexEntry.of(path.getLast().current());
+    while (!(entry instanceof IndexEntry.Block)) {
+      var below = new BlockCursor(indexes.apply(entry.extent()));
+      StoredCell found = key == null ? below.next() : below.seek(key);
+      if (found == null || path.size() == IndexEntry.MOST_LEVELS) {
+        throw new CorruptDataException("an index leads to no block");
+      }
+      path.add(below);
+      entry = IndexEntry.of(found);
+    }
+    cells = new BlockCursor(blocks.apply(entry.extent()), values);
   }
 
   private @Nullable StoredCell ifInRange(@Nullable StoredCell cell) {

@@ -21,7 +21,9 @@ record Footer(
   static final int BYTES = 96;
 
   private static final int CHECKED_BYTES = 80;
-  private static final int FORMAT = 1;
+
+  /** Format 1 had no chunks and two levels of index. It is read as any other. */
+  static final int FORMAT = 2;
 
   /** "RefloatS". */
   private static final long MARK = 0x5265666c6f617453L;
@@ -48,7 +50,7 @@ record Footer(
     if (stored.readLong() != MARK) {
       throw new CorruptDataException("it does not end as a sorted file does");
     }
-    if (format != FORMAT) {
+    if (format < 1 || format > FORMAT) {
       throw new CorruptDataException("it has the unknown format " + format);
     }
     if (ByteReader.checksum(stored.array(), from, from + CHECKED_BYTES) != checksum) {

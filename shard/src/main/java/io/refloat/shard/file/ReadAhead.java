@@ -13,6 +13,7 @@ final class ReadAhead {
   private final FileBytes file;
   private ByteBuffer buffer;
   private long start;
+  private long expectedEnd;
 
   ReadAhead(FileBytes file) {
     this(file, 0, ByteBuffer.allocate(0));
@@ -23,6 +24,11 @@ final class ReadAhead {
     this.file = file;
     this.start = start;
     this.buffer = buffer;
+  }
+
+  /** All from the next extent up to {@code end} will be asked for. */
+  void expectUpTo(long end) {
+    expectedEnd = end;
   }
 
   ByteReader read(Extent extent) {
@@ -46,7 +52,8 @@ final class ReadAhead {
     }
     // A gap is allowed for, since cached blocks, indexes and filters are passed over.
     boolean onward = extent.offset() >= start && extent.offset() < start + 2L * held;
-    long wanted = Math.max(extent.length(), onward ? Math.min(2L * held, LARGEST_READ) : 0);
+    long ahead = Math.max(onward ? 2L * held : 0, expectedEnd - extent.offset());
+    long wanted = Math.max(extent.length(), Math.min(ahead, LARGEST_READ));
     return (int) Math.min(wanted, file.length() - extent.offset());
   }
 

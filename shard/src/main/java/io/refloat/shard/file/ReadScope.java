@@ -85,11 +85,6 @@ public final class ReadScope {
     return resultBytes;
   }
 
-  /** Whether the read holds more in blocks of files than in its result. */
-  public synchronized boolean isMostlyBlocks() {
-    return pinnedBytes + cursorBytes > resultBytes;
-  }
-
   /** The read is over. Only its result stays on the meter. */
   public void dropBlocks() {
     long bytes;

@@ -78,10 +78,11 @@ public final class SortedFile {
     var file = new SortedFile(ref, reader, cache, footer);
     file.hold(footer.topIndex(), tail);
     var sections = new BlockCursor(file.held.getFirst().block);
-    for (StoredCell section = sections.next(); section != null; section = sections.next()) {
-      if (indexOf(section).offset() >= tailStart) {
-        file.hold(indexOf(section), tail);
-        file.hold(filterOf(section), tail);
+    for (StoredCell entry = sections.next(); entry != null; entry = sections.next()) {
+      if (IndexEntry.of(entry) instanceof IndexEntry.Section section
+          && section.extent().offset() >= tailStart) {
+        file.hold(section.extent(), tail);
+        file.hold(section.filter(), tail);
       }
     }
     return new Opened(file, file.readCheckpoint(tail));
@@ -147,10 +148,41 @@ public final class SortedFile {
     if (!covers(beforeRow)) {
       return false;
     }
-    StoredCell section = new BlockCursor(indexes(scope).apply(footer.topIndex())).seek(beforeRow);
-    return section != null
-        && BloomFilter.mayContain(
-            indexes(scope).apply(filterOf(section)), BloomFilter.hashOfRow(beforeRow));
+    IndexEntry entry = descend(beforeRow, indexes(scope));
+    if (!(entry instanceof IndexEntry.Section section)) {
+      return false;
+    }
+    byte[] filter = ifPresent(section.filter());
+    return section.mayHave(filter != null ? filter : fetchFilter(section, scope), beforeRow);
+  }
+
+  /** The section's index comes in the same read, since it lies just before and is needed next. */
+  private byte[] fetchFilter(IndexEntry.Section section, ReadScope scope) {
+    var blocks = new BlockReader(ref.path(), reader, cache, scope, false);
+    blocks.expectUpTo(section.filter().end());
+    var _ = blocks.apply(section.extent());
+    return blocks.apply(section.filter());
+  }
+
+  /**
+   * The section in which {@code key} would be, or null if it lies after them all. If {@code
+   * indexes} gives null for a subtree on the way, that is the result.
+   */
+  private @Nullable IndexEntry descend(
+      StoredCell key, Function<Extent, byte @Nullable []> indexes) {
+    IndexEntry entry = new IndexEntry.Subtree(footer.topIndex());
+    for (int level = 0; level < IndexEntry.MOST_LEVELS; level++) {
+      byte[] index = indexes.apply(entry.extent());
+      if (index == null) {
+        return entry;
+      }
+      StoredCell found = new BlockCursor(index).seek(key);
+      entry = found == null ? null : IndexEntry.of(found);
+      if (!(entry instanceof IndexEntry.Subtree)) {
+        return entry;
+      }
+    }
+    throw new CorruptDataException("an index leads to no section");
   }
 
   /** Whether {@link #mayHave}, or the seek that may follow it, would ask storage. */
@@ -165,40 +197,30 @@ public final class SortedFile {
   }
 
   private boolean wouldWait(StoredCell key, boolean asksFilter) {
-    byte[] top = ifPresent(footer.topIndex());
-    StoredCell section = top == null ? null : new BlockCursor(top).seek(key);
-    if (section == null) {
-      return top == null;
+    IndexEntry found = descend(key, this::ifPresent);
+    if (!(found instanceof IndexEntry.Section section)) {
+      return found != null;
     }
     if (asksFilter) {
-      byte[] filter = ifPresent(filterOf(section));
-      if (filter == null || !BloomFilter.mayContain(filter, BloomFilter.hashOfRow(key))) {
+      byte[] filter = ifPresent(section.filter());
+      if (filter == null || !section.mayHave(filter, key)) {
         return filter == null;
       }
     }
-    byte[] index = ifPresent(indexOf(section));
+    byte[] index = ifPresent(section.extent());
     StoredCell entry = index == null ? null : new BlockCursor(index).seek(key);
-    return entry == null || ifPresent(Extent.read(entry.value())) == null;
+    return entry == null || ifPresent(IndexEntry.of(entry).extent()) == null;
   }
 
   private boolean covers(StoredCell key) {
     return ref.range().contains(key.array(), key.rowFrom(), key.rowTo());
   }
 
-  private static Extent indexOf(StoredCell section) {
-    return Extent.read(section.value());
-  }
-
-  private static Extent filterOf(StoredCell section) {
-    ByteReader places = section.value();
-    Extent.read(places); // the section's index
-    return Extent.read(places);
-  }
-
   /** A cursor for serving reads, which goes through the block cache. */
   public CellCursor cursor(ReadScope scope) {
     var cells = new BlockReader(ref.path(), reader, cache, scope, true);
-    return new FileCursor(this, indexes(scope), cells);
+    var chunks = new BlockReader(ref.path(), reader, cache, scope, true);
+    return new FileCursor(this, indexes(scope), cells, new ValueChunks(chunks));
   }
 
   /** A cursor for reading everything once, which leaves the cache to others. */
@@ -206,7 +228,8 @@ public final class SortedFile {
     return new FileCursor(
         this,
         new BlockReader(ref.path(), reader, null, scope, false),
-        new BlockReader(ref.path(), reader, null, scope, true));
+        new BlockReader(ref.path(), reader, null, scope, true),
+        new ValueChunks(new BlockReader(ref.path(), reader, null, scope, true)));
   }
 
   Extent topIndex() {

@@ -2,62 +2,78 @@ package io.refloat.shard.file;
 
 import static java.util.Objects.requireNonNull;
 
-import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes cells, in order, as a sorted file. It holds one section's index and filter at a time. */
+/**
+ * Writes cells, in order, as a sorted file. It holds one block of cells, one section's filter and
+ * one block of each level of the index, whatever the size of the file and of its values.
+ */
 public final class SortedFileWriter {
-  private static final int BLOCKS_PER_SECTION = 128;
   private static final int LONG_KEY_BYTES = 1 << 10;
   private static final int LONG_KEYS_PER_BLOCK = 16;
+  private static final int FEWEST_ENTRIES_PER_INDEX = 4;
 
   private final Consumer<ByteBuffer> file;
-  private final int blockBytes;
+  private final FileLayout layout;
   private final BlockBuilder cells = new BlockBuilder();
   private final BlockBuilder index = new BlockBuilder();
-  private final BlockBuilder topIndex = new BlockBuilder();
+
+  /** The index of sections, and then each level above it. The last becomes the root. */
+  private final List<BlockBuilder> levels = new ArrayList<>(List.of(new BlockBuilder()));
+
   private LongStream.Builder rowHashes = LongStream.builder();
+  private long sectionBytes;
   private Sequence oldest = Sequence.LAST;
   private Sequence newest = Sequence.FIRST;
   private long length;
   private long tailStart;
   private @Nullable Footer footer;
 
-  public SortedFileWriter(Consumer<ByteBuffer> file, int blockBytes) {
+  public SortedFileWriter(Consumer<ByteBuffer> file, FileLayout layout) {
     this.file = file;
-    this.blockBytes = blockBytes;
+    this.layout = layout;
   }
 
   public void add(StoredCell cell) {
-    if (cells.add(cell, cell.value())) {
-      rowHashes.add(BloomFilter.hashOfRow(cell));
-    }
-    oldest = oldest.min(cell.sequence());
-    newest = newest.max(cell.sequence());
-    if (cells.size() >= blockBytes && isWorthAnIndexEntry(cell)) {
-      endBlock();
-      if (index.cells() == BLOCKS_PER_SECTION) {
+    if (endsBlockBefore(cell)) {
+      endBlock(cells.last().separatorBefore(cell));
+      if (index.cells() == layout.blocksPerSection() || isFull(index)) {
         endSection();
       }
     }
+    boolean chunked = cell.isChunked() || cell.valueBytes() > layout.chunkBytes();
+    boolean beginsRow =
+        chunked
+            ? cells.addChunked(cell, ValueChunks.write(cell, layout.chunkBytes(), this::write))
+            : cells.add(cell, cell.value());
+    if (beginsRow) {
+      rowHashes.add(BloomFilter.hashOfRow(cell));
+    }
+    sectionBytes += cell.rowTo() - cell.rowFrom() + cell.columnBytes();
+    oldest = oldest.min(cell.sequence());
+    newest = newest.max(cell.sequence());
   }
 
   /** Ends the file, and returns its length. It may have no cells. */
   public long finish(Checkpoint checkpoint) {
     if (cells.cells() > 0) {
-      endBlock();
-    }
-    if (index.cells() > 0) {
+      endBlock(cells.last());
       endSection();
+    }
+    for (int level = 0; level < levels.size() - 1; level++) {
+      endIndex(level);
     }
     footer =
         new Footer(
-            write(topIndex.finish()),
+            write(levels.getLast().finish()),
             write(checkpoint.retryMemory()),
             oldest,
             newest,
@@ -72,35 +88,65 @@ public final class SortedFileWriter {
     return Math.toIntExact(length + Footer.BYTES - tailStart);
   }
 
+  /** No more than this of a value is held at a time. */
+  public int chunkBytes() {
+    return layout.chunkBytes();
+  }
+
   Footer footer() {
     return requireNonNull(footer, "the file is not finished");
   }
 
   /**
-   * The indexes repeat the key of a block's last cell, and every read holds the whole top index. So
-   * long keys get larger blocks.
+   * A block runs on to the end of its row if it can, so that a get needs just one. The index may
+   * have to repeat the key of its last cell, so long keys get larger blocks.
    */
-  private boolean isWorthAnIndexEntry(StoredCell last) {
-    int keyBytes = last.rowTo() - last.rowFrom() + last.columnBytes() - last.value().remaining();
-    return keyBytes < LONG_KEY_BYTES || cells.size() >= LONG_KEYS_PER_BLOCK * keyBytes;
+  private boolean endsBlockBefore(StoredCell next) {
+    if (cells.size() < layout.blockBytes()) {
+      return false;
+    }
+    StoredCell last = cells.last();
+    int keyBytes = last.rowTo() - last.rowFrom() + last.columnBytes() - last.valueBytes();
+    return (cells.size() >= 2 * layout.blockBytes() || !next.hasRowOf(last))
+        && (keyBytes < LONG_KEY_BYTES || cells.size() >= LONG_KEYS_PER_BLOCK * keyBytes);
   }
 
-  private void endBlock() {
-    var place = new ByteWriter(12);
-    write(cells.finish()).writeTo(place);
-    index.add(cells.last(), place.reader());
+  private boolean isFull(BlockBuilder entries) {
+    return entries.size() >= layout.blockBytes() && entries.cells() >= FEWEST_ENTRIES_PER_INDEX;
+  }
+
+  private void endBlock(StoredCell key) {
+    index.add(key, new IndexEntry.Block(write(cells.finish())).encode());
   }
 
   private void endSection() {
     tailStart = length;
-    var places = new ByteWriter(24);
-    write(index.finish()).writeTo(places);
-    write(BloomFilter.of(rowHashes.build().toArray())).writeTo(places);
+    long[] hashes = rowHashes.build().toArray();
+    byte[] filter = BloomFilter.of(hashes, layout.filterBitsPerRow(sectionBytes, hashes.length));
+    addEntry(0, index.last(), new IndexEntry.Section(write(index.finish()), write(filter)));
     rowHashes = LongStream.builder();
-    topIndex.add(index.last(), places.reader());
+    sectionBytes = 0;
+  }
+
+  private void addEntry(int level, StoredCell key, IndexEntry entry) {
+    if (level == levels.size()) {
+      levels.add(new BlockBuilder());
+    } else if (isFull(levels.get(level))) {
+      endIndex(level);
+    }
+    levels.get(level).add(key, entry.encode());
+  }
+
+  private void endIndex(int level) {
+    BlockBuilder entries = levels.get(level);
+    addEntry(level + 1, entries.last(), new IndexEntry.Subtree(write(entries.finish())));
   }
 
   private Extent write(byte[] block) {
+    return write(new ByteReader(block));
+  }
+
+  private Extent write(ByteReader block) {
     ByteBuffer stored = BlockCodec.pack(block);
     var extent = new Extent(length, stored.remaining());
     file.accept(stored);

@@ -13,16 +13,27 @@ final class Arena {
   /** Below the size at which G1 gives an array whole regions of its own. */
   private static final int LARGEST_CHUNK = 256 << 10;
 
+  private static final int REGION_BYTES = 4 << 20;
+
   private volatile byte[][] chunks = new byte[0][];
   private int count;
   private int used;
   private int[] usedBefore = new int[0];
   private long heapBytes;
 
-  /** Copies {@code bytes} into the chunk that is then the {@link #lastChunk}, and shows where. */
+  /**
+   * Puts {@code bytes}, which must never change, into the chunk that is then the {@link
+   * #lastChunk}, and shows where.
+   */
   ByteBuffer add(byte[] bytes) {
     if (count == 0 || chunks[count - 1].length - used < bytes.length) {
-      addChunk(bytes.length);
+      int usual = Math.clamp(heapBytes / 16, SMALLEST_CHUNK, LARGEST_CHUNK);
+      if (bytes.length > usual / 4) {
+        addChunk(bytes);
+        used = bytes.length;
+        return ByteBuffer.wrap(bytes);
+      }
+      addChunk(new byte[usual]);
     }
     byte[] chunk = chunks[count - 1];
     System.arraycopy(bytes, 0, chunk, used, bytes.length);
@@ -30,18 +41,18 @@ final class Arena {
     return ByteBuffer.wrap(chunk, used - bytes.length, bytes.length);
   }
 
-  private void addChunk(int needed) {
-    int usual = Math.clamp(heapBytes / 16, SMALLEST_CHUNK, LARGEST_CHUNK);
-    int size = needed > usual / 4 ? needed : usual;
+  private void addChunk(byte[] chunk) {
     byte[][] grown = count < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * count + 2);
     if (count > 0) {
       usedBefore = count <= usedBefore.length ? usedBefore : Arrays.copyOf(usedBefore, 2 * count);
       usedBefore[count - 1] = used;
     }
-    grown[count++] = new byte[size];
+    grown[count++] = chunk;
     chunks = grown;
     used = 0;
-    heapBytes += size;
+    // G1 rounds a large array up to whole regions, which at worst doubles it.
+    int wasted = chunk.length < 2 * LARGEST_CHUNK ? 0 : Math.min(chunk.length, REGION_BYTES);
+    heapBytes += chunk.length + wasted;
   }
 
   int lastChunk() {

@@ -4,6 +4,7 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.FileBytes;
+import io.refloat.shard.file.FileLayout;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.SortedFileWriter;
 import io.refloat.shard.model.CorruptDataException;
@@ -21,7 +22,7 @@ public record RunFormat(BlockCache cache, int blockBytes, Epoch epoch, KeyRange 
   /** A run of the edits from above {@code after} up to the checkpoint's. */
   public Run make(long after, int depth, Consumer<SortedFileWriter> cells, Checkpoint checkpoint) {
     var bytes = new MemoryFile();
-    var writer = new SortedFileWriter(bytes::write, blockBytes);
+    var writer = new SortedFileWriter(bytes::write, FileLayout.small(blockBytes));
     cells.accept(writer);
     long length = writer.finish(checkpoint);
     var outline = new RunOutline(after, checkpoint.asOf().counter(), length, writer.tailBytes());

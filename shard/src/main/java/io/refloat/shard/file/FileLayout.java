@@ -1,0 +1,44 @@
+package io.refloat.shard.file;
+
+/**
+ * The sizes by which a sorted file is written. A reader needs none of them.
+ *
+ * <p>Nearly all of a full server's rows lie in large files, so their filters and indexes decide
+ * whether the cache is enough. They get thinner filters, and sections that are cheaper to miss.
+ *
+ * @param blockBytes of a block of cells, before compression
+ */
+public record FileLayout(int blockBytes, boolean large) {
+  private static final int LARGE_FILE_BLOCKS = 1 << 10;
+  private static final int MOST_BITS_PER_ROW = 10;
+  private static final int FEWEST_BITS_PER_ROW = 4;
+
+  /** Between those two, a large file's filter takes this part of what it filters. */
+  private static final int BYTES_PER_FILTER_BYTE = 256;
+
+  /** For a file that is made of so many stored bytes. */
+  public static FileLayout of(int blockBytes, long inputBytes) {
+    return new FileLayout(blockBytes, inputBytes >= (long) LARGE_FILE_BLOCKS * blockBytes);
+  }
+
+  /** For what comes from memory. */
+  public static FileLayout small(int blockBytes) {
+    return new FileLayout(blockBytes, false);
+  }
+
+  /** A longer value is stored outside its block, in chunks of this size. */
+  int chunkBytes() {
+    return Math.min(4 * blockBytes, BlockReader.ORDINARY_BYTES);
+  }
+
+  int blocksPerSection() {
+    return large ? 64 : 128;
+  }
+
+  int filterBitsPerRow(long sectionBytes, int rows) {
+    long affordable = sectionBytes * Byte.SIZE / BYTES_PER_FILTER_BYTE / rows;
+    return large
+        ? Math.clamp(affordable, FEWEST_BITS_PER_ROW, MOST_BITS_PER_ROW)
+        : MOST_BITS_PER_ROW;
+  }
+}

@@ -1,0 +1,71 @@
+package io.refloat.shard.file;
+
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.cells.ByteWriter;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.model.CorruptDataException;
+
+/**
+ * What an entry of an index points to. Its key is not before any cell in there, and is before all
+ * that follow. So the first entry not before a key points to where that key would be.
+ */
+sealed interface IndexEntry {
+  /** Far more than the longest keys need in the largest file. Only damage makes a deeper tree. */
+  int MOST_LEVELS = 32;
+
+  Extent extent();
+
+  /** A block of cells. */
+  record Block(Extent extent) implements IndexEntry {}
+
+  /** The index of a section's blocks, which the filter of their rows follows. */
+  record Section(Extent extent, Extent filter, int format) implements IndexEntry {
+    Section(Extent extent, Extent filter) {
+      this(extent, filter, Footer.FORMAT);
+    }
+
+    boolean mayHave(byte[] filterBlock, StoredCell row) {
+      return BloomFilter.mayContain(filterBlock, format, BloomFilter.hashOfRow(row));
+    }
+  }
+
+  /** An index of sections, or of further such indexes. */
+  record Subtree(Extent extent) implements IndexEntry {}
+
+  static IndexEntry of(StoredCell entry) {
+    ByteReader in = entry.value();
+    int tag = in.readByte();
+    if (tag == 0) {
+      return ofFormat1(entry.value());
+    }
+    var extent = new Extent(in.readVarLong(), in.readVarInt());
+    return switch (tag) {
+      case 1 -> new Block(extent);
+      case 2 -> new Section(extent, new Extent(extent.end(), in.readVarInt()));
+      case 3 -> new Subtree(extent);
+      default -> throw new CorruptDataException("an index entry has the unknown tag " + tag);
+    };
+  }
+
+  /** It had no tag, and began with an offset of eight bytes. */
+  private static IndexEntry ofFormat1(ByteReader in) {
+    Extent extent = Extent.read(in);
+    return in.remaining() == 0 ? new Block(extent) : new Section(extent, Extent.read(in), 1);
+  }
+
+  default ByteReader encode() {
+    var out = new ByteWriter(20);
+    out.writeByte(
+        switch (this) {
+          case Block _ -> 1;
+          case Section _ -> 2;
+          case Subtree _ -> 3;
+        });
+    out.writeVarLong(extent().offset());
+    out.writeVarLong(extent().length());
+    if (this instanceof Section section) {
+      out.writeVarLong(section.filter().length());
+    }
+    return out.reader();
+  }
+}
