@@ -53,6 +53,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Rows that do not fit in one reply](wide-rows.md)
 - [Overload that outlasted its cause, and the scheduler that replaced the gates](server-scheduler.md)
 - [One budget of memory](server-memory-budget.md)
+- [Counting a request before it is parsed](requests-before-parsing.md)
+- [Large values outside their blocks, and an index that is a tree](shard-file-format-2.md)
 - [A backlog that never drained](server-backlog-collapse.md)
 - [Reads that wait for storage without holding memory](server-small-reads.md)
 - [A server gives up rather than repairs](server-incarnations.md)

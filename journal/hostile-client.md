@@ -7,10 +7,10 @@ Thirty-two valid scans from one client once ended every server in six seconds. N
 ## The drill
 
 `refloat drill hostile` starts a cluster whose nodes all have heaps of 256 MB, and keeps the recorded load running on one table. On another, 32 attackers with connections of their own
-go through nineteen attacks, one at a time. They use no client library, since that would keep them polite.
+go through twenty attacks, one at a time. They use no client library, since that would keep them polite.
 
 - *Valid and extreme:* the largest values, columns, changes, batches and selections; small requests that make the server read much; a new client id for each write; calls that ask to be
-  held for ever; large operations queued behind a lock; the largest tables.
+  held for ever; large operations queued behind a lock; the largest tables; and the extreme reads and writes all at once, in sizes that are drawn at random.
 - *Invalid:* every field of every method that clients may call, filled with odd values by way of its schema; messages cut short; two million empty parts.
 - *The transport:* large requests that are not announced, compressed zeros, requests that never end, replies that are never read, idle connections, and random bytes and frames on every port of every node.
   Some of these write HTTP/2 by hand, because no library will misbehave so.

@@ -38,19 +38,22 @@ Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`,
 - Values of 10 MB written on servers of 4 GB, which were all killed and came back with 256 MB. Nobody died.
 - The HTTP port was only read: it has 64 connections and one thread.
 
-## What is left
+## What was left, and has since been cured
 
-- The top index still grows with the file, by a 2,048th of its unpacked size for the longest keys. The failure above is sixteen times further away, and a further level of index would remove it.
-- A caller that keeps one stream open on each of thousands of connections still keeps new connections out.
-- By reading: a held call whose caller has gone still keeps a few hundred bytes until its time is up, and the limit of 100,000 applies to the followers of each table alone.
-- By reading: answers under 1 KB are not counted, each shared stream may hold 64 KB of them unread, and a port may have thousands of streams.
-- By reading: without TLS anybody may call the methods that nodes use among themselves, and those are not screened.
-- The attacks were not tried under TLS.
+| what was left | the cure |
+|---|---|
+| The top index grew with the file | [The index is a tree](shard-file-format-2.md). Large values left the blocks at the same time, so merging on demand has gone again |
+| A caller with one stream on each of thousands of connections kept new connections out | When hardly any connection is idle, the one that began a call longest ago is closed |
+| A held call whose caller had gone kept a few hundred bytes until its time was up | It ends with its caller (`Callers.whenGone`), so the limit on a port's streams bounds all tables' followers together. Those who wait for an operation are kept by the engine, and have a limit by the heap |
+| Answers under 1 KB were not counted | On a shared stream every unread answer counts, with 512 bytes for its wrapping |
+| The methods that nodes use among themselves were not screened | [Every method is](requests-before-parsing.md), and their arriving and unread bytes have an allowance of their own |
 
-## Found afterwards, and not cured
+Without TLS anybody may still call those methods, and a well-formed call is obeyed. The attacks of this hunt were not tried under TLS.
+
+## Found afterwards
 
 At `9515bbb`, `./refloat drill hostile --each 5s --seed 10936707` failed on an eight-core machine. A server with a heap of 256 MB ran out of it during the attack `wide-selections`, which came just after `many-items`.
-It repeats (see the end), but we have not taken a heap dump. One suspect, from reading: `RequestScheduler.admit` counts a call as at most a quarter of the budget, so that a large one need not wait for an idle server.
+One suspect, from reading: `RequestScheduler.admit` counts a call as at most a quarter of the budget, so that a large one need not wait for an idle server.
 Several calls that each take much more than that can therefore be admitted together.
 
 The same drill's short form then hung once in the tests, with a server refusing all requests two minutes after the last attack. A dump of its threads showed one call still in its first turn at a processor, copying values for one get after another.
@@ -58,5 +61,4 @@ A get that copied megabytes, and then had to wait for more memory, was thrown aw
 waits in the queue, where it is dropped once its caller has gone. That call held most of the budget, so we guessed that it was also the cause of the death above.
 
 That guess was wrong, or not the whole cause. With the fix (`38f3978`) we ran `./refloat drill hostile --each 0s --attackers 12` three times at once, beside the project's tests. In one of the three (seed 2117954713)
-a server again ran out of heap in `wide-selections`. So one burst of twelve calls is enough, with no long attack before it. **This is an open bug.** The next step is a heap dump of that run.
-The tests have a short form of this drill, so they can fail in the same way. If they do, the fault is the server's and not the test's.
+a server again ran out of heap in `wide-selections`. So one burst of twelve calls is enough, with no long attack before it. [Two heap dumps showed the cause](requests-before-parsing.md), and it has been cured.

@@ -36,9 +36,9 @@ A compaction that would need more than the whole budget takes half as many files
 - **One overdraft for each use was too many.** We first thought that a heap of 256 MB could now take values of 10 MB. A flood of them
   killed it within seconds: a flush, a compaction and a request each need about five times the value, and each was the oldest of its use.
   Now only one large overdraft exists at a time, besides a recovery's.
-- **So a limit on size remains, though a looser one.** The least that a compaction can hold is about eight times its largest value, and a
+- **So a limit on size remained at first, though a looser one.** The least that a compaction can hold is about eight times its largest value, and a
   server refuses a change that it could never compact: over a 40th of its heap, and over 4 MB. From 512 MB on, that allows every value; it used to take 1 GB.
-  To do away with it, large values would have to be streamed, or kept outside the blocks.
+  To do away with it, large values had to be kept outside the blocks, [as they now are](shard-file-format-2.md). That limit has gone.
 - **Closing a call frees nothing.** gRPC queues the closing status behind the data that the caller is not reading. Only a reset drops that
   data, and the only public way to one is to let the call's deadline pass, which `StreamGuard` does.
 

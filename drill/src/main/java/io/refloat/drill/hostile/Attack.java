@@ -23,7 +23,8 @@ public enum Attack {
   UNFINISHED_REQUESTS(TransportAbuse::leaveUnfinished),
   UNREAD_REPLIES(TransportAbuse::leaveUnread),
   IDLE_CONNECTIONS(TransportAbuse::connectAndIdle),
-  GARBAGE(TransportAbuse::sendGarbage);
+  GARBAGE(TransportAbuse::sendGarbage),
+  MIXED_EXTREMES(ExtremeRequests::sendAnyExtreme);
 
   /** One round of an attack, which takes at most a few seconds. */
   interface Round {

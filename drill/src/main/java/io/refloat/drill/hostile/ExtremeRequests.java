@@ -19,6 +19,7 @@ import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.Selection;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.protocol.table.KeyRange;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -71,7 +72,7 @@ final class ExtremeRequests {
     attacker.await(List.of(send(attacker, largestWrite(attacker))));
   }
 
-  /** The largest that this server takes, or that any does. */
+  /** Of the largest value, or of the largest size. */
   static WriteRequest largestWrite(Attacker attacker) {
     ByteString value = attacker.victim.largestValue();
     Change.Builder change = change(attacker, numbered(attacker.random.nextInt(2)));
@@ -127,6 +128,38 @@ final class ExtremeRequests {
                     attacker.victim.owner(),
                     DataGrpc.getScanMethod(),
                     scan.setSelection(MANY_COLUMNS.get()).build())));
+  }
+
+  /** Every kind at once, and sizes below the limits too, since the worst is what is just taken. */
+  static void sendAnyExtreme(Attacker attacker) throws IOException, InterruptedException {
+    List<Attack.Round> rounds =
+        List.of(
+            ExtremeRequests::readLargeRow,
+            ExtremeRequests::writeLargeValues,
+            ExtremeRequests::compareLargeValues,
+            ExtremeRequests::writeManyMutations,
+            ExtremeRequests::sendFullBatches,
+            ExtremeRequests::selectAnyNumberOfColumns,
+            ExtremeRequests::writeAnySizeOfValue);
+    attacker.oneOf(rounds).run(attacker);
+  }
+
+  private static void selectAnyNumberOfColumns(Attacker attacker) throws InterruptedException {
+    List<Column> columns =
+        MANY_COLUMNS.get().getColumnsList().subList(0, attacker.random.nextInt(SELECTED_COLUMNS));
+    var selection =
+        Selection.newBuilder().addAllColumns(columns).addColumns(column(ByteString.EMPTY));
+    attacker.await(List.of(read(attacker, List.of(get(attacker, LARGE_ROW, selection.build())))));
+  }
+
+  private static void writeAnySizeOfValue(Attacker attacker) throws InterruptedException {
+    ByteString largest = attacker.victim.largestValue();
+    ByteString value = largest.substring(attacker.random.nextInt(largest.size()));
+    Change change =
+        change(attacker, numbered(attacker.random.nextInt(64)))
+            .addMutations(put(numbered(1), value))
+            .build();
+    attacker.await(List.of(send(attacker, requestOf(attacker, List.of(change)))));
   }
 
   /** None of them ever says that it has finished, and their stamps never grow old. */

@@ -7,7 +7,6 @@ import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
-import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.TableInfo;
@@ -26,7 +25,7 @@ import java.util.SplittableRandom;
 /**
  * The cluster as attackers know it, with a table of theirs that has one shard.
  *
- * @param largestValue that the servers accept. It does not compress
+ * @param largestValue that a client may write. It does not compress
  */
 record Victim(
     Layout layout,
@@ -50,16 +49,8 @@ record Victim(
     var noise = new byte[Limits.MAX_VALUE_BYTES];
     new SplittableRandom(0).nextBytes(noise);
     ByteString value = ByteString.copyFrom(noise);
-    for (int written = 0; written < VERSIONS; ) {
-      try {
-        client.table(table).write(RowChange.of(LARGE_ROW).put(FAMILY, ByteString.EMPTY, value));
-        written++;
-      } catch (RefloatException e) {
-        if (e.code() != RefloatException.Code.INVALID || value.isEmpty()) {
-          throw e;
-        }
-        value = value.substring(value.size() / 4);
-      }
+    for (int written = 0; written < VERSIONS; written++) {
+      client.table(table).write(RowChange.of(LARGE_ROW).put(FAMILY, ByteString.EMPTY, value));
     }
     return value;
   }
