@@ -74,36 +74,41 @@ public final class RequestScheduler {
    * table may hold as much as is left free, so the busiest is refused first, and a quiet one last.
    */
   public @Nullable Runnable admit(long table, long bytes) {
-    long counted = Math.min(bytes, mostCounted());
-    boolean oversized = counted < bytes;
     noteCallFor(table);
-    Reservation reservation;
     synchronized (this) {
-      boolean fair = !admittedByTable.containsKey(table) || roomFor(table) > 0;
-      boolean mayEnter = fair && !(oversized && hasOversizedCall);
-      reservation = mayEnter ? budget.tryReserve(Use.REQUEST, counted) : null;
+      if (admittedByTable.containsKey(table) && roomFor(table) <= 0) {
+        return null;
+      }
+      boolean oversized = isOversized(bytes);
+      long counted = oversized ? countedOfOversized() : bytes;
+      Reservation reservation =
+          oversized && hasOversizedCall ? null : budget.tryReserve(Use.REQUEST, counted);
       if (reservation == null) {
         return null;
       }
       hasOversizedCall |= oversized;
       admittedByTable.merge(table, counted, Long::sum);
+      return () -> release(table, counted, oversized, reservation);
     }
-    return () -> release(table, counted, oversized, reservation);
   }
 
-  /** Whether a call of this size would probably be admitted, and so is worth parsing. */
+  /** Whether a call of this size might be admitted, and so is worth parsing. */
   public synchronized boolean hasRoomFor(long bytes) {
-    return !(bytes > mostCounted() && hasOversizedCall)
-        && (admittedByTable.isEmpty()
-            || Math.min(bytes, mostCounted()) <= budget.available(Use.REQUEST));
+    return !(hasOversizedCall && isOversized(bytes));
   }
 
   /**
-   * A call of the largest size must get in without waiting for the server to be idle. So only this
-   * much of it comes from the budget, and the rest from the heap's slack, which has room for one.
+   * A large call must get in without waiting for the server to be idle. So if the budget has no
+   * room for it, it takes most of its memory from the heap's slack, which has room for one.
    */
-  private long mostCounted() {
-    return budget.capacity() / 4;
+  private boolean isOversized(long bytes) {
+    return bytes > countedOfOversized()
+        && bytes > Math.min(budget.capacity() / 4, budget.available(Use.REQUEST));
+  }
+
+  /** Within the part of the budget that reads can never take from requests. */
+  private long countedOfOversized() {
+    return budget.capacity() / 16;
   }
 
   /**
