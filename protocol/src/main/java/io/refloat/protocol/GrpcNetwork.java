@@ -116,7 +116,9 @@ public final class GrpcNetwork implements Network {
     call.halfClose();
     reply.whenComplete(
         (value, failure) -> {
-          if (reply.isCancelled()) {
+          // gRPC would go on sending a request that has been refused, with its retries queued
+          // behind.
+          if (reply.isCancelled() || (failure != null && Intake.isLarge(request))) {
             call.cancel("abandoned by the caller", null);
           }
         });

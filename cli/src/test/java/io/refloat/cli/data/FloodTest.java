@@ -46,7 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
  * are answered in the end, by the same incarnation.
  */
 class FloodTest {
-  private static final String HEAP = "-Xmx256m";
+  private static final String HEAP = "-Xmx512m";
   private static final int CLIENTS = 8;
   private static final int VERSIONS = 3;
   private static final ByteString LARGEST = incompressible(Limits.MAX_VALUE_BYTES);

@@ -22,6 +22,9 @@ import java.util.function.Supplier;
 final class CallRunner<A, R> {
   private static final Duration WHEN_NONE_IS_GIVEN = Duration.ofMinutes(1);
 
+  /** An item may be slow without copying much, as when it passes many dead cells. */
+  private static final int ITEMS_BETWEEN_CHECKS = 32;
+
   private final RowOperations<A, R> operations;
   private final PendingCall<A, R> call;
   private final RequestScheduler scheduler;
@@ -48,13 +51,18 @@ final class CallRunner<A, R> {
     var immediate = new Group(scheduler.meter(new Deadline(environment, arrivedNanos)));
     var waiting = new ArrayList<List<Integer>>();
     Map<ByteString, List<Integer>> waitingByRow = new HashMap<>();
-    long now = environment.nanos();
+    long now = arrivedNanos;
+    boolean unwanted = false;
     for (int index = 0; index < operations.count(); index++) {
+      if (index % ITEMS_BETWEEN_CHECKS == 0) {
+        now = environment.nanos();
+        unwanted = call.isOver();
+      }
       ByteString key = operations.item(index).orderKey();
       List<Integer> earlier = waitingByRow.isEmpty() ? null : waitingByRow.get(key);
       if (earlier != null) {
         earlier.add(index);
-      } else if (now - deadlineNanos(index) >= 0) {
+      } else if (unwanted || now - deadlineNanos(index) >= 0) {
         immediate.refuseAsLate(index);
       } else if (!immediate.tryFromMemory(index)) {
         waiting.add(new ArrayList<>(List.of(index)));
@@ -114,15 +122,14 @@ final class CallRunner<A, R> {
       ReadScope scope = ReadScope.immediate(meter);
       try {
         add(index, operations.begin(index, scope));
-        replyBytes += scope.resultBytes() / 2;
         return true;
       } catch (ReadScope.WouldWaitException _) {
-        // Work that is thrown away counts too. Otherwise a batch of gets that each copy megabytes
-        // before they must wait would keep its turn and its memory long after its caller had gone.
-        replyBytes += scope.resultBytes() / 2;
         scope.dropResult();
         return false;
       } finally {
+        // Work that is thrown away counts too. Otherwise a batch of gets that each copy megabytes,
+        // and then must wait or are refused, would keep its turn and its memory for minutes.
+        replyBytes += scope.copiedBytes() / 2;
         scope.dropBlocks();
       }
     }

@@ -1,7 +1,6 @@
 package io.refloat.server.serving;
 
 import io.refloat.protocol.GrpcNetwork;
-import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Progress;
@@ -13,7 +12,6 @@ import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.SelectionOrBuilder;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.log.ReadLease;
-import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Scan;
@@ -37,9 +35,6 @@ public final class Reads {
 
   /** A row is cut only between columns, so one column with many versions could outgrow a reply. */
   private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
-
-  /** A result that takes more memory than this has several large versions of one column. */
-  private static final int LARGEST_PLAIN_RESULT_BYTES = 3 * Limits.MAX_VALUE_BYTES;
 
   private final HostedShards shards;
   private final ReadLease lease;
@@ -125,12 +120,8 @@ public final class Reads {
     if (failure instanceof ReadScope.WouldWaitException) {
       throw failure;
     }
-    boolean asksTooMuch = scope.resultBytes() > LARGEST_PLAIN_RESULT_BYTES;
+    Refusal refusal = Refusals.forFailure(failure, scope);
     scope.dropResult();
-    if (failure instanceof MemoryMeter.TooLargeException && asksTooMuch) {
-      return Refusals.invalid("ask for fewer versions: " + failure.getMessage());
-    }
-    Refusal refusal = Refusals.forFailure(failure);
     if (refusal == null) {
       log.error("A read failed", failure);
     }

@@ -1,8 +1,10 @@
 package io.refloat.server.serving;
 
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.Refusal.Reason;
 import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.storage.StorageException;
@@ -32,12 +34,15 @@ final class Refusals {
   }
 
   /** For a failure that has changed nothing and is no bug. Null for any other. */
-  static @Nullable Refusal forFailure(RuntimeException failure) {
+  static @Nullable Refusal forFailure(RuntimeException failure, ReadScope scope) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case InvalidRequestException _ -> invalid(message);
       case StorageException _, CorruptDataException _ -> failed(message);
       case MemoryMeter.LateException _ -> TOO_LATE;
+      // Any one value fits, so this has several.
+      case MemoryMeter.TooLargeException _ when scope.resultBytes() > Limits.MAX_VALUE_BYTES ->
+          invalid("ask for fewer versions or columns: " + message);
       // A block of every file is held at once, so a compaction may yet make it fit.
       case MemoryMeter.TooLargeException _ -> overloaded("the row cannot be read: " + message);
       case CancellationException _ -> NOT_HERE;

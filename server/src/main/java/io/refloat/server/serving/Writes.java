@@ -87,7 +87,8 @@ public final class Writes {
     } catch (ReadScope.WouldWaitException e) {
       throw e;
     } catch (RuntimeException | Error e) {
-      Refusal refusal = e instanceof RuntimeException failure ? Refusals.forFailure(failure) : null;
+      Refusal refusal =
+          e instanceof RuntimeException failure ? Refusals.forFailure(failure, scope) : null;
       if (refusal == null) {
         host.lifetime().endByBug(e); // the change may be half made
       }

@@ -11,16 +11,19 @@ import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.ReadScope;
 import java.util.List;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CallRunnerTest {
   private static final int GETS = 100;
 
-  @Test
-  void workThatIsThrownAwayEndsTheFirstTurnAsWorkThatIsKeptDoes() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workThatIsThrownAwayEndsTheFirstTurnAsWorkThatIsKeptDoes(boolean refused)
+      throws InterruptedException {
     var environment = Environment.system();
     var budget = new MemoryBudget(environment, 32 << 20);
-    var gets = new GetsThatMustWaitHalfway();
+    var gets = new GetsThatStopHalfway(refused);
     var reply = new TrackedReply<List<Boolean>>();
     var terms = new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> {});
     var call = new PendingCall<>(gets, terms, environment, reply);
@@ -36,17 +39,25 @@ class CallRunnerTest {
     reply.sent().complete(true);
   }
 
-  /** From memory, each copies megabytes and then finds no room for more. */
-  private static final class GetsThatMustWaitHalfway
-      implements RowOperations<Boolean, List<Boolean>> {
+  /** From memory, each copies megabytes and then is refused, or finds no room for more. */
+  private static final class GetsThatStopHalfway implements RowOperations<Boolean, List<Boolean>> {
+    private final boolean refused;
     int triedFromMemory;
+
+    GetsThatStopHalfway(boolean refused) {
+      this.refused = refused;
+    }
 
     @Override
     public Supplier<Boolean> begin(int index, ReadScope scope) {
       if (!scope.mayWait()) {
         triedFromMemory++;
         scope.chargeResult(4 << 20);
-        scope.chargeResult(20 << 20);
+        if (refused) {
+          scope.dropResult();
+        } else {
+          scope.chargeResult(20 << 20);
+        }
       }
       return () -> true;
     }

@@ -33,6 +33,7 @@ public final class ReadScope {
   private long pinnedBytes;
   private long cursorBytes;
   private long resultBytes;
+  private long copiedBytes;
 
   private ReadScope(MemoryMeter meter, boolean mayWait) {
     this.meter = meter;
@@ -78,11 +79,17 @@ public final class ReadScope {
     charge(bytes);
     synchronized (this) {
       resultBytes += bytes;
+      copiedBytes += bytes;
     }
   }
 
   public synchronized long resultBytes() {
     return resultBytes;
+  }
+
+  /** All that has been counted for results, also for those that were dropped. */
+  public synchronized long copiedBytes() {
+    return copiedBytes;
   }
 
   /** The read is over. Only its result stays on the meter. */
