@@ -77,6 +77,25 @@ class FailureDetectionTest {
   }
 
   @Test
+  void whileAllServersAreKeptWaitingTheUnluckiestGetsLongerButNotForEver() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.logStalled = Duration.ofMillis(200));
+          cluster.sleep(Duration.ofSeconds(3));
+          cluster.servers.get(0).logStalled = Duration.ofSeconds(2);
+          cluster.servers.get(1).node.pause();
+          cluster.sleep(Duration.ofSeconds(5));
+          cluster.servers.get(1).node.resume();
+          assertThat(cluster.recoveries()).isEmpty();
+
+          assertThat(untilFound(cluster, 1)).isLessThan(Duration.ofSeconds(5));
+        });
+  }
+
+  @Test
   void aKilledServerIsFoundAtOnce() {
     SimulatedCluster.run(
         1,

@@ -7,6 +7,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Stragglers;
 import io.refloat.environment.Timeouts;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -111,7 +112,8 @@ final class Patience {
     long now = environment.nanos();
     long taken = (now - open.sinceNanos) >> doublings;
     long still = (now - open.advancedNanos) >> doublings;
-    var stragglers = new Stragglers(timeouts.openGrace());
+    long grace = (long) (timeouts.openGrace().toNanos() * detector.slowdown());
+    var stragglers = new Stragglers(Duration.ofNanos(grace));
     return still > timeouts.open().toNanos()
         || (stragglers.isLate(taken, 0)
             && taken > 2 * open.leaseNanos

@@ -15,6 +15,7 @@ import io.refloat.coordinator.detection.Symptom.Quorum;
 import io.refloat.coordinator.detection.Symptom.Spread;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.ShardId;
+import io.refloat.environment.Stragglers;
 import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -34,6 +35,7 @@ public final class FailureDetector {
   public static final Duration TICK = Duration.ofMillis(50);
 
   private static final int MOST_TICKS_AT_ONCE = 4;
+  private static final double MOST_SLOWDOWN = 3;
 
   private final Timeouts timeouts;
   private final List<Symptom> fatal;
@@ -53,6 +55,7 @@ public final class FailureDetector {
   private final Map<Cause, Spread> spreads = new EnumMap<>(Cause.class);
   private long lastTickNanos;
   private long clock;
+  private double slowdown = 1;
 
   /** What a tick has found: who is dead, and whether another coordinator would do better. */
   record Verdict(Map<Incarnation, Diagnosis> dead, boolean cutOff) {}
@@ -158,6 +161,15 @@ public final class FailureDetector {
     return spreadOf(SILENT).servers();
   }
 
+  /**
+   * By how much limits on time are stretched, from 1 to 3. Where the median server keeps waiting
+   * for its log or a processor, one of them is always the unluckiest, and evicting it only adds a
+   * recovery to the load. A brief stall, such as the loss of a rack brings, stretches nothing.
+   */
+  public double slowdown() {
+    return slowdown;
+  }
+
   /** False while any server's failure to do its work is more likely not its own fault. */
   public boolean canBlameServers() {
     return spreadOf(LOG_STALLED).spares(HALF);
@@ -173,6 +185,7 @@ public final class FailureDetector {
     clock += Math.min(nowNanos - lastTickNanos, MOST_TICKS_AT_ONCE * TICK.toNanos());
     lastTickNanos = nowNanos;
     survey(ownLogStalled, ownCatalogUnanswered);
+    slowdown = measureSlowdown();
     fatal.forEach(this::assess);
     warnings.forEach(this::assess);
     assess(silentWithItsRack);
@@ -194,6 +207,15 @@ public final class FailureDetector {
     tally(CANNOT_CLOSE, heard, !mostHeartbeat || !mostHaveCatalog);
     tally(STARVED, heard, false);
     tally(NOT_JOINED, servers.size(), !mostLog);
+  }
+
+  private double measureSlowdown() {
+    long delay =
+        Stragglers.median(
+            servers.values().stream()
+                .filter(health -> health.isHeard(clock))
+                .mapToLong(ServerHealth::usualDelay));
+    return Math.clamp(4.0 * delay / timeouts.lag().toNanos(), 1, MOST_SLOWDOWN);
   }
 
   /** Returns whether the coordinator and half of the servers are free of it. */
@@ -244,7 +266,7 @@ public final class FailureDetector {
   }
 
   private void assess(Symptom symptom) {
-    symptom.assess(spreadOf(symptom.cause), clock);
+    symptom.assess(spreadOf(symptom.cause), slowdown, clock);
   }
 
   private Spread spreadOf(Cause cause) {

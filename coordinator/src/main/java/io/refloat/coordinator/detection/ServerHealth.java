@@ -9,6 +9,7 @@ import java.util.SequencedMap;
 /** Which troubles one server shows, and since when on the detector's clock. It judges nothing. */
 final class ServerHealth {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final int SMOOTHING = 8;
 
   final String rack;
   private final boolean joining;
@@ -19,6 +20,7 @@ final class ServerHealth {
   private long lastHeard;
   private long lastHeartbeat;
   private long lastClosedInOrder;
+  private long usualDelay;
   private long starvedSince = NEVER;
   private long stalledSince = NEVER;
   private long withoutCatalogSince = NEVER;
@@ -49,6 +51,8 @@ final class ServerHealth {
   void heartbeat(Duration logStalled, Duration catalogUnanswered, Duration overslept, long now) {
     heard(now);
     lastHeartbeat = now;
+    long delay = Math.min(Math.max(logStalled.toNanos(), overslept.toNanos()), late);
+    usualDelay += (delay - usualDelay) / SMOOTHING;
     starvedSince = 2 * overslept.toNanos() >= heartbeat ? Math.min(starvedSince, now) : NEVER;
     stalledSince = logStalled.toNanos() >= late ? Math.min(stalledSince, now) : NEVER;
     withoutCatalogSince =
@@ -69,6 +73,11 @@ final class ServerHealth {
         && (closingSince.isEmpty() || since <= closingSince.firstEntry().getValue())) {
       lastClosedInOrder = now;
     }
+  }
+
+  /** How long it has lately been waiting for its log or for a processor, at a random moment. */
+  long usualDelay() {
+    return usualDelay;
   }
 
   boolean isJoining() {

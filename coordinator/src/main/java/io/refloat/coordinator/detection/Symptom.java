@@ -25,6 +25,7 @@ final class Symptom {
   private final long limit;
   private final Quorum quorum;
   private final long longestGrace;
+  private long stretchedLimit;
   private boolean hasQuorum = true;
   private long lastHadQuorum;
   private long blameFrom;
@@ -32,6 +33,7 @@ final class Symptom {
   Symptom(Cause cause, Duration limit, Quorum quorum, Duration longestGrace) {
     this.cause = cause;
     this.limit = limit.toNanos();
+    this.stretchedLimit = this.limit;
     this.quorum = quorum;
     this.longestGrace = longestGrace.toNanos();
   }
@@ -39,8 +41,11 @@ final class Symptom {
   /**
    * Servers get over a common trouble one by one, and the later the longer it lasted, since their
    * retries have backed off. So when the quorum is back, the rest get as long again.
+   *
+   * @param slowdown see {@link FailureDetector#slowdown}. The last resorts take no notice of it.
    */
-  void assess(Spread spread, long now) {
+  void assess(Spread spread, double slowdown, long now) {
+    stretchedLimit = quorum == Quorum.HALF ? (long) (limit * slowdown) : limit;
     boolean had = hasQuorum;
     hasQuorum = spread.spares(quorum);
     if (hasQuorum) {
@@ -54,6 +59,6 @@ final class Symptom {
   boolean blames(ServerHealth server, long now) {
     return hasQuorum
         && server.shows(cause, now)
-        && now - Math.max(server.onset(cause), blameFrom) > limit;
+        && now - Math.max(server.onset(cause), blameFrom) > stretchedLimit;
   }
 }
