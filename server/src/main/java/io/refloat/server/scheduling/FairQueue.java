@@ -1,11 +1,12 @@
 package io.refloat.server.scheduling;
 
+import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs so many tasks at once. A table takes no more slots than it leaves free, so that one which
  * comes later need not wait at all. A slot that is freed goes to the table that holds the fewest,
- * and within a table to the task that came first. What waits here has been admitted against the
- * memory budget, and that is its bound.
+ * and within a table to the task whose deadline is nearest. After an outage that is the one which
+ * has waited longest in its client, and not the one which happened to arrive first. What waits here
+ * has been admitted against the memory budget, and that is its bound.
  */
 final class FairQueue {
   /** Work in two parts, of which only the first needs a slot. */
@@ -29,7 +31,7 @@ final class FairQueue {
 
   private static final class Table {
     final long id;
-    final Queue<Waiting> waiting = new ArrayDeque<>();
+    final Queue<Waiting> waiting = new PriorityQueue<>();
     int running;
 
     Table(long id) {
@@ -37,7 +39,14 @@ final class FairQueue {
     }
   }
 
-  private record Waiting(Table table, Task task, long sinceNanos) {}
+  private record Waiting(Table table, Task task, long sinceNanos, long deadlineNanos, long number)
+      implements Comparable<Waiting> {
+    @Override
+    public int compareTo(Waiting other) {
+      long later = deadlineNanos - other.deadlineNanos;
+      return later != 0 ? Long.signum(later) : Long.compare(number, other.number);
+    }
+  }
 
   private final String name;
   private final Environment environment;
@@ -49,6 +58,7 @@ final class FairQueue {
   private int slots;
   private int running;
   private int waiting;
+  private long submitted;
 
   /**
    * @param computes whether tasks keep a processor busy. A backlog of those is worked off by
@@ -68,11 +78,11 @@ final class FairQueue {
   }
 
   /** Never blocks. */
-  void submit(long tableId, Task task) {
+  void submit(long tableId, Deadline deadline, Task task) {
     Waiting entry;
     synchronized (this) {
       Table table = tables.computeIfAbsent(tableId, Table::new);
-      entry = new Waiting(table, task, environment.nanos());
+      entry = new Waiting(table, task, environment.nanos(), deadline.nanos(), submitted++);
       if (!table.waiting.isEmpty() || !hasSlotFor(table)) {
         table.waiting.add(entry);
         waiting++;

@@ -130,8 +130,8 @@ public final class RequestScheduler {
   }
 
   /** Runs work that never waits, in its table's turn, and then the rest that it returns. */
-  public void compute(long table, Supplier<Runnable> work) {
-    processors.submit(table, _ -> work.get());
+  public void compute(long table, Deadline deadline, Supplier<Runnable> work) {
+    processors.submit(table, deadline, _ -> work.get());
   }
 
   /**
@@ -142,6 +142,7 @@ public final class RequestScheduler {
   public void await(long table, Deadline deadline, Supplier<Runnable> work, Runnable tooLate) {
     storage.submit(
         table,
+        deadline,
         queued -> {
           // One that did not queue always runs, so that the estimate cannot get stuck.
           long needed = queued ? 2 * usualWaitNanos.get() : 0;

@@ -46,6 +46,11 @@ final class CallRunner<A, R> {
     this.arrivedNanos = environment.nanos();
   }
 
+  /** That of the first item, which in a client's batch is the oldest. */
+  Deadline firstDeadline() {
+    return new Deadline(environment, operations.count() == 0 ? arrivedNanos : deadlineNanos(0));
+  }
+
   /** Never waits. Returns the rest of the work, which waits for the log or the lease. */
   Runnable beginFromMemory() {
     var immediate = new Group(scheduler.meter(new Deadline(environment, arrivedNanos)));

@@ -1,0 +1,40 @@
+package io.refloat.server.scheduling;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Deadline;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+  @Test
+  void aBacklogIsServedByItsDeadlinesAndThenInTheOrderOfArrival() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.node("server");
+          var queue = new FairQueue("test", node, 0, false);
+          var served = new ArrayList<String>();
+          long now = node.nanos();
+          for (String task : List.of("9a", "3b", "9c", "1d", "3e")) {
+            var deadline = new Deadline(node, now + ofSeconds(task.charAt(0) - '0').toNanos());
+            queue.submit(
+                1,
+                deadline,
+                _ -> {
+                  served.add(task);
+                  return () -> {};
+                });
+          }
+
+          queue.resize(1);
+          simulation.await("all are served", ofSeconds(1), () -> served.size() == 5);
+
+          assertThat(served).containsExactly("1d", "3b", "3e", "9a", "9c");
+        });
+  }
+}
