@@ -20,6 +20,9 @@ final class Standby<S, C, E> {
   private static final long NOBODY = -1;
   private static final int MAX_PATIENCE_FACTOR = 8;
 
+  /** The patience is this many times a silence that proved harmless, and grows no more than that. */
+  private static final int SLOWDOWN = 3;
+
   /** A single look, however long it took, counts for at most this share of the patience. */
   private static final int MIN_LOOKS = 4;
 
@@ -42,6 +45,11 @@ final class Standby<S, C, E> {
   private Duration silence = Duration.ZERO;
   private boolean troubled;
 
+  /** The longest silence of late after which the log went on. */
+  private long survivedNanos;
+
+  private long progressAt;
+
   /** One that is not in a {@code freshProcess} has just stepped down, and lets others go first. */
   Standby(Context<S, C, E> context, boolean freshProcess) {
     this.context = context;
@@ -50,6 +58,7 @@ final class Standby<S, C, E> {
     this.poll = context.settings().heartbeat().dividedBy(3);
     this.freshProcess = freshProcess;
     this.createdAt = environment.nanos();
+    this.progressAt = createdAt;
   }
 
   /** How far it has read. For any thread. */
@@ -127,6 +136,7 @@ final class Standby<S, C, E> {
     latest = Math.max(latest, replica.generation());
     return switch (found) {
       case PROGRESS -> {
+        noteSurvivedSilence();
         silence = Duration.ZERO;
         yield false;
       }
@@ -137,9 +147,20 @@ final class Standby<S, C, E> {
     };
   }
 
+  /** On a starved machine a takeover brings a colder process, and no more processors. */
+  private void noteSurvivedSilence() {
+    long halfLife = context.settings().timeouts().giveUp().toNanos();
+    double faded =
+        survivedNanos * Math.pow(0.5, (double) environment.since(progressAt).toNanos() / halfLife);
+    survivedNanos = Math.max((long) faded, silence.toNanos());
+    progressAt = environment.nanos();
+  }
+
   private boolean hasWaitedEnough(Duration look) {
-    Duration patience = context.settings().timeouts().takeover();
-    Duration most = patience.dividedBy(MIN_LOOKS);
+    long usual = context.settings().timeouts().takeover().toNanos();
+    Duration patience =
+        Duration.ofNanos(Math.clamp(SLOWDOWN * survivedNanos, usual, SLOWDOWN * usual));
+    Duration most = Duration.ofNanos(usual / MIN_LOOKS);
     silence = silence.plus(look.compareTo(most) < 0 ? look : most);
     // Each claim that came to nothing earns the next more time, so slow takers do not duel for
     // ever.
