@@ -20,7 +20,9 @@ final class Standby<S, C, E> {
   private static final long NOBODY = -1;
   private static final int MAX_PATIENCE_FACTOR = 8;
 
-  /** The patience is this many times a silence that proved harmless, and grows no more than that. */
+  /**
+   * The patience is this many times a silence that proved harmless, and grows no more than that.
+   */
   private static final int SLOWDOWN = 3;
 
   /** A single look, however long it took, counts for at most this share of the patience. */

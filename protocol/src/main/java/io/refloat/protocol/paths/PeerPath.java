@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
  * process's own pauses do not count. A little of it brings a ping, and more a search for another
  * way. The connection is replaced only when another has answered twice while it stayed silent.
  *
- * <p>Silence mostly means a busy machine, and new connections would make that busier. So a search
- * waits twice as long as answers have lately taken, and makes no connection until some other node
- * says that the peer answers it promptly.
+ * <p>Silence mostly means a busy machine, and pings and new connections would make that busier. So
+ * the ping and then the search each wait twice as long as answers have lately taken. A search makes
+ * no connection until some other node says that the peer answers it promptly.
  */
 final class PeerPath extends Channel {
   private static final Logger log = LoggerFactory.getLogger(PeerPath.class);
@@ -30,7 +30,7 @@ final class PeerPath extends Channel {
   private static final int TICKS_UNTIL_PING = 2;
   private static final int TICKS_UNTIL_SEARCH = 4;
   private static final int MOST_TICKS_BETWEEN_SEARCHES = 32;
-  private static final int MOST_TICKS_UNTIL_SEARCH = 12;
+  private static final int MOST_TICKS_OF_PATIENCE = 6;
   private static final int TIMES_THE_SLOWNESS = 2;
 
   /** For each tick, so that a slow answer counts half after 35 of them. */
@@ -50,6 +50,7 @@ final class PeerPath extends Channel {
   // Guarded by this.
   private CompletableFuture<Echo> ping = CompletableFuture.completedFuture(Echo.NONE);
   private int silentTicks;
+  private int pingedAtTicks;
   private int searchedAtTicks;
 
   /** The most ticks that the peer has lately taken to answer after a ping. */
@@ -83,6 +84,7 @@ final class PeerPath extends Channel {
     if (current.isClosed() && !closed) {
       current = paths.direct(address);
       silentTicks = TICKS_UNTIL_PING;
+      pingedAtTicks = 0;
       searchedAtTicks = 0;
     }
     return current;
@@ -117,8 +119,11 @@ final class PeerPath extends Channel {
       }
       silentTicks++;
       signs = signsOfLife;
-      pingDue = silentTicks >= TICKS_UNTIL_PING && ping.isDone();
-      searchDue = beginsSearch(Math.max(slowness, commonSlowness));
+      double usualTicks = Math.max(slowness, commonSlowness);
+      double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_OF_PATIENCE);
+      pingDue = silentTicks >= TICKS_UNTIL_PING + (int) patience && ping.isDone();
+      pingedAtTicks = pingDue && pingedAtTicks == 0 ? silentTicks : pingedAtTicks;
+      searchDue = pingedAtTicks > 0 && beginsSearch(patience);
     }
     if (pingDue) {
       CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
@@ -131,11 +136,10 @@ final class PeerPath extends Channel {
     }
   }
 
-  private synchronized boolean beginsSearch(double usualTicks) {
+  private synchronized boolean beginsSearch(double patience) {
     int gap =
         Math.max(TICKS_UNTIL_SEARCH, Math.min(searchedAtTicks / 2, MOST_TICKS_BETWEEN_SEARCHES));
-    double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_UNTIL_SEARCH);
-    if (silentTicks < searchedAtTicks + gap || silentTicks < patience) {
+    if (silentTicks < searchedAtTicks + gap || silentTicks - pingedAtTicks < patience) {
       return false;
     }
     searchedAtTicks = silentTicks;
@@ -146,11 +150,12 @@ final class PeerPath extends Channel {
     boolean heard = channel.takeHeard();
     if (heard) {
       // After a longer silence than this, the peer was not slow but away.
-      if (silentTicks < MOST_TICKS_BETWEEN_SEARCHES) {
-        slowness = Math.max(slowness, silentTicks - TICKS_UNTIL_PING);
+      if (pingedAtTicks > 0 && silentTicks < MOST_TICKS_BETWEEN_SEARCHES) {
+        slowness = Math.max(slowness, silentTicks - pingedAtTicks);
       }
       signsOfLife++;
       silentTicks = 0;
+      pingedAtTicks = 0;
       searchedAtTicks = 0;
     }
     return heard;
@@ -248,6 +253,7 @@ final class PeerPath extends Channel {
     }
     current = found;
     silentTicks = 0;
+    pingedAtTicks = 0;
     searchedAtTicks = 0;
     paths.changes.increment();
     return true;
