@@ -20,6 +20,8 @@ import io.refloat.cli.frame.Logging;
 import io.refloat.cli.frame.Output;
 import io.refloat.cli.frame.Version;
 import io.refloat.cli.machine.MachineCommand;
+import io.refloat.cli.operations.AutoCommand;
+import io.refloat.cli.operations.DrainCommand;
 import io.refloat.cli.operations.OpCommand;
 import io.refloat.cli.operations.ShardCommand;
 import io.refloat.cli.operations.TableCommand;
@@ -50,6 +52,8 @@ public final class Main {
           ImportCommand.class,
           ScanCommand.class,
           ShardCommand.class,
+          DrainCommand.class,
+          AutoCommand.class,
           OpCommand.class,
           CatalogGroupCommand.class,
           RepairCommand.class,

@@ -110,9 +110,17 @@ public final class Admin {
 
   /** Operations by rising id: the live ones and, unless {@code onlyLive}, those lately ended. */
   public List<Operation> operations(boolean onlyLive) {
+    return operationsAfter(0, onlyLive);
+  }
+
+  /** The same, but only those with an id above {@code id}. */
+  public List<Operation> operationsAfter(long id, boolean onlyLive) {
     var all = new ArrayList<Operation>();
     var request =
-        ListOperationsRequest.newBuilder().setOnlyLive(onlyLive).setLimit(OPERATIONS_PER_PAGE);
+        ListOperationsRequest.newBuilder()
+            .setAfterId(id)
+            .setOnlyLive(onlyLive)
+            .setLimit(OPERATIONS_PER_PAGE);
     while (all.addAll(
         ask(AdminGrpc.getListOperationsMethod(), request.build()).getOperationsList())) {
       request.setAfterId(all.get(all.size() - 1).getId());

@@ -2,8 +2,10 @@ package io.refloat.client;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.admin.AlterTable;
+import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.CompactTable;
 import io.refloat.protocol.admin.CreateTable;
+import io.refloat.protocol.admin.DrainServer;
 import io.refloat.protocol.admin.DropTable;
 import io.refloat.protocol.admin.FlushTable;
 import io.refloat.protocol.admin.HoldTable;
@@ -11,6 +13,8 @@ import io.refloat.protocol.admin.MergeShards;
 import io.refloat.protocol.admin.MoveShard;
 import io.refloat.protocol.admin.SplitShard;
 import io.refloat.protocol.admin.SubmitRequest;
+import io.refloat.protocol.admin.SwitchAutomation;
+import io.refloat.protocol.admin.UndrainServer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -84,6 +88,25 @@ public final class OperationRequest {
   /** Flushes, and merges each shard's files into one that has no deleted or expired cells. */
   public static OperationRequest compactTable(String table) {
     return new OperationRequest(on(table).setCompactTable(CompactTable.getDefaultInstance()));
+  }
+
+  /** Moves every shard off a server, which gets none again until it is restarted or undrained. */
+  public static OperationRequest drainServer(String server) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder().setDrainServer(DrainServer.newBuilder().setServer(server)));
+  }
+
+  public static OperationRequest undrainServer(String server) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder().setUndrainServer(UndrainServer.newBuilder().setServer(server)));
+  }
+
+  /** Switches something that the cluster does unasked on or off, until it is switched again. */
+  public static OperationRequest switchAutomation(Automation automation, boolean on) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder()
+            .setSwitchAutomation(
+                SwitchAutomation.newBuilder().setAutomation(automation).setOn(on)));
   }
 
   /** Rolls back unless it has reached its commit point this long after it was accepted. */

@@ -22,6 +22,7 @@ import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.storage.SharedStorage;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -104,6 +105,17 @@ public final class Coordinator implements AutoCloseable {
    */
   public CompletableFuture<Image> image() {
     return runner.engine().transact(transaction -> transaction.state().image());
+  }
+
+  /** The same, but only if no procedure is live at that very moment. */
+  public CompletableFuture<Optional<Image>> imageAtRest() {
+    return runner
+        .engine()
+        .transact(
+            view ->
+                view.running() + view.queued() == 0
+                    ? Optional.of(view.state().image())
+                    : Optional.empty());
   }
 
   /** Completes after {@link #close}, and fails if it had to stop, as for a damaged log. */

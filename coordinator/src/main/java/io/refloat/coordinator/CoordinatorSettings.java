@@ -1,5 +1,6 @@
 package io.refloat.coordinator;
 
+import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.protocol.Address;
@@ -20,7 +21,8 @@ public record CoordinatorSettings(
     Address advertised,
     Timeouts timeouts,
     long snapshotEvery,
-    long shortTailBytes) {
+    long shortTailBytes,
+    BalancerSettings balancer) {
 
   /** About one segment of a log. */
   public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
@@ -40,26 +42,33 @@ public record CoordinatorSettings(
         listen,
         Timeouts.DEFAULT,
         RunnerSettings.USUAL_SNAPSHOT_EVERY,
-        USUAL_SHORT_TAIL_BYTES);
+        USUAL_SHORT_TAIL_BYTES,
+        BalancerSettings.DEFAULT);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
     return new CoordinatorSettings(
-        name, rack, listen, address, timeouts, snapshotEvery, shortTailBytes);
+        name, rack, listen, address, timeouts, snapshotEvery, shortTailBytes, balancer);
   }
 
   public CoordinatorSettings withTimeouts(Timeouts limits) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, limits, snapshotEvery, shortTailBytes);
+        name, rack, listen, advertised, limits, snapshotEvery, shortTailBytes, balancer);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, records, shortTailBytes);
+        name, rack, listen, advertised, timeouts, records, shortTailBytes, balancer);
   }
 
   public CoordinatorSettings withShortTailBytes(long bytes) {
-    return new CoordinatorSettings(name, rack, listen, advertised, timeouts, snapshotEvery, bytes);
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, timeouts, snapshotEvery, bytes, balancer);
+  }
+
+  public CoordinatorSettings withBalancer(BalancerSettings other) {
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, other);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

@@ -12,6 +12,7 @@ import io.refloat.coordinator.assignment.Assignments;
 import io.refloat.coordinator.assignment.Leases;
 import io.refloat.coordinator.assignment.SchemaSpreader;
 import io.refloat.coordinator.assignment.TailPlans;
+import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.Evictions;
@@ -45,6 +46,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final OfflineHistory offlineHistory = new OfflineHistory();
   private final Vigil vigil;
   private final Assignments assignments;
+  private final Balancer balancer;
   private final DeadLogs deadLogs;
   private final ClusterMetrics metrics;
   private final OperationLog operationLog;
@@ -68,10 +70,11 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     vigil = new Vigil(term, detector, evictions);
     var tails = new TailPlans(detector, settings.shortTailBytes());
     assignments = new Assignments(term, detector, muster, loads, leases, tails);
+    balancer = new Balancer(term, settings.balancer(), loads, assignments::isFit);
     deadLogs = new DeadLogs(term, leases, loads);
     var clock = new ClusterClock(term.environment(), term.timeouts(), settings.advertised().host());
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
-    admin = new AdminService(term.engine(), term.storage(), loads);
+    admin = new AdminService(term.engine(), term.storage(), loads, balancer);
     checks = new CheckService(term);
     inspection = new InspectionService(term, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());
@@ -106,6 +109,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     }
     changedServers.clear();
     for (Change change : changes) {
+      balancer.changed(state, change);
       if (change instanceof Change.RecoveryEnded(var server, _)) {
         state.servers().recoveries().stream()
             .filter(recovery -> recovery.incarnation().equals(server))
@@ -130,6 +134,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   @Override
   public void ended(ProcedureStatus outcome) {
     operationLog.ended(outcome);
+    balancer.ended(outcome);
   }
 
   @Override
@@ -152,6 +157,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     offlineHistory.sample(transaction);
     assignments.tick(transaction);
     vigil.tick(transaction);
+    balancer.tick(transaction);
     // A timer would overtake the signs of life that wait for a busy core, and find servers silent.
     transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
   }

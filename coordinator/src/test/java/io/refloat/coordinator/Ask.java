@@ -1,6 +1,7 @@
 package io.refloat.coordinator;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.protocol.table.FamilySchema;
 
@@ -55,6 +56,24 @@ final class Ask {
   static SubmitRequest.Builder move(String table, String key, String server) {
     var request = on(table);
     request.getMoveShardBuilder().setKey(key(key)).setServer(server);
+    return request;
+  }
+
+  static SubmitRequest.Builder drain(String server) {
+    var request = SubmitRequest.newBuilder();
+    request.getDrainServerBuilder().setServer(server);
+    return request;
+  }
+
+  static SubmitRequest.Builder undrain(String server) {
+    var request = SubmitRequest.newBuilder();
+    request.getUndrainServerBuilder().setServer(server);
+    return request;
+  }
+
+  static SubmitRequest.Builder balancing(boolean on) {
+    var request = SubmitRequest.newBuilder();
+    request.getSwitchAutomationBuilder().setAutomation(Automation.BALANCE).setOn(on);
     return request;
   }
 

@@ -7,7 +7,7 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.garbage.Strays;
 import io.refloat.coordinator.operations.CreateTable;
-import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
@@ -60,7 +60,7 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   final List<StandIn> servers = new ArrayList<>();
   private final InstantWorld outside = new InstantWorld();
   private final SharedStorage storage = new WorldStorage(outside.world, new MemoryStorage(outside));
-  private final Operation operation;
+  private final Refusable operation;
   private final Trouble trouble;
   private final BiConsumer<ClusterScenario, ClusterState> completed;
   private @Nullable Leadership leadership;
@@ -69,7 +69,7 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   private boolean onTrial;
 
   ClusterScenario(
-      Operation operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
+      Refusable operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
     this.operation = operation;
     this.trouble = trouble;
     this.completed = completed;
@@ -159,6 +159,7 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
   public void checkRolledBack(ClusterState state) {
     checkSound(state);
     assertThat(state.tables()).extracting(Table::name).containsExactly("t");
+    assertThat(state.directives().drains()).isEmpty();
     assertThat(state.tableNamed("t").orElseThrow().schema().version()).isEqualTo(1);
     Map<String, String> layout = layout(state, "t");
     assertThat(layout).containsOnlyKeys("", "g", "p");

@@ -9,12 +9,13 @@ import io.refloat.coordinator.ClusterScenario.Trouble;
 import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
-import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.SplitShard;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Family;
@@ -118,6 +119,21 @@ class CrashAtEveryRecordTest {
     assertThat(report.rolledBack() > 0).isEqualTo(trouble == Trouble.CANCEL);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aDrainEmptiesItsServerOrBringsTheShardsBack(Trouble trouble) {
+    Report report =
+        check(
+            new DrainServer("s1"),
+            trouble,
+            (_, state) -> {
+              assertThat(layout(state, "t")).hasSize(3).doesNotContainValue("s1");
+              assertThat(state.directives().isDrained("s1")).isTrue();
+            });
+
+    assertThat(report.rolledBack() > 0).isEqualTo(trouble != Trouble.S2_DIES);
+  }
+
   @Test
   void aHoldIsAlwaysRolledBack() {
     Report report =
@@ -141,7 +157,7 @@ class CrashAtEveryRecordTest {
   }
 
   private static Report check(
-      Operation operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
+      Refusable operation, Trouble trouble, BiConsumer<ClusterScenario, ClusterState> completed) {
     boolean undoneOnlyIfSeen = operation instanceof MergeShards && trouble != Trouble.CANCEL;
     return underBothTimings(
         () -> new ClusterScenario(operation, trouble, completed), undoneOnlyIfSeen);

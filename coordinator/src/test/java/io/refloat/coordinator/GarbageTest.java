@@ -45,6 +45,8 @@ class GarbageTest {
         1,
         2,
         cluster -> {
+          // A move would end the epoch whose file is to be spared.
+          cluster.complete(Ask.balancing(false));
           long oldEpoch = cluster.shardAt("m").getEpoch();
           cluster.complete(Ask.split("t", "mm"));
           long dead = cluster.servers.get(0).standIn().incarnation;

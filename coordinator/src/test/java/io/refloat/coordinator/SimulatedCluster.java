@@ -19,6 +19,7 @@ import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
+import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.Recovery;
@@ -159,6 +160,20 @@ final class SimulatedCluster {
     return status().getServersList().stream()
         .filter(server -> server.getState() == ServerStatus.State.LIVE)
         .count();
+  }
+
+  /** How many shards each server has, in order of name. */
+  List<Integer> shardCounts() {
+    return status().getServersList().stream().map(ServerStatus::getShards).toList();
+  }
+
+  /** Those that the cluster submitted by itself. */
+  List<Operation> unasked() {
+    return call(AdminGrpc.getListOperationsMethod(), ListOperationsRequest.getDefaultInstance())
+        .getOperationsList()
+        .stream()
+        .filter(it -> it.getSubmitter().startsWith("cluster"))
+        .toList();
   }
 
   MapUpdate map(String table) {

@@ -158,8 +158,13 @@ public final class LocalCluster {
 
   /** Stops every node cleanly, and leaves no process. The data stays. */
   public void down() throws IOException, InterruptedException {
+    stop(layout.nodes());
+  }
+
+  /** Stops {@code nodes} cleanly, as a service manager does. */
+  public void stop(Collection<Node> nodes) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
-      processes.stop(layout.nodes());
+      processes.stop(List.copyOf(nodes));
     }
   }
 

@@ -27,6 +27,9 @@ public interface View<S> {
   /** Of the ended procedures that are remembered, up to {@code limit} by falling id. */
   List<ProcedureStatus> latestEnded(int limit);
 
+  /** Whether a procedure that asked for these locks now would have them at once. */
+  boolean areFree(List<Lock> locks);
+
   /** How many procedures hold their locks and have not ended. */
   int running();
 

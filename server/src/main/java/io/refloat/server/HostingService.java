@@ -1,21 +1,30 @@
 package io.refloat.server;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.Addressee;
 import io.refloat.protocol.control.AttendReply;
 import io.refloat.protocol.control.AttendRequest;
+import io.refloat.protocol.control.ChooseSplitKeyReply;
+import io.refloat.protocol.control.ChooseSplitKeyRequest;
 import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.InspectReply;
+import io.refloat.server.hosting.HostedShard;
+import io.refloat.server.hosting.ShardId;
 import io.refloat.server.inheritance.Heir;
 import io.refloat.server.inheritance.InheritanceWire;
 import io.refloat.server.inheritance.StretchCache;
 import io.refloat.server.life.Counters;
+import io.refloat.shard.Midpoint;
+import io.refloat.shard.Shard;
+import io.refloat.shard.model.CorruptDataException;
+import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -39,6 +48,8 @@ final class HostingService {
     routes
         .addBlocking(HostingGrpc.getCommandMethod(), process.environment(), this::command)
         .addBlocking(HostingGrpc.getFetchEditsMethod(), process.environment(), this::fetchEdits)
+        .addBlocking(
+            HostingGrpc.getChooseSplitKeyMethod(), process.environment(), this::chooseSplitKey)
         .add(HostingGrpc.getAttendMethod(), this::attend)
         .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
   }
@@ -60,6 +71,24 @@ final class HostingService {
     StretchCache stretches = living(request.getSplitterIncarnation()).stretches();
     var groups = stretches.take(InheritanceWire.decode(request), Heir.SPLITTER_ANSWERS_WITHIN);
     return InheritanceWire.encode(groups);
+  }
+
+  private ChooseSplitKeyReply chooseSplitKey(ChooseSplitKeyRequest request) {
+    HostedShard hosted = addressed(request.getTo()).findShard(new ShardId(request.getShardId()));
+    Shard shard = hosted == null ? null : hosted.serving();
+    if (hosted == null || shard == null) {
+      throw refusal("the shard is not open here");
+    }
+    var reply = ChooseSplitKeyReply.newBuilder();
+    if (request.getByLoad()) {
+      return reply.setKey(ByteString.copyFrom(hosted.divideLoad())).build();
+    }
+    try {
+      Midpoint midpoint = shard.midpoint();
+      return reply.setKey(ByteString.copyFrom(midpoint.row())).setBytes(midpoint.bytes()).build();
+    } catch (StorageException | CorruptDataException e) {
+      throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+    }
   }
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {

@@ -10,6 +10,7 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.MemoryGauge;
 import io.refloat.server.hosting.Opener;
+import io.refloat.server.hosting.ShardId;
 import io.refloat.server.inheritance.Heir;
 import io.refloat.server.inheritance.StretchCache;
 import io.refloat.server.life.Counters;
@@ -177,5 +178,9 @@ final class Incarnation {
         .setShardsInheriting(inheriting)
         .setMemoryTableBytes(memory.measure())
         .setFlushesRunning(upkeep.flushesRunning());
+  }
+
+  @Nullable HostedShard findShard(ShardId id) {
+    return shards.find(id);
   }
 }

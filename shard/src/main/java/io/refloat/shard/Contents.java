@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
 import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Row;
@@ -61,6 +62,15 @@ final class Contents {
     List<SortedFile> cold = stored.stream().filter(start::wouldWaitFor).toList();
     if (cold.size() >= 2) {
       scope.rehearse(() -> Fetches.forEach(environment, cold, file -> start.prefetch(file, scope)));
+    }
+  }
+
+  Midpoint midpoint(Function<SortedFile, FileSample> sample) {
+    Sources held = hold();
+    try {
+      return Midpoint.of(held.files().stream().map(sample).toList());
+    } finally {
+      held.readers().leave();
     }
   }
 

@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
+import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Epoch;
@@ -115,6 +116,11 @@ public final class Shard {
   /** The same for a caller that has no deadline. */
   public Page scan(Scan scan) {
     return unhurried(scope -> scan(scan, scope));
+  }
+
+  /** Where it would best be split for its size. Reads some blocks of each file's index. */
+  public Midpoint midpoint() {
+    return contents.midpoint(file -> unhurried(scope -> FileSample.of(file, scope)));
   }
 
   private <T> T unhurried(Function<ReadScope, T> request) {

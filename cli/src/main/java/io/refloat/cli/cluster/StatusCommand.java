@@ -201,6 +201,10 @@ public final class StatusCommand extends Subcommand {
     Optional<ClusterStatus> status = view.status();
     return new StatusReport(
         nodes.toList(),
+        view.servers().stream()
+            .filter(ServerStatus::getDrained)
+            .map(ServerStatus::getName)
+            .toList(),
         new Shards(
             status.map(ClusterStatus::getShards).orElse(null),
             status.map(ClusterStatus::getOfflineShards).orElse(null),

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The result of {@code refloat status}. What nobody could be asked about is null. */
 record StatusReport(
     List<NodeStatus> nodes,
+    List<String> drained,
     Shards shards,
     Operations operations,
     Storage storage,
@@ -95,7 +96,10 @@ record StatusReport(
   private String summary() {
     var table = new TextTable("NODE", "ROLE", "RACK", "STATE", "ADDRESS", "PID");
     for (NodeStatus node : nodes) {
-      String state = node.state() + (Boolean.TRUE.equals(node.active()) ? ", active" : "");
+      String state =
+          node.state()
+              + (Boolean.TRUE.equals(node.active()) ? ", active" : "")
+              + (drained.contains(node.name()) ? ", drained" : "");
       table.row(node.name(), node.role(), node.rack(), state, node.address(), node.pid());
     }
     if (shards.total() == null) {

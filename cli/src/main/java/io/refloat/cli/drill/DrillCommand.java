@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       ChaosCommand.class,
       HostileCommand.class,
       FailoverCommand.class,
+      RollingRestartCommand.class,
       SimulationCommand.class,
       WitnessCommand.class,
       StuckLockCommand.class,

@@ -1,52 +1,19 @@
 package io.refloat.cli.operations;
 
-import io.refloat.cli.frame.ClientCommand;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
-import io.refloat.client.RefloatClient;
-import io.refloat.protocol.admin.Operation;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A command that submits one operation on the table named by its first argument. */
-abstract class SubmittingCommand extends ClientCommand {
+abstract class SubmittingCommand extends OperationCommand {
   @Parameters(index = "0", paramLabel = "TABLE")
   private String table;
-
-  @Option(names = "--no-wait", order = 901, description = "Print the operation's id, and return.")
-  private boolean noWait;
-
-  @Option(
-      names = "--deadline",
-      paramLabel = "TIME",
-      order = 902,
-      description = "Roll back unless committed within this time, such as 30s or 2h.")
-  private @Nullable Duration deadline;
-
-  @Option(
-      names = "--token",
-      paramLabel = "TEXT",
-      order = 903,
-      description = "Makes it safe to repeat the command: one token is one operation.")
-  private String token = "";
 
   abstract OperationRequest request(String table, Admin admin) throws IOException;
 
   @Override
-  protected final void run(RefloatClient client) throws IOException {
-    OperationRequest request =
-        request(table, client.admin())
-            .withToken(token)
-            .withSubmitter(System.getProperty("user.name", ""));
-    long id = client.admin().submit(deadline == null ? request : request.withDeadline(deadline));
-    if (noWait) {
-      output().result(Map.of("id", id), () -> Long.toString(id));
-    } else {
-      Waiting.until(Operation.State.COMPLETED, client.admin(), id, output());
-    }
+  final OperationRequest request(Admin admin) throws IOException {
+    return request(table, admin);
   }
 }

@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
 final class CoordinatorCommand extends NodeCommand {
   @Mixin private StorageOption shared;
   @Mixin private ClusterIdOption clusterId;
+  @Mixin private BalancerOptions balancer;
 
   @Option(
       names = "--snapshot-every",
@@ -46,6 +47,7 @@ final class CoordinatorCommand extends NodeCommand {
   @Override
   void check() {
     shared.check();
+    var _ = balancer.get();
   }
 
   @Override
@@ -54,6 +56,7 @@ final class CoordinatorCommand extends NodeCommand {
         CoordinatorSettings.of(name, rack, listen)
             .withAdvertised(advertised())
             .withTimeouts(timeouts.get())
+            .withBalancer(balancer.get())
             .withShortTailBytes((long) shortTailKib << 10)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     Logging.inBackground(OperationLog.class);

@@ -167,6 +167,25 @@ class StoreCommandsTest {
         .contains("host-1 0.93", "host-2 0.12", "run number 1");
   }
 
+  @Test
+  void aServerIsDrainedAndTheBalancerIsSwitchedOffAndOn() throws IOException {
+    succeed("table create drained --family m --shards 6");
+    succeed("server drain server-1");
+    assertThat(shards("drained").findValuesAsText("server")).doesNotContain("server-1");
+    assertThat(succeed("status").out()).containsPattern("server-1 .* live, drained");
+    assertThat(succeed("op list").out()).contains("cluster (drain)");
+    fail("shard move drained 0 server-1", "is drained");
+    fail("server drain nobody", "no live server");
+    succeed("server undrain server-1");
+    succeed("shard move drained 0 server-1");
+
+    succeed("auto off balance");
+    assertThat(succeed("auto status --json").json().findValuesAsText("on"))
+        .containsExactly("false", "true", "true");
+    fail("auto off everything", "none of");
+    succeed("auto on balance");
+  }
+
   private static JsonNode shards(String table) throws IOException {
     return succeed("shard list " + table + " --json").json();
   }

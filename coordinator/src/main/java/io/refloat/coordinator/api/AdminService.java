@@ -2,6 +2,7 @@ package io.refloat.coordinator.api;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.placement.Loads;
@@ -60,9 +61,15 @@ public final class AdminService {
   private final SharedStorage storage;
   private final Loads loads;
 
+  private final Balancer balancer;
+
   public AdminService(
-      Engine<ClusterState, Change, Effect> engine, SharedStorage storage, Loads loads) {
+      Engine<ClusterState, Change, Effect> engine,
+      SharedStorage storage,
+      Loads loads,
+      Balancer balancer) {
     this.loads = loads;
+    this.balancer = balancer;
     this.storage = storage;
     this.engine = engine;
   }
@@ -191,7 +198,12 @@ public final class AdminService {
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
-    return engine.transact(view -> Reports.status(view, engine.generation(), storage, loads));
+
+    return engine.transact(
+        view ->
+            Reports.status(view, engine.generation(), storage, loads).toBuilder()
+                .addAllAutomations(balancer.status(view.state()))
+                .build());
   }
 
   static Duration waitOf(int millis) {

@@ -117,6 +117,11 @@ public final class MembershipService {
       }
       evictions.evict(transaction, namesake.incarnation(), Cause.REPLACED, "it joined again");
     }
+    // A new process, and not one that was evicted and has joined again.
+    if (former.equals(Incarnation.NONE)
+        && transaction.state().directives().isDrained(joined.name())) {
+      transaction.change(new Change.DrainEnded(joined.name()));
+    }
     transaction.change(joined);
     return servers.named(joined.name()).orElseThrow().incarnation();
   }

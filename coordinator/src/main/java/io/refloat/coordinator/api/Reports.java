@@ -171,6 +171,7 @@ final class Reports {
         .setShards(state.shardsOn(server.incarnation()).size())
         .setUnflushedBytes(loads.unflushedBytesOf(server.incarnation()))
         .setRequestsPerSecond(loads.rateOf(server.incarnation()))
+        .setDrained(state.directives().isDrained(server.name()))
         .setState(
             switch (server.stage()) {
               case JOINING -> ServerStatus.State.JOINING;

@@ -5,13 +5,18 @@ import com.google.protobuf.ByteString;
 import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.operations.SwitchAutomation;
+import io.refloat.coordinator.operations.UndrainServer;
+import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.protocol.Limits;
@@ -45,8 +50,30 @@ final class Requests {
 
   private Requests() {}
 
-  static Operation operation(SubmitRequest request) {
-    String table = name("table", request.getTable());
+  static Refusable operation(SubmitRequest request) {
+    return switch (request.getKindCase()) {
+      case DRAIN_SERVER -> new DrainServer(name("server", request.getDrainServer().getServer()));
+      case UNDRAIN_SERVER ->
+          new UndrainServer(name("server", request.getUndrainServer().getServer()));
+      case SWITCH_AUTOMATION ->
+          new SwitchAutomation(
+              automation(request.getSwitchAutomation().getAutomation()),
+              request.getSwitchAutomation().getOn());
+      default -> onTable(name("table", request.getTable()), request);
+    };
+  }
+
+  private static Automation automation(io.refloat.protocol.admin.Automation asked) {
+    return switch (asked) {
+      case BALANCE -> Automation.BALANCE;
+      case SPLIT -> Automation.SPLIT;
+      case MERGE -> Automation.MERGE;
+      case AUTOMATION_UNSPECIFIED, UNRECOGNIZED ->
+          throw new IllegalArgumentException("the request names nothing to switch");
+    };
+  }
+
+  private static Operation onTable(String table, SubmitRequest request) {
     return switch (request.getKindCase()) {
       case CREATE_TABLE ->
           create(
@@ -69,7 +96,7 @@ final class Requests {
               table,
               key(request.getMoveShard().getKey()),
               name("server", request.getMoveShard().getServer()));
-      case KIND_NOT_SET -> throw new IllegalArgumentException("the request names no operation");
+      default -> throw new IllegalArgumentException("the request names no operation");
     };
   }
 

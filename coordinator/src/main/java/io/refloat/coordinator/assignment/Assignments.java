@@ -155,10 +155,12 @@ public final class Assignments {
     return true;
   }
 
-  private boolean isFit(ClusterState state, Incarnation server) {
+  /** Whether a shard that is wanted on this server would be opened there. */
+  public boolean isFit(ClusterState state, Incarnation server) {
     return state.servers().isLiving(server)
         && !detector.isSuspect(server)
-        && !quarantine.isHost(server);
+        && !quarantine.isHost(server)
+        && !state.directives().isDrained(state.servers().get(server).name());
   }
 
   /**

@@ -7,6 +7,7 @@ import io.refloat.coordinator.placement.Muster;
 import io.refloat.coordinator.placement.Placement;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Directives;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The closed shards that want a server, and the choice of the servers that each may go to. */
@@ -71,7 +73,7 @@ final class PlacementQueue {
   /** Places the shards that have been waiting for a server, if there is one now. */
   void place(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
-    List<Server> present = muster.candidates(state, term.nanos());
+    List<Server> present = withoutDrained(state, muster.candidates(state, term.nanos()));
     List<Server> servers = quarantine.reserveAmong(state, present);
     quarantine.advance(transaction, present);
     if (servers.isEmpty() || unplaced.isEmpty()) {
@@ -103,6 +105,16 @@ final class PlacementQueue {
         && term.environment().since(sinceNanos).compareTo(term.timeouts().openGrace()) < 0;
   }
 
+  /** A drained server is better than none. It is emptied again when another has come. */
+  private static List<Server> withoutDrained(ClusterState state, List<Server> servers) {
+    if (state.directives().drains().isEmpty()) {
+      return servers;
+    }
+    List<Server> others =
+        servers.stream().filter(it -> !state.directives().isDrained(it.name())).toList();
+    return others.isEmpty() ? servers : others;
+  }
+
   /** Having lost their shards they are the lightest, and would get each other's. */
   private List<Server> withoutStragglers(List<Server> servers) {
     List<Server> others =
@@ -112,7 +124,7 @@ final class PlacementQueue {
 
   /**
    * Shares the shards among all live servers, and returns the share of those that are late just
-   * now, which waits for them. Nothing would give them any afterwards.
+   * now, which waits for them. That is cheaper than moving it there afterwards.
    */
   private List<ShardId> placeEvenly(
       Transaction<ClusterState, Change, Effect> transaction,
@@ -122,10 +134,13 @@ final class PlacementQueue {
       return List.of();
     }
     Set<Incarnation> ready = servers.stream().map(Server::incarnation).collect(Collectors.toSet());
+    Directives directives = transaction.state().directives();
+    Predicate<Server> isSetAside =
+        it -> quarantine.isHost(it.incarnation()) || directives.isDrained(it.name());
     List<Server> live =
         transaction.state().servers().latest().stream()
             .filter(server -> server.stage() == Server.Stage.LIVE)
-            .filter(it -> ready.contains(it.incarnation()) || !quarantine.isHost(it.incarnation()))
+            .filter(it -> ready.contains(it.incarnation()) || !isSetAside.test(it))
             .toList();
     var kept = new ArrayList<ShardId>();
     plan(transaction.state(), shards, live)

@@ -24,6 +24,7 @@ final class ChangeCodec implements Codec<Change> {
             case Change.OfServer ofServer -> write(ofServer, out);
             case Change.OfTable ofTable -> write(ofTable, out);
             case Change.OfShards ofShards -> write(ofShards, out);
+            case Change.OfDirectives ofDirectives -> write(ofDirectives, out);
           }
         });
   }
@@ -60,6 +61,10 @@ final class ChangeCodec implements Codec<Change> {
       case 64 -> new Change.ShardsMerged(in.shardId(), in.shardId());
       case 65 ->
           new Change.FilesChanged(in.shardId(), files(in), files(in), in.number(), in.flag());
+      case 110 -> new Change.AutomationSwitched(in.automation(), in.flag());
+      case 111 -> new Change.DrainBegun(in.text(), in.number());
+      case 112 -> new Change.DrainReversed(in.text());
+      case 113 -> new Change.DrainEnded(in.text());
       default -> throw Decoder.unknown("change", tag);
     };
   }
@@ -114,6 +119,17 @@ final class ChangeCodec implements Codec<Change> {
               .list(files.removed(), ChangeCodec::write)
               .number(files.flushedThrough())
               .flag(files.inheritanceFlushed());
+    }
+  }
+
+  private static void write(Change.OfDirectives change, Encoder out) {
+    switch (change) {
+      case Change.AutomationSwitched(var automation, boolean on) ->
+          out.number(110).automation(automation).flag(on);
+      case Change.DrainBegun(var server, long operation) ->
+          out.number(111).text(server).number(operation);
+      case Change.DrainReversed(var server) -> out.number(112).text(server);
+      case Change.DrainEnded(var server) -> out.number(113).text(server);
     }
   }
 

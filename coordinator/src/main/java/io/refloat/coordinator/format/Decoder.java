@@ -1,6 +1,7 @@
 package io.refloat.coordinator.format;
 
 import com.google.protobuf.CodedInputStream;
+import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.Epoch;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.FormerLimits;
@@ -110,6 +111,10 @@ final class Decoder {
 
   Epoch epoch() {
     return new Epoch(number());
+  }
+
+  Automation automation() {
+    return choice(Encoder.AUTOMATIONS);
   }
 
   Duration millis() {

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.format;
 
 import com.google.protobuf.CodedOutputStream;
+import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.FormerLimits;
 import io.refloat.coordinator.state.Goal;
@@ -23,6 +24,9 @@ import java.util.function.Consumer;
 
 /** Writes values one after another, for a {@link Decoder} to read in the same order. */
 final class Encoder {
+  static final List<Automation> AUTOMATIONS =
+      List.of(Automation.BALANCE, Automation.SPLIT, Automation.MERGE);
+
   private static final int RECORD_BUFFER_BYTES = 64;
   private static final int STREAM_BUFFER_BYTES = 64 << 10;
 
@@ -83,6 +87,10 @@ final class Encoder {
 
   Encoder server(Incarnation server) {
     return number(server.value());
+  }
+
+  Encoder automation(Automation automation) {
+    return choice(automation, AUTOMATIONS);
   }
 
   Encoder millis(Duration duration) {

@@ -3,6 +3,7 @@ package io.refloat.coordinator.format;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
+import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
@@ -10,6 +11,8 @@ import io.refloat.coordinator.operations.MergeShards;
 import io.refloat.coordinator.operations.MoveShard;
 import io.refloat.coordinator.operations.Operation;
 import io.refloat.coordinator.operations.SplitShard;
+import io.refloat.coordinator.operations.SwitchAutomation;
+import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
@@ -26,6 +29,10 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
           switch (procedure) {
             case RecoverServer(var server, var name) -> out.number(1).server(server).text(name);
             case Operation operation -> write(operation, out);
+            case DrainServer(var server) -> out.number(30).text(server);
+            case UndrainServer(var server) -> out.number(31).text(server);
+            case SwitchAutomation(var automation, boolean on) ->
+                out.number(32).automation(automation).flag(on);
             default -> throw new IllegalArgumentException("cannot store " + procedure);
           }
         });
@@ -62,6 +69,9 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
       case 7 -> new MergeShards(in.text(), in.key());
       case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
       case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
+      case 30 -> new DrainServer(in.text());
+      case 31 -> new UndrainServer(in.text());
+      case 32 -> new SwitchAutomation(in.automation(), in.flag());
       default -> throw Decoder.unknown("procedure", tag);
     };
   }

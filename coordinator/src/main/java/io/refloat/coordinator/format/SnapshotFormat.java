@@ -6,6 +6,8 @@ import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.Contents;
 import io.refloat.coordinator.state.Counters;
 import io.refloat.coordinator.state.DeadLog;
+import io.refloat.coordinator.state.Directives;
+import io.refloat.coordinator.state.Drain;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.KeyRange;
 import io.refloat.coordinator.state.Manifest;
@@ -20,12 +22,13 @@ import io.refloat.coordinator.state.TableId;
 import io.refloat.protocol.Address;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   private static final List<Phase> PHASES =
       List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
@@ -55,7 +58,9 @@ final class SnapshotFormat {
         .list(image.garbage(), Encoder::text)
         .list(image.manifests(), SnapshotFormat::writeManifest)
         .list(
-            image.deadLogs(), (_, log) -> out.server(log.server()).list(log.tail(), Encoder::span));
+            image.deadLogs(), (_, log) -> out.server(log.server()).list(log.tail(), Encoder::span))
+        .list(image.directives().switchedOff(), Encoder::automation)
+        .list(image.directives().drains(), SnapshotFormat::writeDrain);
   }
 
   static Image read(Decoder in) {
@@ -74,7 +79,17 @@ final class SnapshotFormat {
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
         in.list(Decoder::text),
         in.list(_ -> new Manifest(in.server(), in.place(), in.list(Decoder::number))),
-        in.list(_ -> new DeadLog(in.server(), in.list(Decoder::span))));
+        in.list(_ -> new DeadLog(in.server(), in.list(Decoder::span))),
+        new Directives(
+            Set.copyOf(in.list(Decoder::automation)),
+            in.list(_ -> new Drain(in.text(), in.number(), in.list(Decoder::shardId), in.flag()))));
+  }
+
+  private static void writeDrain(Encoder out, Drain drain) {
+    out.text(drain.server())
+        .number(drain.operation())
+        .list(drain.shards(), Encoder::shardId)
+        .flag(drain.undoing());
   }
 
   private static void writeManifest(Encoder out, Manifest manifest) {
@@ -135,13 +150,14 @@ final class SnapshotFormat {
         .number(schema.lastFamilyId())
         .number(table.spreadVersion())
         .choice(table.stage(), TABLE_STAGES)
-        .number(table.mapVersion());
+        .number(table.mapVersion())
+        .number(table.firstShards());
   }
 
   private static Table.Head readTable(Decoder in) {
     var schema =
         new Schema(in.table(), in.text(), in.number(), in.list(Decoder::family), in.integer());
-    return new Table.Head(schema, in.number(), in.choice(TABLE_STAGES), in.number());
+    return new Table.Head(schema, in.number(), in.choice(TABLE_STAGES), in.number(), in.integer());
   }
 
   private static void writeShard(Encoder out, Shard shard) {

@@ -18,6 +18,11 @@ final class Locks {
     return Resource.named("table " + name);
   }
 
+  /** Not the lock of a server's recovery, which must never wait. */
+  static List<Lock> drain(String server) {
+    return List.of(Resource.named("drain of " + server).exclusive());
+  }
+
   /**
    * The table shared, and exclusively the shards that start at the keys. An operation that will be
    * refused has no keys, and just waits its turn at the table.

@@ -91,13 +91,14 @@ public record MoveShard(String table, RowKey key, String target, Incarnation ori
 
   @Override
   public Optional<Refusal> refusal(ClusterState state) {
-    boolean live =
-        state.servers().named(target).filter(it -> it.stage() == Server.Stage.LIVE).isPresent();
     return Refusal.unlessTableExists(state, table)
+        .or(() -> Refusal.unlessServerLives(state, target))
         .or(
             () ->
                 Refusal.when(
-                    !live, Refusal.Kind.NOT_FOUND, "there is no live server '" + target + "'"));
+                    state.directives().isDrained(target),
+                    Refusal.Kind.INVALID,
+                    "server '" + target + "' is drained"));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Table;
 import java.util.Optional;
 
@@ -21,5 +22,11 @@ public record Refusal(Kind kind, String message) {
     boolean serves =
         state.tableNamed(table).filter(found -> found.stage() == Table.Stage.SERVING).isPresent();
     return when(!serves, Kind.NOT_FOUND, "there is no table '" + table + "'");
+  }
+
+  static Optional<Refusal> unlessServerLives(ClusterState state, String server) {
+    boolean live =
+        state.servers().named(server).filter(it -> it.stage() == Server.Stage.LIVE).isPresent();
+    return when(!live, Kind.NOT_FOUND, "there is no live server '" + server + "'");
   }
 }

@@ -3,6 +3,7 @@ package io.refloat.coordinator.placement;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -33,6 +34,12 @@ public final class Loads {
             shards.values().stream().mapToLong(Load::unflushedBytes).sum());
     reports.put(server, report);
     totalRate += report.total();
+  }
+
+  /** The last report of a server, which nobody changes, so that any thread may read it. */
+  public Map<ShardId, Load> reportOf(Incarnation server) {
+    Report report = reports.get(server);
+    return report == null ? Map.of() : Collections.unmodifiableMap(report.shards());
   }
 
   /** Notes up to which entry a server's log holds acknowledged edits. */

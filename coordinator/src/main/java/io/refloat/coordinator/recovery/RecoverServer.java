@@ -1,7 +1,6 @@
 package io.refloat.coordinator.recovery;
 
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
@@ -71,6 +70,7 @@ public record RecoverServer(Incarnation server, String name)
   private Next awaitOrphans(Step<ClusterState, Change, Effect> step) {
     for (ShardId id : recovery(step).orphans()) {
       if (isMissed(step.state(), id)) {
+
         return step.waitFor(id);
       }
     }
@@ -78,11 +78,7 @@ public record RecoverServer(Incarnation server, String name)
   }
 
   private static boolean isMissed(ClusterState state, ShardId id) {
-    return state.findShard(id).filter(RecoverServer::isMissed).isPresent();
-  }
-
-  private static boolean isMissed(Shard shard) {
-    return shard.goal().isServing() && shard.phase() != Assignment.Phase.OPEN;
+    return state.findShard(id).filter(Shard::isMissed).isPresent();
   }
 
   private Recovery recovery(Step<ClusterState, Change, Effect> step) {

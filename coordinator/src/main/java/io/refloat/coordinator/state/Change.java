@@ -19,6 +19,9 @@ public sealed interface Change {
   /** Of some shards. */
   sealed interface OfShards extends Change {}
 
+  /** Of what operators have directed. */
+  sealed interface OfDirectives extends Change {}
+
   record ServerJoined(String name, String rack, Address address, long token, Duration lease)
       implements OfServer {}
 
@@ -80,6 +83,16 @@ public sealed interface Change {
       long flushedThrough,
       boolean inheritanceFlushed)
       implements OfShards {}
+
+  record AutomationSwitched(Automation automation, boolean on) implements OfDirectives {}
+
+  /** Keeps shards off a server, and notes those that it has. */
+  record DrainBegun(String server, long operation) implements OfDirectives {}
+
+  /** Lets the server have shards again, and wants those back that it had. */
+  record DrainReversed(String server) implements OfDirectives {}
+
+  record DrainEnded(String server) implements OfDirectives {}
 
   /** Files that no record names, and that nobody can report any more. */
   record GarbageFound(List<String> paths) implements Change {}

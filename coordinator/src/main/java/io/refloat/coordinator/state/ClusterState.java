@@ -32,6 +32,7 @@ public final class ClusterState {
   private final Manifests manifests = new Manifests(files);
   private final Map<Incarnation, DeadLog> deadLogs = new TreeMap<>();
 
+  private Directives directives = Directives.NONE;
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
@@ -48,6 +49,7 @@ public final class ClusterState {
     lastShard = image.counters().shard();
     lastEpoch = image.counters().epoch();
     lastIncarnation = image.counters().incarnation();
+    directives = image.directives();
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
     image.deadLogs().forEach(log -> deadLogs.put(log.server(), log));
@@ -82,6 +84,7 @@ public final class ClusterState {
       case Change.OfServer ofServer -> new ServerChanges(this).apply(ofServer);
       case Change.OfTable ofTable -> new TableChanges(this).apply(ofTable);
       case Change.OfShards ofShards -> new ShardChanges(this).apply(ofShards);
+      case Change.OfDirectives ofDirectives -> new DirectiveChanges(this).apply(ofDirectives);
       case Change.GarbageFound found -> found.paths().forEach(files::condemn);
       case Change.GarbageDeleted deleted -> deleted.paths().forEach(files::deleted);
     }
@@ -103,7 +106,8 @@ public final class ClusterState {
         new HashMap<>(files.shared()),
         List.copyOf(files.garbage()),
         manifests.all(),
-        List.copyOf(deadLogs.values()));
+        List.copyOf(deadLogs.values()),
+        directives);
   }
 
   public Counters counters() {
@@ -112,6 +116,10 @@ public final class ClusterState {
 
   public Servers servers() {
     return servers;
+  }
+
+  public Directives directives() {
+    return directives;
   }
 
   public Manifests manifests() {
@@ -186,6 +194,10 @@ public final class ClusterState {
 
   Incarnation nextIncarnation() {
     return new Incarnation(++lastIncarnation);
+  }
+
+  void set(Directives next) {
+    directives = next;
   }
 
   void touched(Object key) {

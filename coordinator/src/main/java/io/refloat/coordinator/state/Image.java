@@ -22,7 +22,8 @@ public record Image(
     Map<String, Integer> sharedFiles,
     List<String> garbage,
     List<Manifest> manifests,
-    List<DeadLog> deadLogs) {
+    List<DeadLog> deadLogs,
+    Directives directives) {
 
   /** Those of any one table come from the oldest change to the newest. */
   public List<Shard> shardsByVersion() {

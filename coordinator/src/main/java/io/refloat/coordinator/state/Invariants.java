@@ -56,6 +56,9 @@ public final class Invariants {
           "nobody is finishing %s",
           table);
     }
+    for (Drain drain : image.directives().drains()) {
+      check.expect(!drain.undoing(), "nobody is undoing the drain of %s", drain.server());
+    }
     for (Recovery recovery : image.recoveries()) {
       check.expect(
           recovery.stage() == Recovery.Stage.ENDED,

@@ -55,6 +55,10 @@ public final class Servers {
     return Optional.ofNullable(running.get(incarnation));
   }
 
+  public Collection<Recovery> runningRecoveries() {
+    return Collections.unmodifiableCollection(running.values());
+  }
+
   /** The latest recoveries that have ended, and then those still running. */
   public List<Recovery> recoveries() {
     return Stream.concat(ended.stream(), running.values().stream()).toList();

@@ -41,6 +41,11 @@ public record Shard(
     return phase() == Phase.OPEN && goal instanceof Goal.Open;
   }
 
+  /** Whether it should serve, and does not. */
+  public boolean isMissed() {
+    return goal.isServing() && phase() != Phase.OPEN;
+  }
+
   /** Whether it seems to kill the servers that open it, and so must be tried apart from others. */
   public boolean isQuarantined() {
     return assignment.deathsWhileOpening() >= DEATHS_FOR_QUARANTINE && goal.isServing();

@@ -24,13 +24,16 @@ public final class Table {
    * A table without its shards.
    *
    * @param spreadVersion the version of the schema that all of its servers are known to have
+   * @param firstShards how many shards it was created with
    */
-  public record Head(Schema schema, long spreadVersion, Stage stage, long mapVersion) {}
+  public record Head(
+      Schema schema, long spreadVersion, Stage stage, long mapVersion, int firstShards) {}
 
   private final TreeMap<RowKey, ShardId> byStart = new TreeMap<>();
   private final LinkedHashSet<ShardId> byVersion = new LinkedHashSet<>();
   private final Map<Incarnation, Integer> shardsByServer = new HashMap<>();
   private final FileTotals files = new FileTotals();
+  private final int firstShards;
   private Schema schema;
   private long spreadVersion;
   private Stage stage;
@@ -43,6 +46,7 @@ public final class Table {
     spreadVersion = head.spreadVersion();
     stage = head.stage();
     mapVersion = head.mapVersion();
+    firstShards = head.firstShards();
   }
 
   public TableId id() {
@@ -99,6 +103,11 @@ public final class Table {
     return requireNonNull(byStart.lowerEntry(boundary)).getValue();
   }
 
+  /** How many shards it was created with. */
+  public int firstShards() {
+    return firstShards;
+  }
+
   public int offlineShards() {
     return byStart.size() - openShards;
   }
@@ -117,7 +126,7 @@ public final class Table {
   }
 
   Head head() {
-    return new Head(schema, spreadVersion, stage, mapVersion);
+    return new Head(schema, spreadVersion, stage, mapVersion, firstShards);
   }
 
   void spread() {

@@ -25,7 +25,9 @@ record TableChanges(ClusterState state) {
 
   private Table add(TableAdded added) {
     Schema schema = Schema.first(state.nextTableId(), added.name(), added.families());
-    var table = new Table(new Table.Head(schema, schema.version(), Table.Stage.CREATING, 0));
+    int shards = added.splitKeys().size() + 1;
+    var table =
+        new Table(new Table.Head(schema, schema.version(), Table.Stage.CREATING, 0, shards));
     state.add(table);
     RowKey start = RowKey.UNBOUNDED;
     for (RowKey end : added.splitKeys()) {

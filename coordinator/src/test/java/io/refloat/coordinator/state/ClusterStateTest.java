@@ -114,7 +114,8 @@ class ClusterStateTest {
             image.sharedFiles(),
             image.garbage(),
             image.manifests(),
-            image.deadLogs());
+            image.deadLogs(),
+            image.directives());
 
     assertThat(Invariants.violations(damaged)).anyMatch(line -> line.contains(violation));
   }

@@ -36,8 +36,8 @@ public record ChaosDrill(Duration length) implements Drill {
 
   /**
    * Small JVMs that start quickly, so that several drills can share a machine, and limits so low
-   * that flushes, compactions, snapshots and trimming happen all the time, and that many a dead log
-   * is long enough for splitters.
+   * that flushes, compactions, snapshots, trimming and the cluster's own moves, splits and merges
+   * happen all the time, and that many a dead log is long enough for splitters.
    */
   static final Tuning TUNING =
       Tuning.DEFAULTS
@@ -56,6 +56,12 @@ public record ChaosDrill(Duration length) implements Drill {
               node -> node.role() == Role.SERVER && !splitsAhead(node.name()), "--split-ahead-kb=0")
           .withArguments(
               node -> node.role() == Role.COORDINATOR, "--snapshot-every=300", "--short-tail-kb=16")
+          .withArguments(
+              node -> node.role() == Role.COORDINATOR,
+              "--balance-round-ms=100",
+              "--split-shard-kb=1024",
+              "--split-shard-rate=100",
+              "--merge-idle-s=2")
           .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
 
   public ChaosDrill {

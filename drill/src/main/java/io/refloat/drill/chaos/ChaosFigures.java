@@ -8,6 +8,7 @@ import java.util.Map;
  * What a chaos drill did.
  *
  * @param operations the splits, merges, moves, alters, creates and drops that completed
+ * @param unasked those that the cluster completed by itself, by kind
  * @param faultsDuring how many struck while a recovery, an operation or a takeover was under way
  * @param notInjected the kinds of fault that this machine does not allow, each with the reason
  * @param excusedS the time in which the faults left too little to serve with
@@ -19,6 +20,7 @@ record ChaosFigures(
     int faults,
     long operations,
     long operationsRolledBack,
+    Map<String, Long> unasked,
     Map<String, Integer> faultsByKind,
     Map<String, Integer> faultsDuring,
     Reached reached,

@@ -196,6 +196,7 @@ final class Season {
         tally.faults(),
         report.operationsThat(TableCall.Ending.COMPLETED),
         report.operationsThat(TableCall.Ending.ROLLED_BACK),
+        report.unaskedByKind(),
         tally.byKind(),
         tally.byMoment(),
         reached(),

@@ -32,6 +32,8 @@ public final class FleetDrill implements Drill {
    * @param fenceS from detection until the last log had been fenced
    * @param reassignS from detection until the last orphan's new server had been told to open it
    * @param followersKnowS from detection until every follower knew that all of them were open
+   * @param balancedS from the rack's return until each server had 90% of its share of shards
+   * @param leastShareAfterRestart the emptiest server's, as placed when all had started afresh
    * @param operationsPerS the splits, merges and moves that completed, each with its flushes
    * @param snapshots those written meanwhile
    * @param snapshotDelayMs the longest that a query waited meanwhile, for whatever reason
@@ -49,6 +51,8 @@ public final class FleetDrill implements Drill {
       double fenceS,
       double reassignS,
       double followersKnowS,
+      double balancedS,
+      double leastShareAfterRestart,
       long operationsPerS,
       int snapshots,
       long snapshotMb,

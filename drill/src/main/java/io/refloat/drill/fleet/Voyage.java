@@ -11,6 +11,7 @@ import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.fleet.FleetDrill.Cost;
+import io.refloat.drill.stage.Automatic;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.standin.Churn;
 import io.refloat.drill.standin.StandIn;
@@ -49,6 +50,8 @@ final class Voyage implements AutoCloseable {
   private static final Duration LONGEST_WAIT_FOR_SNAPSHOTS = Duration.ofMinutes(3);
   private static final Duration REST = Duration.ofSeconds(5);
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration BALANCED_WITHIN = Duration.ofMinutes(5);
 
   /** The brief's limit. */
   private static final Duration LONGEST_OFFLINE = Duration.ofSeconds(60);
@@ -100,6 +103,10 @@ final class Voyage implements AutoCloseable {
         var audience = new Audience(cluster, plan.followers(), Churn.TABLE)) {
       long files = found(active, audience);
       Loss loss = restAndLoseRack(coordinators.getFirst(), active, audience);
+
+      Cost rebalance = logbook.phase("rebalance", active, this::awaitBalance);
+      // The checks below compare the map with the servers, and need both to stand still.
+      Automatic.switchOff(admin);
       Operations operations = operate(active);
       check("after the operations", audience, generation);
       takeOver(coordinators.getFirst(), standby);
@@ -122,6 +129,8 @@ final class Voyage implements AutoCloseable {
               seconds(loss.fenced()),
               seconds(loss.reassigned()),
               seconds(loss.known()),
+              rebalance.seconds(),
+              Automatic.leastShare(admin.status()),
               operations.perSecond(),
               operations.snapshots(),
               operations.snapshotBytes() >> 20,
@@ -193,6 +202,17 @@ final class Voyage implements AutoCloseable {
       rack.restart();
       awaitAllLive();
       return loss;
+    }
+  }
+
+  private void awaitBalance() throws InterruptedException {
+    long start = System.nanoTime();
+    while (Automatic.leastShare(admin.status()) < Automatic.ENOUGH_OF_A_SHARE) {
+      if (Environment.system().since(start).compareTo(BALANCED_WITHIN) > 0) {
+        run.violations().add("the rack that returned did not get its share in time");
+        return;
+      }
+      Thread.sleep(LOOK_FOR_SNAPSHOTS_EVERY);
     }
   }
 

@@ -15,6 +15,7 @@ import io.refloat.drill.history.TableCall.Move;
 import io.refloat.drill.history.TableCall.SetFamily;
 import io.refloat.drill.history.TableCall.Shard;
 import io.refloat.drill.history.TableCall.Split;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** What each operation does to a table when it runs alone. */
 final class TableModel implements OrderSearch.Model<TableModel.Table, TableCall> {
   static final Table NONE = new Table(ImmutableSortedSet.of(), Map.of(), Set.of(), null);
+
+  /** The cluster's own operations. One on a shard that was moved may have taken it from there. */
+  private final List<TableCall> unasked;
+
+  TableModel(List<TableCall> unasked) {
+    this.unasked = unasked;
+  }
 
   /**
    * A table.
@@ -34,7 +42,7 @@ final class TableModel implements OrderSearch.Model<TableModel.Table, TableCall>
       ImmutableSortedSet<String> starts,
       Map<String, Integer> families,
       Set<String> marked,
-      @Nullable Move moved) {
+      @Nullable TableCall moved) {
     static Table seenIn(Look look) {
       var starts = ImmutableSortedSet.copyOf(look.shards().stream().map(Shard::start).toList());
       return new Table(starts, look.families(), look.marked(), null);
@@ -44,7 +52,7 @@ final class TableModel implements OrderSearch.Model<TableModel.Table, TableCall>
       return new Table(ImmutableSortedSet.copyOf(newStarts), families, marked, null);
     }
 
-    Table withMoved(@Nullable Move move) {
+    Table withMoved(@Nullable TableCall move) {
       return new Table(starts, families, marked, move);
     }
 
@@ -78,12 +86,12 @@ final class TableModel implements OrderSearch.Model<TableModel.Table, TableCall>
       case DropFamily drop -> table.withCells(without(drop.family(), table), table.marked());
       case Split split -> split(table, split.key());
       case Merge merge -> merge(table, merge.key());
-      case Move move -> table.withMoved(move);
+      case Move _ -> table.withMoved(call);
       case Mark mark ->
           table.families().keySet().containsAll(mark.families())
               ? table.withCells(table.families(), Sets.union(table.marked(), mark.families()))
               : null;
-      case Look look -> agrees(table, look) ? table.withMoved(null) : null;
+      case Look look -> agrees(table, look, call.deadline()) ? table.withMoved(null) : null;
     };
   }
 
@@ -107,16 +115,33 @@ final class TableModel implements OrderSearch.Model<TableModel.Table, TableCall>
     return next == null ? null : table.withStarts(Sets.difference(table.starts(), Set.of(next)));
   }
 
-  private static boolean agrees(Table table, Look look) {
+  private boolean agrees(Table table, Look look, long seenBy) {
     if (!table.withMoved(null).equals(Table.seenIn(look))) {
       return false;
     }
-    Move move = table.moved();
-    if (move == null || !look.sameServers()) {
+    TableCall moved = table.moved();
+    if (moved == null || !(moved.action() instanceof Move move) || !look.sameServers()) {
       return true;
     }
     String start = Objects.requireNonNull(table.starts().floor(move.key()));
     return look.shards().stream()
-        .anyMatch(shard -> shard.start().equals(start) && shard.server().equals(move.server()));
+            .anyMatch(shard -> shard.start().equals(start) && shard.server().equals(move.server()))
+        || unasked.stream()
+            .anyMatch(
+                it ->
+                    it.deadline() >= moved.invoked()
+                        && it.invoked() <= seenBy
+                        && mayTouch(it.action(), table, start));
+  }
+
+  private static boolean mayTouch(TableCall.Action action, Table table, String start) {
+    return switch (action) {
+      case Move move -> start.equals(table.starts().floor(move.key()));
+      case Split split -> start.equals(table.starts().floor(split.key()));
+      case Merge merge ->
+          start.equals(table.starts().floor(merge.key()))
+              || start.equals(table.starts().higher(merge.key()));
+      default -> false;
+    };
   }
 }

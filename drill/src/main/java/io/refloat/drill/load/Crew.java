@@ -18,7 +18,7 @@ final class Crew {
   /** Twice the longest time for which a shard may be offline. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  private static final Duration POLL = Duration.ofMillis(20);
+  static final Duration POLL = Duration.ofMillis(20);
 
   private final Environment environment;
   private final Ledger ledger;

@@ -20,6 +20,7 @@ import io.refloat.drill.history.Recorder;
 import io.refloat.drill.history.RowKeys;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
+import io.refloat.drill.history.UnaskedCall;
 import io.refloat.drill.history.Violation;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.members.Team;
@@ -73,6 +74,7 @@ public final class Load implements AutoCloseable {
   private final BulkRows bulk;
   private final Requests requests;
   private final Traffic traffic;
+  private final UnaskedOperations unasked;
   private final List<WatchedTable> watched = new ArrayList<>();
   private final List<Window> excused = new ArrayList<>();
   private final List<Window> fullScans = new ArrayList<>();
@@ -100,6 +102,7 @@ public final class Load implements AutoCloseable {
             : Recorder.onDisk(team::nanos, environment, file);
     ledger = new Ledger(recorder, format, team);
     crew = new Crew(environment, ledger);
+    unasked = new UnaskedOperations(client.admin(), ledger);
     List<Table> tables = clients.stream().map(each -> each.table(plan.table())).toList();
     bulk = new BulkRows(environment, team, tables.getFirst(), ledger, random.split());
     requests = new Requests(tables, ledger, bulk);
@@ -233,6 +236,7 @@ public final class Load implements AutoCloseable {
    * once, and only if nothing else runs operations on the table.
    */
   public void startOperations(Duration pause) {
+    crew.start("unasked-operations", () -> unasked.follow(crew));
     startOperations(plan.table(), plan.shards(), false, pause);
     for (int side = 1; side <= SIDE_TABLES; side++) {
       startOperations(plan.table() + "-side-" + side, SIDE_TABLE_SHARDS, true, pause);
@@ -320,6 +324,7 @@ public final class Load implements AutoCloseable {
         List.of(),
         acknowledgedWrites(),
         List.of(),
+        List.of(),
         ledger.recorder.soFar(),
         List.copyOf(fullScans));
   }
@@ -347,17 +352,20 @@ public final class Load implements AutoCloseable {
    * of writes of the whole team, and the history of this member.
    */
   public LoadReport check() throws InterruptedException {
-    List<TableCall> operations = checkOperations();
+    var listed = new ArrayList<UnaskedCall>();
+    List<TableCall> operations = checkOperations(listed);
+    List<TableCall> ofCluster = listed.stream().map(UnaskedCall::call).toList();
     History all = team.pool(ledger.recorder, clockError);
     HistoryCheck.checkPart(
         environment, CHECK_THREADS, all, team.member(), team.size(), ledger.violations);
     History own = ledger.recorder.finish();
     // Stricter than on all histories, in which another member's answer would end an outage.
-    checkOutages(own, operations);
+    checkOutages(own, Stream.concat(operations.stream(), ofCluster.stream()).toList());
     return new LoadReport(
         team.gather("the violations", Violation.class, ledger.violations.list()),
         team.sum("the count of writes", acknowledgedWrites()),
         operations,
+        ofCluster,
         own,
         List.copyOf(fullScans));
   }
@@ -376,15 +384,17 @@ public final class Load implements AutoCloseable {
     Outage.checkWaits(history, notCounted, LONGEST_OUTAGE, ledger.violations);
   }
 
-  private List<TableCall> checkOperations() {
+  /** Returns the load's own operations, and adds the cluster's to {@code ofCluster}. */
+  private List<TableCall> checkOperations(List<UnaskedCall> ofCluster) throws InterruptedException {
     try {
       watched.forEach(WatchedTable::lookOnce);
+      ofCluster.addAll(watched.isEmpty() ? List.of() : unasked.awaitAll(crew));
     } catch (RefloatException e) {
       ledger.violations.add(
           Violation.of(Promise.BACK_IN_TIME, "cannot take a last look at a table", List.of(e)));
     }
     List<TableCall> calls = watched.stream().flatMap(table -> table.calls().stream()).toList();
-    OperationCheck.check(calls, ledger.violations);
+    OperationCheck.check(calls, ofCluster, ledger.violations);
     return calls.stream()
         .filter(
             it -> !(it.action() instanceof TableCall.Look || it.action() instanceof TableCall.Mark))

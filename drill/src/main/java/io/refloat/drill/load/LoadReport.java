@@ -12,7 +12,11 @@ import io.refloat.drill.history.Window;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * What a load recorded, and what is wrong with it. Each query reads the history once, so its file
@@ -20,16 +24,29 @@ import java.util.function.Predicate;
  *
  * @param violations empty if every promise was kept
  * @param operations the splits, merges and so on that were submitted
+ * @param unasked those that the cluster submitted by itself, if the load ran operations
  * @param fullScans when the whole table was being scanned, which the queries leave out
  */
 public record LoadReport(
     List<Violation> violations,
     long acknowledgedWrites,
     List<TableCall> operations,
+    List<TableCall> unasked,
     History history,
     List<Window> fullScans) {
   public long operationsThat(TableCall.Ending ending) {
     return operations.stream().filter(call -> call.ending() == ending).count();
+  }
+
+  /** How many of the cluster's own moves, splits and merges completed. */
+  public Map<String, Long> unaskedByKind() {
+    return unasked.stream()
+        .filter(call -> call.ending() == TableCall.Ending.COMPLETED)
+        .collect(
+            Collectors.groupingBy(
+                call -> call.action().getClass().getSimpleName().toLowerCase(Locale.ROOT) + "s",
+                TreeMap::new,
+                Collectors.counting()));
   }
 
   /** For example {@code latencies(call -> call.kind().writes() && window.overlaps(call))}. */

@@ -95,9 +95,12 @@ final class WatchedTable {
     liveServers =
         client.admin().status().getServersList().stream()
             .filter(server -> server.getState() == ServerStatus.State.LIVE)
-            .map(server -> server.toBuilder().clearShards().build())
             .toList();
-    return liveServers.equals(before);
+    return incarnationsOf(liveServers).equals(incarnationsOf(before));
+  }
+
+  private static List<Long> incarnationsOf(List<ServerStatus> servers) {
+    return servers.stream().map(ServerStatus::getIncarnation).toList();
   }
 
   private static TableCall.Shard lineOf(ShardInfo shard) {

@@ -11,6 +11,7 @@ import io.refloat.drill.rackloss.RackLossFigures.Seen;
 import io.refloat.drill.rackloss.RackLossFigures.Setup;
 import io.refloat.drill.rackloss.RackLossPlan.Rate;
 import io.refloat.drill.rackloss.RackLossPlan.Timing;
+import io.refloat.drill.stage.Automatic;
 import io.refloat.drill.stage.DataAtRest;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Stage;
@@ -106,9 +107,22 @@ public final class RackLossDrill implements Drill {
     List<ServerStatus> servers = session.liveServers();
     List<Long> incarnations = servers.stream().map(ServerStatus::getIncarnation).toList();
     team.agree("which servers are live", Integer.toHexString(incarnations.hashCode()));
-    DataAtRest.build(run, session, plan.dataMb(), rated.load().rowBytes());
+
     var warmUp = new WarmUp(session.load(), plan.timing().warmUp());
-    Backlog.Built built = new Backlog(run, plan, site, servers).build(warmUp);
+    // The fill is a load that no user has, aimed at the shards of chosen servers. A move would
+    // flush it.
+    if (team.isFirst()) {
+      Automatic.switchOff(session.admin());
+    }
+    Backlog.Built built;
+    try {
+      DataAtRest.build(run, session, plan.dataMb(), rated.load().rowBytes());
+      built = new Backlog(run, plan, site, servers).build(warmUp);
+    } finally {
+      if (team.isFirst()) {
+        Automatic.switchOn(session.admin());
+      }
+    }
     Strike.Result strike;
     List<Aftermath.Repair> repair;
     try (var watch = new RepairWatch(session, team.isFirst() ? site.catalog() : List.of())) {

@@ -4,6 +4,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.Violations;
+import io.refloat.drill.stage.Automatic;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.standin.Churn;
 import io.refloat.drill.standin.StandIns;
@@ -45,6 +46,8 @@ final class Estate implements AutoCloseable {
 
   /** Brings in the servers and makes the tables. Making the large one must depose nobody. */
   void found() throws InterruptedException {
+    // The check compares the map with the servers, and needs both to stand still.
+    Automatic.switchOff(client.admin());
     servers.join();
     Stage.await("the stand-ins are live", () -> liveServers() == plan.servers());
     held.createAndHold();

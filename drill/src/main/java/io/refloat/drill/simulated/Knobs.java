@@ -1,10 +1,12 @@
 package io.refloat.drill.simulated;
 
+import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.environment.Timeouts;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import java.time.Duration;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -89,6 +91,16 @@ record Knobs(
             Duration.ofSeconds(oneOf(random, 2, 3)),
             Timeouts.DEFAULT.open(),
             Timeouts.DEFAULT.lag()));
+  }
+
+  /** So hasty that the cluster moves, splits and merges shards in the few calm seconds of a run. */
+  static BalancerSettings drawBalancer(RandomGenerator random) {
+    return new BalancerSettings(
+        Set.of(),
+        Duration.ofMillis(oneOf(random, 50, 100, 250)),
+        oneOf(random, 16, 64, 4_096) << 10,
+        oneOf(random, 10, 40, 2_000),
+        Duration.ofSeconds(oneOf(random, 1, 3)));
   }
 
   Duration silenceLimit() {

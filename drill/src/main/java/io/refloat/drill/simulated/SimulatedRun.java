@@ -6,6 +6,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.ShardInfo;
 import io.refloat.client.TableInfo;
+import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.drill.history.TableCall;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Load;
@@ -18,8 +19,11 @@ import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -56,16 +60,28 @@ public final class SimulatedRun {
   private final RefloatClient client;
   private final Watchdog watchdog;
 
-  /** How much a run did. */
-  public record Tally(long acknowledgedWrites, long faults, long operations, Reached reached) {
-    public static final Tally NOTHING = new Tally(0, 0, 0, Reached.NOTHING);
+  /**
+   * How much a run did.
+   *
+   * @param unasked the operations that the cluster completed by itself, by kind
+   */
+  public record Tally(
+      long acknowledgedWrites,
+      long faults,
+      long operations,
+      Reached reached,
+      Map<String, Long> unasked) {
+    public static final Tally NOTHING = new Tally(0, 0, 0, Reached.NOTHING, Map.of());
 
     public Tally plus(Tally other) {
+      var both = new TreeMap<>(unasked);
+      other.unasked.forEach((kind, count) -> both.merge(kind, count, Long::sum));
       return new Tally(
           acknowledgedWrites + other.acknowledgedWrites,
           faults + other.faults,
           operations + other.operations,
-          reached.plus(other.reached));
+          reached.plus(other.reached),
+          both);
     }
   }
 
@@ -86,8 +102,9 @@ public final class SimulatedRun {
     this.seed = seed;
     driver = simulation.driver();
     knobs = Knobs.draw(simulation.random());
-    log.info("Seed {} has {}", seed, knobs);
-    store = new SimulatedStore(simulation, knobs, heapBytes);
+    BalancerSettings balancer = Knobs.drawBalancer(new SplittableRandom(seed).split());
+    log.info("Seed {} has {} and {}", seed, knobs, balancer);
+    store = new SimulatedStore(simulation, knobs, heapBytes, balancer);
     client = store.connect(knobs.clientTimeout());
     watchdog = new Watchdog(store);
   }
@@ -141,7 +158,11 @@ public final class SimulatedRun {
       }
       long operations = report.operationsThat(TableCall.Ending.COMPLETED);
       return new Tally(
-          report.acknowledgedWrites(), suffered.faults(), operations, suffered.stalker().reached());
+          report.acknowledgedWrites(),
+          suffered.faults(),
+          operations,
+          suffered.stalker().reached(),
+          report.unaskedByKind());
     }
   }
 
@@ -214,7 +235,7 @@ public final class SimulatedRun {
         "every shard serves and every procedure has ended",
         status ->
             serves(status) && status.getRunningOperations() + status.getQueuedOperations() == 0);
-    watchdog.checkAtRest();
+    watchdog.checkAtRest(PROGRESS_WITHIN);
   }
 
   private void dropEverythingAndAwaitTheSweep() throws InterruptedException {

@@ -4,6 +4,7 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.protocol.Address;
 import io.refloat.server.Identity;
 import io.refloat.server.ServerSettings;
@@ -31,12 +32,18 @@ final class SimulatedStore {
   final Wiretap wiretap;
   private final Knobs knobs;
   private final long heapBytes;
+  private final BalancerSettings balancer;
 
   SimulatedStore(Simulation simulation, Knobs knobs) {
     this(simulation, knobs, HEAP_BYTES);
   }
 
   SimulatedStore(Simulation simulation, Knobs knobs, long heapBytes) {
+    this(simulation, knobs, heapBytes, BalancerSettings.DEFAULT);
+  }
+
+  SimulatedStore(Simulation simulation, Knobs knobs, long heapBytes, BalancerSettings balancer) {
+    this.balancer = balancer;
     this.heapBytes = heapBytes;
     this.simulation = simulation;
     this.knobs = knobs;
@@ -88,6 +95,7 @@ final class SimulatedStore {
         CoordinatorSettings.of(node.host(), rackOf(node.host()), new Address(node.host(), PORT))
             .withTimeouts(knobs.timeouts())
             .withShortTailBytes(knobs.shortTailBytes())
+            .withBalancer(balancer)
             .withSnapshotEvery(knobs.snapshotEvery());
     Coordinator coordinator = Coordinator.start(settings, node, wiretap.on(node), storage);
     // Nothing in the fault model may make one stop and wait for a human.

@@ -3,6 +3,7 @@ package io.refloat.drill.simulated;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.simulated.SimulatedRun.Tally;
+import java.util.Map;
 import java.util.Set;
 
 /** Simulates consecutive seeds, from the run's own on, one after another. */
@@ -19,12 +20,14 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
    * What the seeds did between them.
    *
    * @param operations the splits, merges, moves, alters, creates and drops that completed
+   * @param unasked those that the cluster completed by itself, by kind
    * @param digest of every switch between threads: the same seeds give the same digest
    */
   public record Figures(
       int seeds,
       long faults,
       long operations,
+      Map<String, Long> unasked,
       Reached reached,
       String digest,
       WideRun.Figures wide) {}
@@ -59,6 +62,7 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
             done,
             total.faults(),
             total.operations(),
+            total.unasked(),
             total.reached(),
             Long.toHexString(digest),
             wide));

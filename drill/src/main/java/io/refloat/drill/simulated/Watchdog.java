@@ -20,8 +20,10 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /** Checks the invariants at the end of docs/hazards.md, while a run goes on and when it is over. */
 final class Watchdog {
@@ -45,9 +47,22 @@ final class Watchdog {
     return driver.start("watchdog", this::watch);
   }
 
-  /** Once no procedure is live, nothing may be left half done. */
-  void checkAtRest() throws InterruptedException {
-    require(Invariants.leftovers(requireImage()));
+  /**
+   * Once no procedure is live, nothing may be left half done. The balancer may just have begun one.
+   */
+  void checkAtRest(Duration within) throws InterruptedException {
+    for (long start = driver.nanos();
+        driver.since(start).compareTo(within) < 0;
+        driver.sleep(EVERY)) {
+      Optional<Image> image =
+          ask(Coordinator::imageAtRest)
+              .orElseThrow(() -> new AssertionError("no coordinator is active"));
+      if (image.isPresent()) {
+        require(Invariants.leftovers(image.get()));
+        return;
+      }
+    }
+    throw new AssertionError("the cluster never comes to rest");
   }
 
   /** Files and logs of servers that no record names. In the end there must be none. */
@@ -109,10 +124,15 @@ final class Watchdog {
   }
 
   private Optional<Image> image() throws InterruptedException {
+    return ask(Coordinator::image);
+  }
+
+  private <T> Optional<T> ask(Function<Coordinator, CompletableFuture<T>> question)
+      throws InterruptedException {
     for (Member<Coordinator> member : store.active()) {
       try {
         if (member.running().isPresent()) {
-          return Optional.of(driver.await(member.running().get().image(), ANSWER_WITHIN));
+          return Optional.of(driver.await(question.apply(member.running().get()), ANSWER_WITHIN));
         }
       } catch (ExecutionException | TimeoutException | NotActiveException _) {
         // It is paused, cut off or deposed.

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OperationCheckTest {
@@ -98,13 +100,59 @@ class OperationCheckTest {
     assertThat(passes(queued, layout("5"))).isTrue();
   }
 
+  @Test
+  void whatTheClusterDidByItselfMustBeSeenAndExcusesNothingElse() {
+    var split = List.of(new UnaskedCall(call(new Split("3"), COMPLETED, 1, 2), 1, 2));
+    assertThat(passes(List.of(), split, layout("3", "5"))).isTrue();
+    assertThat(passes(List.of(), split, layout("5"))).isFalse();
+    assertThat(passes(List.of(), split, layout("3", "4", "5"))).isFalse();
+
+    var toS2 = List.of(call(new Move("6", "s2"), COMPLETED, 3, 4));
+    assertThat(passes(toS2, movedBack("5", 5), layout("5"))).isTrue();
+    assertThat(passes(toS2, movedBack("", 5), layout("5"))).isFalse();
+    assertThat(passes(toS2, movedBack("5", 1), layout("5"))).isFalse();
+  }
+
+  @Test
+  void decidesAHundredOfTheClustersOperationsThatWereLearnedOfAtOnce() {
+    var keys = IntStream.range(600, 700).mapToObj(Integer::toString).toList();
+    // The coordinator's clock goes back half way.
+    var splits =
+        keys.stream()
+            .map(
+                key ->
+                    new UnaskedCall(
+                        call(new Split(key), COMPLETED, 2, 9),
+                        Long.parseLong(key) % 50,
+                        Long.parseLong(key) % 50))
+            .toList();
+    // Tried first, the merge would take the boundary at 5. It must come after a split at 4.
+    var others =
+        List.of(call(new Merge("1"), COMPLETED, 1, 9), call(new Split("4"), COMPLETED, 3, 9));
+
+    assertThat(
+            passes(
+                others,
+                splits,
+                layout(Stream.concat(Stream.of("5"), keys.stream()).toArray(String[]::new))))
+        .isTrue();
+  }
+
+  private static List<UnaskedCall> movedBack(String key, long at) {
+    return List.of(new UnaskedCall(call(new Move(key, "s1"), COMPLETED, at, at + 1), at, at + 1));
+  }
+
   /** Checks the calls, on a table that is first split at "5" and at last looks like {@code end}. */
   private static boolean passes(List<TableCall> between, Look end) {
+    return passes(between, List.of(), end);
+  }
+
+  private static boolean passes(List<TableCall> between, List<UnaskedCall> unasked, Look end) {
     var calls = new ArrayList<>(between);
     calls.addFirst(call(layout("5"), COMPLETED, 0, 0));
     calls.add(call(end, COMPLETED, 30_000, 30_000));
     var violations = new ViolationLog();
-    OperationCheck.check(calls, violations);
+    OperationCheck.check(calls, unasked, violations);
     return violations.list().isEmpty();
   }
 

@@ -88,7 +88,13 @@ final class ToyCoordinator {
         var moved = shard.getValue().toBuilder().setIncarnation(server).setEpoch(++version);
         table.shards.put(shard.getKey(), moved.build());
       }
-      case HOLD_TABLE, FLUSH_TABLE, COMPACT_TABLE, KIND_NOT_SET ->
+      case HOLD_TABLE,
+          FLUSH_TABLE,
+          COMPACT_TABLE,
+          DRAIN_SERVER,
+          UNDRAIN_SERVER,
+          SWITCH_AUTOMATION,
+          KIND_NOT_SET ->
           throw new IllegalArgumentException("not a toy's operation");
     }
     return true;

@@ -7,6 +7,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelReply;
+import io.refloat.protocol.admin.ListOperationsReply;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.SubmitReply;
@@ -76,6 +77,9 @@ final class ToyStore {
         .add(AdminGrpc.getListTablesMethod(), _ -> completedFuture(coordinator.list()))
         .add(AdminGrpc.getGetStatusMethod(), _ -> completedFuture(ToyCoordinator.status()))
         .add(AdminGrpc.getCancelMethod(), _ -> completedFuture(CancelReply.getDefaultInstance()))
+        .add(
+            AdminGrpc.getListOperationsMethod(),
+            _ -> completedFuture(ListOperationsReply.getDefaultInstance()))
         .add(
             AdminGrpc.getSubmitMethod(),
             it -> completedFuture(SubmitReply.newBuilder().setId(coordinator.submit(it)).build()))

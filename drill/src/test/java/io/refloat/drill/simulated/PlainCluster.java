@@ -10,6 +10,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.Table;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerLocation;
@@ -37,13 +38,15 @@ final class PlainCluster {
   final Simulation simulation;
   final MemoryStorage storage;
   final RefloatClient client;
+  private final BalancerSettings balancer;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
 
   interface Script {
     void run(PlainCluster cluster) throws Exception;
   }
 
-  private PlainCluster(Simulation simulation) {
+  private PlainCluster(Simulation simulation, BalancerSettings balancer) {
+    this.balancer = balancer;
     SimulatedNode driver = simulation.driver();
     this.simulation = simulation;
     storage = new MemoryStorage(simulation.node("storage"));
@@ -52,10 +55,14 @@ final class PlainCluster {
   }
 
   static void run(Script script) {
+    run(BalancerSettings.DEFAULT, script);
+  }
+
+  static void run(BalancerSettings balancer, Script script) {
     Simulation.run(
         1,
         simulation -> {
-          var cluster = new PlainCluster(simulation);
+          var cluster = new PlainCluster(simulation, balancer);
           cluster.restartAll(cluster.storage);
           cluster.await("all have joined", () -> cluster.liveServers().size() == SERVERS.size());
           script.run(cluster);
@@ -71,7 +78,7 @@ final class PlainCluster {
 
   void startCoordinator(MemoryStorage shared) {
     SimulatedNode node = simulation.node(COORDINATOR.host());
-    var settings = CoordinatorSettings.of(node.host(), "rack", COORDINATOR);
+    var settings = CoordinatorSettings.of(node.host(), "rack", COORDINATOR).withBalancer(balancer);
     nodes.put(node.host(), node);
     node.start(
         "main", () -> Coordinator.start(settings, node, node.network(), shared.connect(node)));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.coordinator.format.ClusterDomain;
-import io.refloat.coordinator.operations.Operation;
+import io.refloat.coordinator.operations.Refusable;
 import io.refloat.fuzz.FuzzTarget;
 import io.refloat.fuzz.Samples;
 import io.refloat.protocol.admin.SubmitRequest;
@@ -17,7 +17,7 @@ public final class AdminRequestFuzz implements FuzzTarget {
 
   @Override
   public void decode(byte[] input) {
-    Operation operation;
+    Refusable operation;
     try {
       var request = SubmitRequest.parseFrom(input);
       Requests.token(request);

@@ -1,5 +1,6 @@
 package io.refloat.procedure.core;
 
+import io.refloat.procedure.Lock;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.Procedure;
 import io.refloat.procedure.ProcedureId;
@@ -7,6 +8,7 @@ import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.ledger.Ledger;
 import io.refloat.procedure.ledger.Transition.Attributed;
+import io.refloat.procedure.locks.LockRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -120,6 +122,11 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   @Override
   public List<ProcedureStatus> latestEnded(int limit) {
     return statuses.latestEnded(limit);
+  }
+
+  @Override
+  public boolean areFree(List<Lock> locks) {
+    return core.scheduler.areFree(new LockRequest(ledger.nextId(), false, locks));
   }
 
   @Override

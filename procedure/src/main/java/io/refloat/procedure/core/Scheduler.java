@@ -63,6 +63,10 @@ final class Scheduler<S, C, E> {
     return request.granted();
   }
 
+  boolean areFree(LockRequest request) {
+    return commonLocks.wouldGrant(request);
+  }
+
   void unlock(Run<S, C, E> run) {
     if (run.lockRequest != null) {
       run.lockTable.release(run.lockRequest);

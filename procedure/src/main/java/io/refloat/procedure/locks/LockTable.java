@@ -12,6 +12,7 @@ import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants a request when it conflicts with no holder and with no waiter whose turn comes earlier.
@@ -38,6 +39,11 @@ public final class LockTable {
     } else {
       hold(request);
     }
+  }
+
+  /** Whether {@link #request} would grant it now. Changes nothing. */
+  public boolean wouldGrant(LockRequest request) {
+    return firstInTheWayOf(request) == null;
   }
 
   /** Gives up a request, whether it was granted or is waiting. */
@@ -87,14 +93,21 @@ public final class LockTable {
   }
 
   private boolean parkIfBlocked(LockRequest request) {
+    Queue queue = firstInTheWayOf(request);
+    if (queue != null) {
+      queue.parked.add(request);
+    }
+    return queue != null;
+  }
+
+  private @Nullable Queue firstInTheWayOf(LockRequest request) {
     for (Lock claim : request.claims) {
       Queue queue = queues.get(claim.resource());
       if (queue != null && queue.blocks(request, claim.exclusive())) {
-        queue.parked.add(request);
-        return true;
+        return queue;
       }
     }
-    return false;
+    return null;
   }
 
   private void hold(LockRequest request) {

@@ -46,6 +46,7 @@ public final class HostedShard {
   // Changed only while synchronized.
   private volatile Phase phase = Phase.OPENING;
   private volatile @Nullable Shard loaded;
+  private volatile @Nullable KeySample keySample;
   private boolean hasServed;
   private @Nullable Requested lastFlush;
   private @Nullable Requested lastCompaction;
@@ -119,8 +120,22 @@ public final class HostedShard {
     overload = why;
   }
 
-  public void countRequest() {
+  public void countRequest(byte[] key) {
     requests.incrementAndGet();
+    KeySample sample = keySample;
+    if (sample != null) {
+      sample.add(key);
+    }
+  }
+
+  /**
+   * The key that divides its load, or an empty one. Nothing is sampled until this is first called.
+   */
+  public synchronized byte[] divideLoad() {
+    if (keySample == null) {
+      keySample = new KeySample();
+    }
+    return keySample.divide();
   }
 
   /** The requests since the last call. */

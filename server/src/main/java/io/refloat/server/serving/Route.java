@@ -24,7 +24,7 @@ sealed interface Route {
     if (!hosted.range().contains(key)) {
       return new Elsewhere(Refusals.OUTSIDE);
     }
-    hosted.countRequest();
+    hosted.countRequest(key);
     return new Here(hosted, shard);
   }
 }

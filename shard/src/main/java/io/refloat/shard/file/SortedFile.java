@@ -236,7 +236,7 @@ public final class SortedFile {
     return footer.topIndex();
   }
 
-  private Function<Extent, byte[]> indexes(ReadScope scope) {
+  Function<Extent, byte[]> indexes(ReadScope scope) {
     var stored = new BlockReader(ref.path(), reader, cache, scope, false);
     return extent -> {
       byte[] block = ifHeld(extent);

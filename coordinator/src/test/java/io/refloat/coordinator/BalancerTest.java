@@ -1,0 +1,160 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelRequest;
+import io.refloat.protocol.control.ShardCommand;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** With the shipped settings, in virtual time. Four servers begin with six shards each. */
+class BalancerTest {
+  private static final List<Integer> EVEN = List.of(6, 6, 6, 6);
+
+  @Test
+  void aServerThatReturnsGetsItsShareWithNoNeedlessMoveThoughTheCoordinatorDies() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          loseAndBringBack(cluster, 0, 1);
+          cluster.await("the first move", () -> !cluster.unasked().isEmpty());
+          cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.active()));
+          cluster.await("all have their share", () -> cluster.shardCounts().equals(EVEN));
+          cluster.sleep(Duration.ofMinutes(1));
+
+          assertThat(cluster.unasked())
+              .hasSize(6)
+              .allMatch(it -> it.getSubmitter().equals("cluster (balance)"));
+        });
+  }
+
+  @Test
+  void switchingItOffOutlastsARestart() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.complete(Ask.balancing(false));
+          cluster.restartCoordinator(0);
+          loseAndBringBack(cluster, 0, 1);
+          cluster.sleep(Duration.ofMinutes(1));
+          assertThat(cluster.unasked()).isEmpty();
+
+          cluster.complete(Ask.balancing(true));
+          cluster.await("all have their share", () -> cluster.shardCounts().equals(EVEN));
+        });
+  }
+
+  @Test
+  void nothingIsMovedDuringARecovery() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          loseAndBringBack(cluster, 0, 1);
+          cluster.sleep(Duration.ofSeconds(20));
+          long orphan =
+              SimulatedCluster.shardsIn(cluster.map("t")).stream()
+                  .filter(it -> it.getIncarnation() == cluster.servers.get(1).standIn().incarnation)
+                  .findFirst()
+                  .orElseThrow()
+                  .getShardId();
+          cluster.world.stalling = it -> it.getShardId() == orphan && !it.hasClose();
+          cluster.servers.get(1).node.kill();
+          cluster.restartServer(1);
+          cluster.sleep(Duration.ofSeconds(55));
+          assertThat(cluster.unasked()).isEmpty();
+
+          cluster.world.stalling = _ -> false;
+          cluster.sleep(Duration.ofSeconds(30));
+          cluster.await("all have their share", () -> cluster.shardCounts().equals(EVEN));
+        });
+  }
+
+  @Test
+  void aServerThatKeepsDyingIsGivenShardsOnlyOnce() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.sleep(Duration.ofSeconds(10));
+          for (int deaths = 1; deaths <= 4; deaths++) {
+            loseAndBringBack(cluster, 0, deaths);
+            cluster.sleep(Duration.ofSeconds(50));
+          }
+
+          assertThat(cluster.unasked()).hasSize(6);
+        });
+  }
+
+  @Test
+  void aServerThatCannotOpenShardsIsTriedEverMoreSeldom() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          loseAndBringBack(cluster, 0, 1);
+          cluster.servers.getFirst().standIn().failing = ShardCommand::hasOpen;
+          cluster.sleep(Duration.ofMinutes(3));
+
+          assertThat(cluster.unasked()).hasSizeBetween(1, 3);
+        });
+  }
+
+  @Test
+  void aHeldTableIsLeftAloneAndHoldsUpNoOther() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.complete(Ask.create("u", "bcdefghijklmnopqrstuvwx"));
+          long hold = cluster.submit(Ask.hold("t"));
+          loseAndBringBack(cluster, 0, 1);
+          cluster.await("it has its share of u", () -> cluster.shardCounts().getFirst() >= 6);
+
+          assertThat(cluster.unasked()).allMatch(it -> it.getDescription().contains("of u at"));
+          cluster.call(AdminGrpc.getCancelMethod(), CancelRequest.newBuilder().setId(hold).build());
+        });
+  }
+
+  @Test
+  void whatAnOperatorHasJustMovedStays() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          List<String> keys =
+              "abcdefghijklmnopqrstuvwx"
+                  .chars()
+                  .mapToObj(Character::toString)
+                  .filter(key -> !cluster.ownerOf(key).name.equals("s0"))
+                  .limit(8)
+                  .toList();
+          for (String key : keys) {
+            cluster.complete(Ask.move("t", key, "s0"));
+          }
+          cluster.sleep(Duration.ofMinutes(1));
+
+          assertThat(keys).allMatch(key -> cluster.ownerOf(key).name.equals("s0"));
+          assertThat(cluster.shardCounts().getFirst()).isEqualTo(8);
+        });
+  }
+
+  private static void loseAndBringBack(SimulatedCluster cluster, int server, int recoveries)
+      throws InterruptedException {
+    cluster.servers.get(server).node.kill();
+    cluster.awaitRecovered(recoveries);
+    cluster.restartServer(server);
+    cluster.await("it is back", () -> cluster.liveServers() == cluster.servers.size());
+  }
+}
