@@ -25,15 +25,34 @@ final class PowerLossCommand extends MeasuringSubcommand {
   private Duration outage = Duration.ofSeconds(10);
 
   @Option(
+      names = "--calm",
+      paramLabel = "TIME",
+      description = "Of live traffic between the losses, and twice before them. Default: 10s.")
+  private Duration calm = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--data-mb",
+      paramLabel = "N",
+      description = "What each server has in files. Default: 0.")
+  private int dataMb;
+
+  @Option(
+      names = "--log-mb",
+      paramLabel = "N",
+      description = "What is written to each server just before each loss. Default: 0.")
+  private int logMb;
+
+  @Option(
       names = "--like-chaos",
       description = "Use the cluster, settings and traffic of 'drill chaos' instead of a shape.")
   private boolean likeChaos;
 
   @Override
   protected Drill drill() {
+    var plan = new PowerLossDrill.Plan(losses, outage, calm, dataMb, logMb);
     return likeChaos
-        ? PowerLossDrill.likeChaos(nodeOptions(), losses, outage)
+        ? PowerLossDrill.likeChaos(nodeOptions(), plan)
         : new PowerLossDrill(
-            shape().cluster(), nodeOptions().after(Tuning.DEFAULTS), shape()::load, losses, outage);
+            shape().cluster(), nodeOptions().after(Tuning.DEFAULTS), shape()::load, plan);
   }
 }

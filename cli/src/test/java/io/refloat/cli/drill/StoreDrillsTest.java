@@ -39,6 +39,13 @@ class StoreDrillsTest {
   }
 
   @Test
+  void aClusterThatLostAllPowerServesAgainWithEveryWrite() throws IOException {
+    JsonNode result =
+        pass("drill power-loss --shape tiny --losses 1 --outage 1s --log-mb 2 --calm 1s");
+    assertThat(result.at("/returns/0/serving_s").asDouble()).isPositive();
+  }
+
+  @Test
   void everyMoveSplitAndMergeIsTimed() throws IOException {
     JsonNode result = pass("drill pauses --shape tiny --each 3 --warm-up 1s");
     assertThat(result.findValuesAsText("count")).containsExactly("3", "3", "3", "3");

@@ -5,11 +5,13 @@ import static io.refloat.drill.stage.Units.seconds;
 import io.refloat.drill.Drill;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.history.Outage;
+import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Canaries;
 import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
+import io.refloat.drill.stage.DataAtRest;
 import io.refloat.drill.stage.NodeOptions;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.stage.Usage;
@@ -38,15 +40,32 @@ import java.util.function.LongFunction;
  * again while the clients go on asking. It times each stage of the way back.
  *
  * @param load for a seed
- * @param outage how long the nodes stay off, and so how large a backlog awaits them
  */
 public record PowerLossDrill(
-    ClusterShape shape, Tuning tuning, LongFunction<LoadPlan> load, int losses, Duration outage)
-    implements Drill {
-  private static final Duration CALM = Duration.ofSeconds(10);
+    ClusterShape shape, Tuning tuning, LongFunction<LoadPlan> load, Plan plan) implements Drill {
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(10);
 
   /** Seldom enough that the questions add little to the work of a starved machine. */
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /**
+   * What is done to the cluster.
+   *
+   * @param outage how long the nodes stay off, and so how large a backlog awaits them
+   * @param calm how long the cluster is left to warm up, to be measured, and after each return
+   * @param dataMb what each server has in files
+   * @param logMb what is written to each server before each loss, beside the live traffic
+   */
+  public record Plan(int losses, Duration outage, Duration calm, int dataMb, int logMb) {
+    public Plan {
+      DataAtRest.requireSize(dataMb);
+      DataAtRest.requireSize(logMb);
+      if (losses < 1 || outage.isNegative() || calm.toMillis() < 1) {
+        throw new IllegalArgumentException(
+            "there must be a loss and some calm, and no outage is negative");
+      }
+    }
+  }
 
   /**
    * One return. The times count from the moment at which the first process is started.
@@ -81,16 +100,10 @@ public record PowerLossDrill(
       long serving,
       Map<String, Double> cpuS) {}
 
-  public PowerLossDrill {
-    if (losses < 1 || outage.isNegative()) {
-      throw new IllegalArgumentException("there must be a loss, and no outage is negative");
-    }
-  }
-
   /** With the cluster, the settings and the traffic of {@link ChaosDrill}. */
-  public static PowerLossDrill likeChaos(NodeOptions options, int losses, Duration outage) {
+  public static PowerLossDrill likeChaos(NodeOptions options, Plan plan) {
     return new PowerLossDrill(
-        ChaosDrill.SHAPE, options.after(ChaosDrill.TUNING), ChaosDrill::loadFor, losses, outage);
+        ChaosDrill.SHAPE, options.after(ChaosDrill.TUNING), ChaosDrill::loadFor, plan);
   }
 
   @Override
@@ -98,13 +111,15 @@ public record PowerLossDrill(
     LocalCluster cluster = run.prepareCluster(shape);
     try (var hardware = ChaosDrill.startOnShim(run, cluster, tuning);
         var stage = new Stage(run, cluster, load.apply(run.seed()))) {
+      DataAtRest.build(run, stage, plan.dataMb(), rowBytes(run));
       stage.load().startTraffic();
-      run.pass(CALM, "warming up");
+      run.pass(plan.calm(), "warming up");
       Map<String, Double> calmCores = calmCores(run, stage);
       var timelines = new ArrayList<Timeline>();
-      for (int loss = 0; loss < losses; loss++) {
+      for (int loss = 0; loss < plan.losses(); loss++) {
+        writeLog(run, stage);
         timelines.add(loseAndReturn(run, stage, hardware));
-        run.pass(CALM, "the cluster is back");
+        run.pass(plan.calm(), "the cluster is back");
       }
       LoadReport report = stage.verify();
       List<Return> returns = timelines.stream().map(it -> summary(it, report)).toList();
@@ -112,14 +127,28 @@ public record PowerLossDrill(
     }
   }
 
-  private static Map<String, Double> calmCores(DrillRun run, Stage stage)
-      throws InterruptedException {
+  private int rowBytes(DrillRun run) {
+    return load.apply(run.seed()).rowBytes();
+  }
+
+  private void writeLog(DrillRun run, Stage stage) throws InterruptedException {
+    long rows = ((long) plan.logMb() << 20) / rowBytes(run);
+    if (rows > 0) {
+      run.step("writing %,d rows to each server".formatted(rows));
+      List<List<RowRange>> shards =
+          stage.servers().stream().map(stage::shardsOf).filter(it -> !it.isEmpty()).toList();
+      stage.load().fill(shards, rows, rowBytes(run));
+    }
+  }
+
+  private Map<String, Double> calmCores(DrillRun run, Stage stage) throws InterruptedException {
     Map<String, Double> before = cpuSeconds(stage);
-    run.pass(CALM, "live traffic");
+    run.pass(plan.calm(), "live traffic");
     Map<String, Double> cores = cpuSeconds(stage);
     cores.replaceAll(
         (role, after) ->
-            Math.round(1e3 * (after - before.getOrDefault(role, 0.0)) / seconds(CALM)) / 1e3);
+            Math.round(1e3 * (after - before.getOrDefault(role, 0.0)) / seconds(plan.calm()))
+                / 1e3);
     return cores;
   }
 
@@ -144,7 +173,7 @@ public record PowerLossDrill(
     long cut = traffic.now();
     cluster.kill(layout.nodes());
     hardware.losePower(layout.nodes(), new SplittableRandom(run.seed() + cut));
-    run.pass(outage, "every node has lost power");
+    run.pass(plan.outage(), "every node has lost power");
 
     run.step("starting every node");
     long start = traffic.now();
@@ -173,11 +202,12 @@ public record PowerLossDrill(
   }
 
   private static boolean isLed(Stage stage) {
-    return CatalogView.ask(stage.network(), stage.cluster().layout().catalog(), CALM).isPresent();
+    return CatalogView.ask(stage.network(), stage.cluster().layout().catalog(), ASK_TIMEOUT)
+        .isPresent();
   }
 
   private static CoordinatorView ask(Stage stage) {
-    return CoordinatorView.ask(stage.network(), stage.coordinators(), CALM);
+    return CoordinatorView.ask(stage.network(), stage.coordinators(), ASK_TIMEOUT);
   }
 
   /** Until the former incarnations are known to be dead, their shards still count as open. */

@@ -7,6 +7,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,8 @@ import java.util.concurrent.TimeUnit;
 public final class Cables {
   private final List<Cut> cuts = new CopyOnWriteArrayList<>();
 
+  private final List<Cut> refusals = new CopyOnWriteArrayList<>();
+
   private volatile Duration delay = Duration.ZERO;
 
   /** Says which calls are lost. */
@@ -26,6 +29,11 @@ public final class Cables {
 
   public void cut(Cut cut) {
     cuts.add(cut);
+  }
+
+  /** Like a firewall that rejects connections, rather than dropping their packets. */
+  public void refuse(Cut cut) {
+    refusals.add(cut);
   }
 
   public void isolate(Address node) {
@@ -39,6 +47,7 @@ public final class Cables {
 
   public void heal() {
     cuts.clear();
+    refusals.clear();
   }
 
   /** A new network for the node at {@code from}. */
@@ -48,6 +57,11 @@ public final class Cables {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        if (refusals.stream().anyMatch(cut -> cut.loses(from, to, method))) {
+          var refused = new ConnectException("Connection refused");
+          return CompletableFuture.failedFuture(
+              Status.UNAVAILABLE.withCause(refused).asRuntimeException());
+        }
         if (cuts.stream().noneMatch(cut -> cut.loses(from, to, method))) {
           CompletableFuture<R> reply = real.call(to, method, request, timeout);
           return delay.isZero()

@@ -93,6 +93,20 @@ class CatalogGroupTest {
     }
   }
 
+  /** The network takes a refusal for a death, and so looks for no other way. */
+  @Test
+  void aClientWhoseConnectionsToTheLeaderAreRejectedIsServedThroughAFollower() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address leader = catalog.leader();
+      catalog
+          .cables()
+          .refuse((from, to, _) -> to.equals(leader) && !catalog.members().contains(from));
+
+      catalog.create("relayed");
+      assertThat(catalog.names()).containsExactly("relayed");
+    }
+  }
+
   @Test
   void aMemberWhoseEntriesWerePurgedCopiesTheLeadersFilesEvenIfTheThirdIsDown() {
     try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(20)).startAll()) {

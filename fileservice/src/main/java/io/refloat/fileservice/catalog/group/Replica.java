@@ -23,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -52,6 +53,11 @@ final class Replica implements AutoCloseable {
    * from coming between them, where it would be cast on a log that is about to grow.
    */
   private final ReentrantLock turn = new ReentrantLock(true);
+
+  /** Every message needs the roster, which seldom changes. */
+  private volatile @Nullable ParsedRoster parsed;
+
+  private record ParsedRoster(RaftConfiguration from, Roster roster) {}
 
   Replica(
       Peers peers, MemberDisk disk, CatalogMachine machine, int snapshotEvery, RunFailure failure)
@@ -107,7 +113,13 @@ final class Replica implements AutoCloseable {
   }
 
   Roster roster() {
-    return RaftNames.rosterOf(division.getRaftConf());
+    RaftConfiguration now = division.getRaftConf();
+    ParsedRoster known = parsed;
+    if (known == null || !known.from.equals(now)) {
+      known = new ParsedRoster(now, RaftNames.rosterOf(now));
+      parsed = known;
+    }
+    return known.roster;
   }
 
   Optional<Address> leader() {
