@@ -21,6 +21,7 @@ import io.refloat.server.log.WriteAheadLog;
 import io.refloat.server.serving.DataService;
 import io.refloat.server.serving.Reads;
 import io.refloat.server.serving.Writes;
+import io.refloat.server.upkeep.LogTrimmer;
 import io.refloat.server.upkeep.Upkeep;
 import io.refloat.shard.ShardContext;
 import io.refloat.shard.file.BlockCache;
@@ -89,6 +90,7 @@ final class Incarnation {
             process.scheduler(),
             counters);
     rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
+    lifetime.start("log-trimmer", new LogTrimmer(rounds::logNeededFrom, host)::trimUntilOver);
     LongSupplier splitBytes = () -> settings.splitBytes(memory.freeBytes());
     stretches = new StretchCache(process.storage(), splitBytes, lifetime, counters);
     var heir =

@@ -20,6 +20,7 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -171,12 +172,42 @@ class UpkeepTest {
           bed.sleep(ofSeconds(9));
           assertThat(server.inspect().getFlushes()).isZero();
           bed.coordinator.recordsFiles = false;
-          bed.sleep(ofSeconds(3));
+          bed.sleep(ofSeconds(2));
+          assertThat(server.inspect().getFlushes()).as("they are spread").isBetween(4L, 12L);
+          bed.sleep(ofSeconds(2));
 
           bed.coordinator.recordsFiles = true;
 
           bed.await("all are flushed", () -> server.inspect().getUnflushedEdits() == 0);
           assertThat(bed.coordinator.largestReport).isGreaterThan(10);
+        });
+  }
+
+  @Test
+  void aLargeCompactionIsSlowUntilFilesPileUpBehindIt() {
+    Testbed.run(
+        1,
+        bed -> {
+          var flushing = flushingAt(PLENTY, PLENTY, PLENTY, NEVER);
+          TestServer server = bed.server("a", it -> flushing.apply(it).withAhead(AheadPace.OFF));
+          ShardRecord shard = bed.newShardOn(server);
+          var value = new byte[750_000];
+          for (int row = 1; row <= 24; row++) {
+            bed.simulation.random().nextBytes(value);
+            server.put(shard, "r" + row, Base64.getEncoder().encodeToString(value));
+            if (row % 6 == 0) {
+              server.obey(shard.flush(row));
+            }
+          }
+
+          bed.sleep(ofSeconds(1));
+          assertThat(server.inspect().getCompactions()).as("24 MB take three seconds").isZero();
+          for (int more = 1; more <= 3; more++) {
+            server.put(shard, "small", "v");
+            server.obey(shard.flush(100 + more));
+          }
+          bed.sleep(ofMillis(600));
+          assertThat(server.inspect().getCompactions()).isPositive();
         });
   }
 

@@ -26,9 +26,12 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** Writes a shard's new sorted files, and keeps the names of those that it did not finish. */
 final class FileMaker {
+  static final LongConsumer UNPACED = _ -> {};
+
   private static final int CELLS_BETWEEN_CHECKS = 256;
 
   /** A block is built in a buffer that doubles, copied out of that, and compressed. */
@@ -57,7 +60,8 @@ final class FileMaker {
   /**
    * @throws MemoryMeter.TooLargeException only if the plan could have fewer inputs
    */
-  SortedFile compact(CompactionPlan plan, Checkpoint checkpoint, BooleanSupplier cancelled) {
+  SortedFile compact(
+      CompactionPlan plan, Checkpoint checkpoint, BooleanSupplier cancelled, LongConsumer pace) {
     Inputs inputs = scope -> plan.inputs().stream().map(it -> it.uncachedCursor(scope)).toList();
     try (var meter =
         plan.canBeHalved()
@@ -65,14 +69,14 @@ final class FileMaker {
             : MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
       long bytes = plan.inputs().stream().mapToLong(it -> it.ref().bytes()).sum();
       return write(
-          inputs, meter, FileLayout.of(blockBytes(), bytes), plan.reach(), checkpoint, cancelled);
+          inputs, meter, FileLayout.of(blockBytes(), bytes), plan.reach(), checkpoint, cancelled, pace);
     }
   }
 
   /** Writes what is in memory, or in runs. */
   SortedFile write(Inputs inputs, Reach reach, Checkpoint checkpoint, BooleanSupplier cancelled) {
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
-      return write(inputs, meter, FileLayout.small(blockBytes()), reach, checkpoint, cancelled);
+      return write(inputs, meter, FileLayout.small(blockBytes()), reach, checkpoint, cancelled, UNPACED);
     }
   }
 
@@ -82,11 +86,18 @@ final class FileMaker {
       FileLayout layout,
       Reach reach,
       Checkpoint checkpoint,
-      BooleanSupplier cancelled) {
+      BooleanSupplier cancelled,
+      LongConsumer pace) {
     check(cancelled);
     StoragePath path = host.newFilePath();
     try (FileWriter file = context.storage().createFile(path)) {
-      var writer = new SortedFileWriter(file::write, layout);
+      var writer =
+          new SortedFileWriter(
+              bytes -> {
+                pace.accept(bytes.remaining());
+                file.write(bytes);
+              },
+              layout);
       sift(inputs, meter, reach, writer, cancelled);
       var ref = new FileRef(path, writer.finish(checkpoint), range);
       FileReader stored = context.storage().openFile(path, file.commit());

@@ -18,6 +18,7 @@ import io.refloat.shard.read.Reads;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
@@ -186,15 +187,21 @@ public final class Shard {
    * to {@link ShardHost#filesChanged}. Compactions take turns.
    *
    * @param cancelled asked every few cells
+   * @param pace told the size of each write before it is made, and may hold that up
    * @throws CancellationException if cancelled, or if the shard is abandoned
    */
+  public void compact(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
+  }
+
+  /** The same at full speed. */
   public void compact(BooleanSupplier cancelled) throws InterruptedException {
-    upkeep.compact(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
+    compact(cancelled, FileMaker.UNPACED);
   }
 
   /** The same for all the files that it has now, even a single one, which sheds its dead cells. */
-  public void compactAll(BooleanSupplier cancelled) throws InterruptedException {
-    upkeep.compactAll(() -> inFlight.isAbandoned() || cancelled.getAsBoolean());
+  public void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
+    upkeep.compactAll(() -> inFlight.isAbandoned() || cancelled.getAsBoolean(), pace);
   }
 
   /** Forgets the oldest outcomes, until the rest take at most {@code bytes}. */

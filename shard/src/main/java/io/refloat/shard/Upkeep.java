@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,12 +87,12 @@ final class Upkeep {
     return CompactionPlan.of(contents.current().files(), files.blockBytes());
   }
 
-  void compact(BooleanSupplier cancelled) throws InterruptedException {
+  void compact(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
     compacting.lockInterruptibly();
     try {
       CompactionPlan plan = compactionPlan();
       if (plan != null) {
-        compactWhatFits(plan, cancelled);
+        compactWhatFits(plan, cancelled, pace);
       }
     } finally {
       compacting.unlock();
@@ -99,13 +100,13 @@ final class Upkeep {
   }
 
   /** Files that are flushed meanwhile may be left out, or it might never end. */
-  void compactAll(BooleanSupplier cancelled) throws InterruptedException {
+  void compactAll(BooleanSupplier cancelled, LongConsumer pace) throws InterruptedException {
     compacting.lockInterruptibly();
     try {
       List<SortedFile> left = contents.current().files();
       while (!left.isEmpty()) {
         List<SortedFile> present = contents.current().files();
-        left = compactWhatFits(CompactionPlan.ofAll(left, present), cancelled);
+        left = compactWhatFits(CompactionPlan.ofAll(left, present), cancelled, pace);
       }
     } finally {
       compacting.unlock();
@@ -113,11 +114,12 @@ final class Upkeep {
   }
 
   /** Returns the files that a second merge would need to complete the plan, if there are any. */
-  private List<SortedFile> compactWhatFits(CompactionPlan wanted, BooleanSupplier cancelled)
+  private List<SortedFile> compactWhatFits(
+      CompactionPlan wanted, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     for (CompactionPlan plan = wanted; ; plan = plan.halved(contents.current().files())) {
       try {
-        SortedFile output = compact(plan, cancelled);
+        SortedFile output = compact(plan, cancelled, pace);
         List<SortedFile> older =
             wanted.inputs().subList(0, wanted.inputs().size() - plan.inputs().size());
         return older.isEmpty() ? older : Sources.plus(older, List.of(output));
@@ -127,10 +129,10 @@ final class Upkeep {
     }
   }
 
-  private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled)
+  private SortedFile compact(CompactionPlan plan, BooleanSupplier cancelled, LongConsumer pace)
       throws InterruptedException {
     // The inputs' checkpoints go with them, and the present one knows all that they did.
-    SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled);
+    SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled, pace);
     contents.replace(sources -> sources.withCompacted(plan.inputs(), output)).readers().drain();
     report(List.of(output), plan.inputs());
     return output;

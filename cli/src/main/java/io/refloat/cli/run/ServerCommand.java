@@ -83,7 +83,8 @@ final class ServerCommand extends NodeCommand {
   @Option(
       names = "--flush-age-s",
       paramLabel = "N",
-      description = "Flush a shard whose oldest unflushed edit is this old. Default: 1800.")
+      description =
+          "Flush a shard whose oldest unflushed edit is this old, or up to a quarter older. Default: 1800.")
   private @Nullable Integer flushAgeSeconds;
 
   @Option(

@@ -74,6 +74,13 @@ final class SimulatedStore {
         .toList();
   }
 
+  /** The size of the files in a folder of shared storage. */
+  static long bytesIn(SharedStorage storage, String folder) {
+    return storage.list(folder, "", Integer.MAX_VALUE).stream()
+        .mapToLong(path -> storage.openFile(path).length())
+        .sum();
+  }
+
   /** A client on the simulation's driver. */
   RefloatClient connect(Duration timeout) {
     SimulatedNode driver = simulation.driver();

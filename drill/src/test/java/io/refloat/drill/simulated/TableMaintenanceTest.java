@@ -31,7 +31,8 @@ class TableMaintenanceTest {
           long stored = admin.status().getStoredBytes();
 
           assertThat(admin.shardSizes("t")).hasSize(SHARDS).allMatch(it -> it.getFiles() == 1);
-          assertThat(stored).isEqualTo(bytesOnStorage(cluster));
+          assertThat(stored)
+              .isEqualTo(SimulatedStore.bytesIn(cluster.storage, StorageLayout.SORTED_FILES));
           cluster.await("the log is released", () -> admin.status().getUnflushedBytes() == 0);
 
           admin.run(OperationRequest.splitShard("t", ByteString.copyFromUtf8("08")));
@@ -85,11 +86,5 @@ class TableMaintenanceTest {
         keys(suffix)
             .map(key -> RowChange.of(key).put("f", qualifier, ByteString.copyFrom(value)))
             .toList());
-  }
-
-  private static long bytesOnStorage(PlainCluster cluster) {
-    return cluster.storage.list(StorageLayout.SORTED_FILES, "", 1_000).stream()
-        .mapToLong(path -> cluster.storage.openFile(path).length())
-        .sum();
   }
 }

@@ -16,8 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Lays out the one file of a round: the runs that no earlier file has, and then the manifest. */
+/**
+ * Lays out the one file of a round: the runs that no earlier file has, those of {@link
+ * SparseFiles}, and then the manifest.
+ */
 final class RoundFile {
   private final long number;
   private final Manifest before;
@@ -25,22 +31,43 @@ final class RoundFile {
   private final SequencedMap<Long, Locator> earlierFiles = new LinkedHashMap<>();
   private final SequencedMap<Epoch, Listing> epochs = new LinkedHashMap<>();
   private final List<Run> newRuns = new ArrayList<>();
+  private final Map<Long, Long> fileBytes;
+  private final Set<Long> sparse;
   private long length;
 
-  /** A manifest that is on storage. */
-  record Written(Manifest manifest, ManifestPlace place) {
+  /**
+   * A manifest that is on storage.
+   *
+   * @param fileBytes of runs in each of its files, needed or not
+   */
+  record Written(Manifest manifest, ManifestPlace place, Map<Long, Long> fileBytes) {
     static Written nothing() {
-      return new Written(Manifest.empty(), new ManifestPlace(0, Locator.NONE, 0, 0));
+      return new Written(Manifest.empty(), new ManifestPlace(0, Locator.NONE, 0, 0), Map.of());
     }
   }
 
   /** Refers to no file but those of the manifest that was recorded last: any other may be gone. */
-  RoundFile(long number, Cut cut, Written recorded) {
+  RoundFile(long number, Cut cut, Written recorded, boolean hasRoom) {
     this.number = number;
     this.before = recorded.manifest();
     locators.putAll(before.earlierFiles());
     locators.put(recorded.place().file(), recorded.place().locator());
+    fileBytes = recorded.fileBytes();
+    sparse = hasRoom ? SparseFiles.choose(neededBytesByFile(cut), fileBytes) : Set.of();
     cut.parts().forEach(part -> list(part.hosted().epoch(), part.sealed()));
+  }
+
+  private Map<Long, Long> neededBytesByFile(Cut cut) {
+    var needed = new TreeMap<Long, Long>();
+    for (Cut.Part part : cut.parts()) {
+      for (Run run : part.sealed().runs()) {
+        PlacedRun old = find(run, before.of(part.hosted().epoch()));
+        if (old != null) {
+          needed.merge(old.file(), (long) run.outline().bytes(), Long::sum);
+        }
+      }
+    }
+    return needed;
   }
 
   /** Whether its manifest would say anything that the one before does not. */
@@ -53,7 +80,11 @@ final class RoundFile {
     var manifest = new Manifest(earlierFiles, epochs);
     byte[] bytes = manifest.encode();
     file.write(ByteBuffer.wrap(bytes));
-    return new Written(manifest, new ManifestPlace(number, file.commit(), length, bytes.length));
+    var sizes = new HashMap<>(fileBytes);
+    sizes.keySet().retainAll(earlierFiles.keySet());
+    sizes.put(number, length);
+    return new Written(
+        manifest, new ManifestPlace(number, file.commit(), length, bytes.length), sizes);
   }
 
   private void list(Epoch epoch, Sealed sealed) {
@@ -66,15 +97,23 @@ final class RoundFile {
   }
 
   private PlacedRun place(Run run, Listing listed) {
-    for (PlacedRun old : listed.runs()) {
-      if (old.outline().equals(run.outline())) {
-        earlierFiles.put(old.file(), requireNonNull(locators.get(old.file())));
-        return old;
-      }
+    PlacedRun old = find(run, listed);
+    if (old != null && !sparse.contains(old.file())) {
+      earlierFiles.put(old.file(), requireNonNull(locators.get(old.file())));
+      return old;
     }
     var placed = new PlacedRun(run.outline(), number, length);
     newRuns.add(run);
     length += run.outline().bytes();
     return placed;
+  }
+
+  private static @Nullable PlacedRun find(Run run, Listing listed) {
+    for (PlacedRun old : listed.runs()) {
+      if (old.outline().equals(run.outline())) {
+        return old;
+      }
+    }
+    return null;
   }
 }

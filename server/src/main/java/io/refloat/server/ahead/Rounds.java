@@ -34,7 +34,11 @@ public final class Rounds {
   private Written recorded = Written.nothing();
   private long lastFile;
   private boolean failing;
-  private volatile long tailOffset;
+  private volatile LogPosition tail = new LogPosition(0, 0);
+
+  /** Where the unflushed edits began at the last round. */
+  private long flushedOffset;
+
   private volatile boolean underWay;
 
   public Rounds(
@@ -49,9 +53,18 @@ public final class Rounds {
     }
   }
 
+  /** Every edit before this is in a recorded run or flush, so no recovery reads the log there. */
+  public LogPosition logNeededFrom() {
+    LogPosition recordedTail = tail;
+    LogPosition unflushed = shards.oldestNeededIn(host.log());
+    return new LogPosition(
+        Math.max(recordedTail.entry(), unflushed.entry()),
+        Math.max(recordedTail.offset(), unflushed.offset()));
+  }
+
   /** How much of the log would have to be split if the server died now. */
   public long unsplitBytes() {
-    long from = Math.max(tailOffset, shards.oldestNeededIn(host.log()).offset());
+    long from = logNeededFrom().offset();
     return host.log().end().offset() - from;
   }
 
@@ -64,13 +77,17 @@ public final class Rounds {
       long before = host.log().end().offset();
       environment.sleep(pace.interval());
       long end = host.log().end().offset();
-      // On full disks a round is worth having only if it adds next to nothing. Then it is urgent,
-      // since it lets go of the runs of all that has been flushed or dropped.
+      long flushed = shards.oldestNeededIn(host.log()).offset();
+      // A round that adds next to nothing still lets go of the runs of all that has been flushed or
+      // dropped. On full disks that is urgent, and no other round is worth having.
+      boolean cheap = end - Math.max(flushed, tail.offset()) < StorageSpace.SMALL_FILE_BYTES;
       boolean due =
           storage.space().isFull()
-              ? unsplitBytes() < StorageSpace.SMALL_FILE_BYTES
-              : pace.isDue(end - tailOffset, end - before, waited);
+              ? cheap
+              : pace.isDue(end - tail.offset(), end - before, waited)
+                  || (cheap && flushed - flushedOffset >= pace.bytes());
       if (due && tryRound()) {
+        flushedOffset = flushed;
         waited = 0;
       }
     }
@@ -101,8 +118,8 @@ public final class Rounds {
   /** Null if nothing has changed since the last round. */
   private @Nullable Unreported write() throws InterruptedException {
     Cut cut = Cut.of(shards, host.log());
-    var file = new RoundFile(++lastFile, cut, recorded);
-    if (!file.hasNews() && cut.tail().offset() == tailOffset) {
+    var file = new RoundFile(++lastFile, cut, recorded, !storage.space().isFull());
+    if (!file.hasNews() && cut.tail().offset() == tail.offset()) {
       return null;
     }
     var path = new StoragePath(StorageLayout.aheadFile(incarnation, lastFile));
@@ -117,7 +134,7 @@ public final class Rounds {
     }
     if (host.reports().record(reportOf(round.written(), round.tail()))) {
       recorded = round.written();
-      tailOffset = round.tail().offset();
+      tail = round.tail();
       if (lastFile <= ReadBack.ROUNDS) {
         host.lifetime()
             .start("read-back", () -> ReadBack.sample(storage, incarnation, round.written()));

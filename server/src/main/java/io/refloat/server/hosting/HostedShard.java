@@ -12,7 +12,7 @@ import io.refloat.storage.StoragePath;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -155,13 +155,13 @@ public final class HostedShard {
   }
 
   /** Merges files of {@code shard}, which is this one's: all, if that is awaited. Blocks. */
-  public void compact(Shard shard, BooleanSupplier cancelled) throws InterruptedException {
+  public void compact(Shard shard, LongConsumer pace) throws InterruptedException {
     Requested awaited = dueCompaction;
     if (awaited == null) {
-      shard.compact(cancelled);
+      shard.compact(this::isLeaving, pace);
       return;
     }
-    shard.compactAll(cancelled);
+    shard.compactAll(this::isLeaving, pace);
     synchronized (this) {
       dueCompaction = awaited.equals(dueCompaction) ? null : dueCompaction;
     }

@@ -21,7 +21,7 @@ public final class HostedShards {
     return Collections.unmodifiableCollection(byId.values());
   }
 
-  /** Before this, {@code log} holds and will hold nothing that a recovery would need. */
+  /** Before this, {@code log} holds and will hold no edit that is not in a recorded flush. */
   public LogPosition oldestNeededIn(WriteAheadLog log) {
     // The end is read first: an edit that the loop misses was added to the log after that.
     LogPosition oldest = log.end();

@@ -162,9 +162,11 @@ public final class RequestScheduler {
     storage.resize(recovering ? STORAGE_SLOTS_IN_RECOVERY : STORAGE_SLOTS);
   }
 
-  /** Whether requests are queueing for storage, so that work which can wait should. */
-  public boolean isStorageBusy() {
-    return storage.depth() > 0;
+  /**
+   * Whether requests are queueing for storage or processors, so that work which can wait should.
+   */
+  public boolean hasBacklog() {
+    return storage.depth() > 0 || processors.depth() > 0;
   }
 
   /** The server counts as shared until its calls have all been for one table for a while. */

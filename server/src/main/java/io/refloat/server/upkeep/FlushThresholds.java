@@ -1,12 +1,13 @@
 package io.refloat.server.upkeep;
 
+import io.refloat.shard.model.Epoch;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 
 /**
  * When a server flushes. Each size also sets a limit somewhat above it, at which writes are refused
  * until flushing has caught up. Higher thresholds mean fewer and larger files, and more to replay
- * when the server is lost.
+ * when the server is lost. Each shard adds up to a quarter to {@code logBytes} and {@code age}.
  *
  * @param memoryBytes of all memory tables together; the limit is a third more
  * @param logBytes from the oldest edit that is in no recorded file; the limit is twice that
@@ -17,6 +18,7 @@ import java.time.Duration;
  */
 public record FlushThresholds(
     long memoryBytes, long logBytes, long shardBytes, Duration age, boolean logIsFixed) {
+  private static final double MOST_STRETCH = 0.25;
   private static final long MAX_BYTES = 1L << 50;
 
   public FlushThresholds {
@@ -48,8 +50,19 @@ public record FlushThresholds(
     return memoryBytes + memoryBytes / 3;
   }
 
-  long logBytesWith(StorageSpace space) {
-    return logIsFixed ? logBytes : Math.min(logBytes, space.unflushedBytes());
+  long logBytesOf(Epoch epoch, StorageSpace space) {
+    long own = stretched(logBytes, epoch);
+    return logIsFixed ? own : Math.min(own, space.unflushedBytes());
+  }
+
+  long ageNanosOf(Epoch epoch) {
+    return stretched(age.toNanos(), epoch);
+  }
+
+  /** Shards that began together then flush at different intervals, and so drift apart for good. */
+  private static long stretched(long threshold, Epoch epoch) {
+    double phase = ((epoch.value() * 0x9E3779B97F4A7C15L) >>> 11) / (double) (1L << 53);
+    return threshold + (long) (threshold * phase * MOST_STRETCH);
   }
 
   long logLimit() {

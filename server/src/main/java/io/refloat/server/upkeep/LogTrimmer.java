@@ -1,15 +1,17 @@
 package io.refloat.server.upkeep;
 
 import io.refloat.server.hosting.Host;
-import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.log.LogPosition;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drops the start of the log, as far as the coordinator has recorded files that cover it. */
-final class LogTrimmer {
+/**
+ * Drops the start of the log, as far as the coordinator has recorded files or runs that cover it.
+ */
+public final class LogTrimmer {
   private static final Logger log = LoggerFactory.getLogger(LogTrimmer.class);
 
   private static final Duration TRIM_EVERY = Duration.ofSeconds(1);
@@ -17,19 +19,19 @@ final class LogTrimmer {
   /** Fewer empty entries than this are not worth a call to storage. */
   private static final int EMPTY_ENTRIES_KEPT = 1000;
 
-  private final HostedShards shards;
+  private final Supplier<LogPosition> neededFrom;
   private final Host host;
   private LogPosition trimmed = new LogPosition(0, 0);
 
-  LogTrimmer(HostedShards shards, Host host) {
-    this.shards = shards;
+  public LogTrimmer(Supplier<LogPosition> neededFrom, Host host) {
+    this.neededFrom = neededFrom;
     this.host = host;
   }
 
-  void trimUntilOver() throws InterruptedException {
+  public void trimUntilOver() throws InterruptedException {
     while (!host.lifetime().isOver()) {
       host.lifetime().environment().sleep(TRIM_EVERY);
-      LogPosition needed = shards.oldestNeededIn(host.log());
+      LogPosition needed = neededFrom.get();
       if (needed.offset() > trimmed.offset()
           || needed.entry() - trimmed.entry() >= EMPTY_ENTRIES_KEPT) {
         trim(needed);

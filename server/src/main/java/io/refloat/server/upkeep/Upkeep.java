@@ -1,6 +1,5 @@
 package io.refloat.server.upkeep;
 
-import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
@@ -10,12 +9,12 @@ import io.refloat.server.hosting.Backlog;
 import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.Ledger;
 import io.refloat.server.hosting.MemoryGauge;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.Lifetime;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.Shard;
-import io.refloat.shard.ShardUsage;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
@@ -30,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** Looks over the shards several times a second, and starts the flushes and compactions due. */
 public final class Upkeep {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /** A backlog comes and goes between looks, so it is over only when this many have seen none. */
+  private static final int QUIET_LOOKS = 10;
+
   private static final int FLUSHES = 4;
 
   /** More than {@link #FLUSHES}, so that a move never waits for routine flushes to end. */
@@ -37,11 +40,7 @@ public final class Upkeep {
 
   private static final int FLUSHES_WITH_CLOSING = 16;
 
-  private static final int COMPACTIONS = 2;
   private static final int MAX_FILES_PER_SHARD = 64;
-
-  /** A shard with this many files, some of which should be merged, is behind with compaction. */
-  private static final int FILES_WHEN_BEHIND = 8;
 
   /** The clients' backlog comes first: a dead log is as durable as a file. */
   private static final Duration BEQUESTS_WAIT = Duration.ofSeconds(5);
@@ -56,8 +55,6 @@ public final class Upkeep {
 
   private static final Backoff AFTER_FAILED_FLUSH =
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
-  private static final Backoff AFTER_FAILED_COMPACTION =
-      new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
 
   private final FlushThresholds thresholds;
   private final HostedShards shards;
@@ -66,12 +63,13 @@ public final class Upkeep {
   private final SharedStorage storage;
   private final RequestScheduler scheduler;
   private final Chores flushes;
-  private final Chores compactions;
+  private final Compactions compactions;
   private final RetryBudget retryBudget;
   private volatile long neededLogOffset;
   private volatile Set<Long> heavyInMemory = Set.of();
   private volatile Set<Long> heavyInLog = Set.of();
   private long nextBequestNanos;
+  private int quietLooks = QUIET_LOOKS;
 
   public Upkeep(
       FlushThresholds thresholds,
@@ -93,15 +91,8 @@ public final class Upkeep {
     retryBudget = new RetryBudget(retryMemoryBytes, lifetime);
     flushes =
         new Chores("flush", AFTER_FAILED_FLUSH, lifetime, host.flushWanted(), counters.flushes());
-    compactions =
-        new Chores(
-            "compaction",
-            AFTER_FAILED_COMPACTION,
-            lifetime,
-            host.flushWanted(),
-            counters.compactions());
+    compactions = new Compactions(host, counters.compactions());
     lifetime.startDedicated("upkeep", this::lookUntilOver);
-    lifetime.start("log-trimmer", new LogTrimmer(shards, host)::trimUntilOver);
     lifetime.startDedicated(
         "run-keeper",
         new RunKeeper(thresholds, shards, lifetime.environment())::keepUntilInterrupted);
@@ -141,17 +132,26 @@ public final class Upkeep {
       memory.measure();
       neededLogOffset = shards.oldestNeededIn(host.log()).offset();
       List<Sight> sights = look();
-      scheduler.yieldToRecovery(shards.all().stream().anyMatch(HostedShard::isInheriting));
+      boolean recovering = shards.all().stream().anyMatch(HostedShard::isInheriting);
+      scheduler.yieldToRecovery(recovering);
+      boolean busy = isBusy(recovering || scheduler.hasBacklog());
       findHeavyTables(sights);
       flushAwaited(sights);
       flushLargest(sights);
-      flushOverdue(sights);
+      flushOverdue(sights, busy);
       flushABequest(sights);
-      compact(sights);
+      if (!isExhausted()) {
+        compactions.startDue(sights, busy);
+      }
       retryBudget.enforce(sights.stream().map(Sight::shard).toList());
       sights.forEach(sight -> sight.hosted().setOverload(overloadOf(sight)));
       host.flushWanted().await(LOOK_EVERY);
     }
+  }
+
+  private boolean isBusy(boolean now) {
+    quietLooks = now ? 0 : Math.min(quietLooks + 1, QUIET_LOOKS);
+    return quietLooks < QUIET_LOOKS;
   }
 
   private List<Sight> look() {
@@ -215,28 +215,31 @@ public final class Upkeep {
     }
   }
 
-  /**
-   * Those with too much to replay, and those that hold on to old log, be it with one edit. Age
-   * alone adds no file to a shard that has too many: each would slow its reads, and so its
-   * compaction.
-   */
-  private void flushOverdue(List<Sight> sights) {
+  /** Those with too much to replay, and those that hold on to old log, be it with one edit. */
+  private void flushOverdue(List<Sight> sights, boolean busy) {
     StorageSpace space = space();
-    long oldOffset = host.log().end().offset() - thresholds.logBytesWith(space);
-    long age =
-        Math.min(
-            thresholds.age().toNanos(),
-            space.isFull() ? OLDEST_ON_FULL_DISKS.toNanos() : Long.MAX_VALUE);
-    long oldNanos = host.lifetime().environment().nanos() - age;
+    long end = host.log().end().offset();
+    long now = host.lifetime().environment().nanos();
     sights.stream()
         .filter(
             sight ->
-                sight.pinsLogOffset() < oldOffset
+                sight.pinsLogOffset() < end - thresholds.logBytesOf(sight.hosted().epoch(), space)
                     || sight.hosted().ledger().unwrittenBytes() >= thresholds.shardBytes()
-                    || (sight.hosted().ledger().hasUnwrittenFromBefore(oldNanos)
-                        && (space.isFull() || !sight.isBehind())))
+                    || isOld(sight, now, space, busy))
         .sorted(comparingLong(Sight::pinsLogOffset))
         .forEach(sight -> flush(sight, FLUSHES));
+  }
+
+  /**
+   * Age alone adds no file to a shard that has too many: each would slow its reads, and so its
+   * compaction. And it lets a backlog go first, for as long again.
+   */
+  private boolean isOld(Sight sight, long now, StorageSpace space, boolean busy) {
+    long age = thresholds.ageNanosOf(sight.hosted().epoch());
+    Ledger ledger = sight.hosted().ledger();
+    return space.isFull()
+        ? ledger.hasUnwrittenFromBefore(now - Math.min(age, OLDEST_ON_FULL_DISKS.toNanos()))
+        : ledger.hasUnwrittenFromBefore(now - (busy ? 2 * age : age)) && !sight.isBehind();
   }
 
   /** Lets dead logs go, slowly enough that all heirs together are not noticed. */
@@ -267,27 +270,6 @@ public final class Upkeep {
     return space().level() == StorageSpace.Level.EXHAUSTED;
   }
 
-  /** One that is behind goes before requests, since it makes them cheaper. The others go after. */
-  private void compact(List<Sight> sights) {
-    if (isExhausted()) {
-      return;
-    }
-    boolean requestsWait = scheduler.isStorageBusy();
-    sights.stream()
-        .filter(sight -> !requestsWait || sight.isBehind())
-        .filter(
-            sight ->
-                !sight.hosted().isLeaving()
-                    && (sight.hosted().isCompactionAwaited() || sight.shard().needsCompaction()))
-        .sorted(comparingInt(Sight::files).reversed())
-        .forEach(
-            sight ->
-                compactions.tryStart(
-                    sight.hosted(),
-                    COMPACTIONS,
-                    () -> sight.hosted().compact(sight.shard(), sight.hosted()::isLeaving)));
-  }
-
   /** Replayed edits do not count, or a shard would come back from a recovery refusing writes. */
   private @Nullable String overloadOf(Sight sight) {
     Backlog.Tail unrecorded = sight.hosted().ledger().unrecorded();
@@ -298,20 +280,5 @@ public final class Upkeep {
       return "the shard has too many files until it is compacted";
     }
     return null;
-  }
-
-  /** A shard as one look found it. */
-  private record Sight(HostedShard hosted, Shard shard, ShardUsage usage, long pinsLogOffset) {
-    long memoryBytes() {
-      return usage.memoryTableBytes();
-    }
-
-    int files() {
-      return usage.files();
-    }
-
-    boolean isBehind() {
-      return files() >= FILES_WHEN_BEHIND && shard.needsCompaction();
-    }
   }
 }
