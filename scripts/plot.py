@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-"""Draws the results of 'refloat drill rack-loss --json' or 'drill fleet --json' as SVG.
+"""Draws the results of 'refloat drill rack-loss --json', 'fleet' or 'lifetime' as SVG.
 
 It needs Matplotlib: 'apt install python3-matplotlib', or 'pip install matplotlib'.
 
   scripts/plot.py online   online.svg   --series A a-1.json a-2.json --series C c-*.json
   scripts/plot.py blackout blackout.svg --series A a-*mb.json --series C c-*mb.json
   scripts/plot.py fleet    fleet.svg    --series now fleet-*.json
+  scripts/plot.py lifetime lifetime.svg --series now lifetime.json
 
 'online' is the lost shards that are back against time, a line for each run. 'blackout' is the
 blackout against the size of the log: a dot for each run, and a line through the medians. 'fleet'
 is each of the coordinator's costs against the size of the cluster, beside how the work grows.
+'lifetime' is latency, shards online, copies missing and balance against time.
 """
 
 import argparse
@@ -92,7 +94,47 @@ def draw_fleet(panels, runs, colour):
     return line
 
 
-PLOTS = {"online": draw_online, "blackout": draw_blackout, "fleet": draw_fleet}
+def shards_online(run):
+    """A blackout is shorter than the time between samples, so its course is the clients' own."""
+    points = [(sample["at_s"], sample["shards_online"]) for sample in run["cluster"]]
+    for loss in [run["empty_loss"], *run["losses"]]:
+        start = loss["fault_at_s"]
+        before = [online for at, online in points if at < start][-1]
+        orphans = loss["orphaned_shards"]
+        points = [it for it in points if not 0 <= it[0] - start <= loss["blackout_from_fault_s"]]
+        points.append((start, before - orphans))
+        for back in loss["shards_back"]:
+            points.append((start + back["from_fault_s"], before - orphans * (1 - back["percent"] / 100)))
+        points.sort()
+    return points
+
+
+def draw_lifetime(panels, runs, colour):
+    latency, online, missing, balance = panels
+
+    def draw(axes, points, **style):
+        minutes = [at / 60 for at, _ in points]
+        return axes.step(minutes, [it for _, it in points], where="post", color=colour, **style)[0]
+
+    def column(rows, name):
+        return [(row["at_s"], row[name]) for row in rows]
+
+    for run in runs:
+        draw(latency, column(run["latency"], "p99_ms"), linewidth=1)
+        draw(latency, column(run["latency"], "p50_ms"), linewidth=1, linestyle=":")
+        draw(online, shards_online(run), linewidth=1)
+        draw(missing, column(run["cluster"], "copies_missing"), linewidth=1)
+        draw(balance, column(run["cluster"], "most_share_percent"), linewidth=1, linestyle=":")
+        line = draw(balance, column(run["cluster"], "least_share_percent"), linewidth=1)
+    latency.set(yscale="log", ylabel="p99 and p50, ms")
+    online.set(ylabel="shards online")
+    missing.set(ylabel="copies missing")
+    balance.set(xlabel="minutes", ylabel="least and most shards\nof a live server, % of mean")
+    return line
+
+
+PLOTS = {"online": draw_online, "blackout": draw_blackout, "fleet": draw_fleet, "lifetime": draw_lifetime}
+GRIDS = {"fleet": (3, 4), "lifetime": (4, 1)}
 
 
 def read_run(path):
@@ -128,18 +170,18 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    is_fleet = arguments.plot == "fleet"
-    figure = Figure(figsize=(11, 7) if is_fleet else (7, 4), layout="constrained")
-    panels = list(figure.subplots(3, 4).flat) if is_fleet else [figure.subplots()]
+    grid = GRIDS.get(arguments.plot)
+    figure = Figure(figsize=(11, 7) if grid else (7, 4), layout="constrained")
+    panels = list(figure.subplots(*grid).flat) if grid else [figure.subplots()]
     for index, (label, *paths) in enumerate(arguments.series):
         runs = [read_run(path) for path in paths]
         try:
-            line = PLOTS[arguments.plot](panels if is_fleet else panels[0], runs, f"C{index}")
+            line = PLOTS[arguments.plot](panels if grid else panels[0], runs, f"C{index}")
             line.set_label(label)
         except KeyError as field:
             sys.exit(f"plot: a result of '{label}' has no field {field}")
     for axes in panels:
-        axes.set(xlim=(0, None), ylim=(0, None))
+        axes.set(xlim=(0, None), ylim=(1 if axes.get_yscale() == "log" else 0, None))
         axes.grid(alpha=0.3)
     figure.suptitle(arguments.title)
     panels[-1].legend(loc="lower right" if arguments.plot == "online" else "best", fontsize="small")

@@ -105,6 +105,7 @@ final class HostingService {
     var reply =
         InspectReply.newBuilder()
             .setName(process.settings().identity().name())
+            .setBlockCacheBytes(process.settings().blockCacheBytes())
             .setWallMicros(process.environment().wallMicros())
             .setCpuMicros(process.environment().cpuTime().toNanos() / 1_000)
             .setFlushes(counters.flushes().sum())

@@ -69,14 +69,21 @@ final class FileMaker {
             : MemoryMeter.unlimited(context.budget(), Use.COMPACTION)) {
       long bytes = plan.inputs().stream().mapToLong(it -> it.ref().bytes()).sum();
       return write(
-          inputs, meter, FileLayout.of(blockBytes(), bytes), plan.reach(), checkpoint, cancelled, pace);
+          inputs,
+          meter,
+          FileLayout.of(blockBytes(), bytes),
+          plan.reach(),
+          checkpoint,
+          cancelled,
+          pace);
     }
   }
 
   /** Writes what is in memory, or in runs. */
   SortedFile write(Inputs inputs, Reach reach, Checkpoint checkpoint, BooleanSupplier cancelled) {
     try (var meter = MemoryMeter.unlimited(context.budget(), Use.FLUSH)) {
-      return write(inputs, meter, FileLayout.small(blockBytes()), reach, checkpoint, cancelled, UNPACED);
+      return write(
+          inputs, meter, FileLayout.small(blockBytes()), reach, checkpoint, cancelled, UNPACED);
     }
   }
 

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RackLossCommand.class,
       PowerLossCommand.class,
+      LifetimeCommand.class,
       ZombieCommand.class,
       ChaosCommand.class,
       HostileCommand.class,

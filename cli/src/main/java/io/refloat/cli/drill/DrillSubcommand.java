@@ -123,7 +123,7 @@ public abstract class DrillSubcommand extends Subcommand {
     };
   }
 
-  private static ObjectNode resultOf(Verdict verdict) {
+  static ObjectNode resultOf(Verdict verdict) {
     ObjectNode result = JsonNodeFactory.instance.objectNode();
     result.put("ok", verdict.ok());
     result.put("seed", verdict.seed());

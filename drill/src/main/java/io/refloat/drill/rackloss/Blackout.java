@@ -1,5 +1,6 @@
 package io.refloat.drill.rackloss;
 
+import io.refloat.drill.Violations;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.rackloss.Fall.Orphan;
@@ -17,6 +18,8 @@ import java.util.function.ToLongFunction;
 
 /** What the whole team saw of one loss. */
 final class Blackout {
+  private static final Duration PROMISED = Duration.ofSeconds(60);
+
   private final List<Fall> falls;
   private final List<Orphan> orphans;
   private final Recoveries recoveries;
@@ -87,6 +90,12 @@ final class Blackout {
 
   Duration fromDetection() {
     return window().length().minus(untilDetection());
+  }
+
+  void checkAgainstPromise(Violations violations) {
+    if (fromDetection().compareTo(PROMISED) > 0) {
+      violations.add("a shard was offline " + fromDetection() + " from detection");
+    }
   }
 
   /** The longest that any server's shards were away after its own detection. */

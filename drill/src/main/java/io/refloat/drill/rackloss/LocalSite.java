@@ -48,13 +48,18 @@ final class LocalSite implements Site {
 
   LocalSite(DrillRun run, Stage stage, Loss loss, Consumer<Event> audience)
       throws IOException, InterruptedException {
+    this(run, stage, loss, chooseLost(stage.cluster().layout(), loss), audience);
+    placeActiveCoordinator();
+  }
+
+  /** For the given nodes, wherever the active coordinator is. */
+  LocalSite(DrillRun run, Stage stage, Loss loss, List<Node> lost, Consumer<Event> audience) {
     this.run = run;
     this.stage = stage;
     this.loss = loss;
+    this.lost = lost;
     this.audience = audience;
     cluster = stage.cluster();
-    lost = chooseLost(cluster.layout(), loss);
-    placeActiveCoordinator();
     // A harmless signal, since the first that a JVM sends has to link native code.
     cluster.resume(lost);
   }
@@ -201,6 +206,12 @@ final class LocalSite implements Site {
   @Override
   public Optional<Usage> spentSinceFault() {
     return spentSinceFault.get();
+  }
+
+  /** Ends the frozen processes, so that they come back with nothing but their disks. */
+  void cutPower() throws InterruptedException, ExecutionException {
+    fault.get();
+    cluster.kill(lost);
   }
 
   @Override

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * has the rack brought back, and checks every write. The {@link Site} decides who takes it away.
  */
 public final class RackLossDrill implements Drill {
-  private static final Duration PROMISED = Duration.ofSeconds(60);
 
   private final RackLossPlan plan;
   private final Optional<Outside> outside;
@@ -150,9 +149,7 @@ public final class RackLossDrill implements Drill {
   }
 
   private void check(Blackout blackout, Violations violations) {
-    if (blackout.fromDetection().compareTo(PROMISED) > 0) {
-      violations.add("a shard was offline " + blackout.fromDetection() + " from detection");
-    }
+    blackout.checkAgainstPromise(violations);
     if (blackout.untilBack(0).compareTo(blackout.untilDetection()) < 0) {
       violations.add("an orphan answered its probe before any lost server was declared dead");
     }

@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;

@@ -1,0 +1,2 @@
+/** Racks lost and returned, one after another, from a cluster that has data at rest. */
+package io.refloat.drill.lifetime;
