@@ -56,6 +56,14 @@ final class Scheduler {
     return () -> timers.remove(timer);
   }
 
+  /**
+   * Lets time pass in which nothing runs. The timers that it passes go off late, in their order.
+   */
+  void skip(Duration time) {
+    now += time.toNanos();
+    turnsAtThisInstant = 0;
+  }
+
   void fail(Thread thread, Throwable failure) {
     if (halt == null) {
       halt = new Halt("thread '" + thread.getName() + "' threw " + failure, failure);

@@ -81,6 +81,14 @@ public final class Simulation {
     return Duration.ofNanos(scheduler.now());
   }
 
+  /**
+   * Moves every clock on, as if all nodes had stood still together. Unlike a sleep, it costs
+   * nothing for each time that a loop would have polled meanwhile.
+   */
+  public void skip(Duration time) {
+    scheduler.skip(time);
+  }
+
   /** Lets time pass until {@code condition} holds, and fails if that takes over {@code limit}. */
   public void await(String what, Duration limit, BooleanSupplier condition)
       throws InterruptedException {

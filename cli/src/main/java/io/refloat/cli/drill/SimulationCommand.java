@@ -4,6 +4,7 @@ import io.refloat.cli.frame.Logging;
 import io.refloat.drill.Drill;
 import io.refloat.drill.simulated.SimulationDrill;
 import io.refloat.drill.simulated.files.FileServiceSimulation;
+import io.refloat.drill.simulated.months.MonthsSimulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "refloat drill simulation --seeds 100",
+      "refloat drill simulation --days 180",
       "refloat drill simulation --seed 4711 --seeds 1 --log seed.log"
     })
 final class SimulationCommand extends DrillSubcommand {
@@ -44,6 +46,14 @@ final class SimulationCommand extends DrillSubcommand {
               + " small heaps. Do only this one: plain or wide.")
   private SimulationDrill.@Nullable Part only;
 
+  @Option(
+      names = "--days",
+      paramLabel = "N",
+      description =
+          "Instead, run one seed of the store on the file service for this many days, and fail if"
+              + " files, names, disk use or memory keep growing.")
+  private @Nullable Integer days;
+
   @Option(names = "--log", paramLabel = "FILE", description = "Write what every node logs here.")
   private @Nullable Path log;
 
@@ -58,6 +68,9 @@ final class SimulationCommand extends DrillSubcommand {
     System.setProperty("jdk.trackAllThreads", "false");
     if (log != null) {
       Logging.toFile(log);
+    }
+    if (days != null) {
+      return new MonthsSimulation(days);
     }
     var parts = only == null ? EnumSet.allOf(SimulationDrill.Part.class) : EnumSet.of(only);
     return fileService

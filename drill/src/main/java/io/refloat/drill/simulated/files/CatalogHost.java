@@ -44,10 +44,7 @@ final class CatalogHost extends StorageHost implements GroupView {
 
   @Override
   public int catalogId() {
-    return consensus.log().stream()
-        .findFirst()
-        .map(first -> first.getBeginEra().getEra())
-        .orElse(0);
+    return consensus.log().findFirst().map(first -> first.getBeginEra().getEra()).orElse(0);
   }
 
   @Override

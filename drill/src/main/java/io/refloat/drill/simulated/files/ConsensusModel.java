@@ -1,11 +1,13 @@
 package io.refloat.drill.simulated.files;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class ConsensusModel {
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
 
+  private static final int HEAP_BYTES_PER_ENTRY = 24;
+
   private final Simulation simulation;
   private final List<CatalogHost> members = new ArrayList<>();
-  private final List<Command> log = new ArrayList<>();
+  private final List<byte[]> log = new ArrayList<>();
   private long term;
   private @Nullable CatalogHost leader;
 
@@ -30,8 +34,26 @@ final class ConsensusModel {
     return members;
   }
 
-  List<Command> log() {
-    return log;
+  Stream<Command> log() {
+    return log.stream().map(ConsensusModel::parse);
+  }
+
+  /** As bytes, so that the model's own growth can be told from that of the code under test. */
+  void append(Command command) {
+    log.add(command.toByteArray());
+  }
+
+  /** Roughly what the log takes of the heap. */
+  long logHeapBytes() {
+    return log.stream().mapToLong(entry -> entry.length + HEAP_BYTES_PER_ENTRY).sum();
+  }
+
+  private static Command parse(byte[] entry) {
+    try {
+      return Command.parseFrom(entry);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   long term() {

@@ -76,7 +76,7 @@ final class ModelLeadership implements Leadership {
     Change change = Change.of(command);
     return inNextRound(
         () -> {
-          consensus.log().add(command);
+          consensus.append(command);
           return change.applyTo(state);
         });
   }

@@ -82,6 +82,11 @@ final class SimulatedFileService {
     return client;
   }
 
+  /** A client in the process of a server or coordinator. */
+  FileService connect(SimulatedNode process) {
+    return FileService.connect(members, timeouts, process.network(), process);
+  }
+
   /** Whether repair has yet to deal with some restart. */
   boolean isSurveying() {
     return catalog.status(RECOVERED_WITHIN).getSurveying();

@@ -1,0 +1,160 @@
+package io.refloat.drill.simulated.months;
+
+import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.client.Admin;
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.drill.Drill;
+import io.refloat.drill.DrillRun;
+import io.refloat.drill.simulated.LoggedBugs;
+import io.refloat.drill.simulated.files.StoreOnFileService;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.SharedStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+
+/**
+ * The real store on the real file service, for months. Every loop that polls would make that take
+ * hours, so the nodes run in short spells, and the clocks jump between them. The limits on time are
+ * long enough that no node takes a jump for a fault.
+ *
+ * <p>Each day one rack dies for some hours. After the first quarter it is always the last, so that
+ * no restart hides a leak in the others.
+ */
+public final class MonthsSimulation implements Drill {
+  private static final int LEAST_DAYS = 16;
+  private static final int MOST_DAYS = 1_000;
+  private static final Duration JUMP = Duration.ofMinutes(10);
+  private static final Duration SPELL = Duration.ofMillis(300);
+  private static final Duration VISIT_EVERY = Duration.ofHours(1);
+  private static final int VISITS_PER_DAY = 24;
+  private static final Duration LIMIT = Duration.ofHours(2);
+  private static final Timeouts TIMEOUTS =
+      new Timeouts(LIMIT, LIMIT, LIMIT, LIMIT, LIMIT, LIMIT.dividedBy(2));
+  private static final ClientOptions CLIENT = ClientOptions.DEFAULT;
+
+  /** A day's records, as the shipped number is hours of a real cluster's. */
+  private static final int SNAPSHOT_EVERY = 1_000;
+
+  private static final String INSTANCES = "instances of ";
+
+  private final int days;
+
+  /** The trends leave out the counts of objects, which show only if they grow. */
+  record Figures(int days, List<Growth.Trend> trends) {}
+
+  public MonthsSimulation(int days) {
+    if (days < LEAST_DAYS || days > MOST_DAYS) {
+      throw new IllegalArgumentException(
+          "from %d to %d days are simulated, not %d".formatted(LEAST_DAYS, MOST_DAYS, days));
+    }
+    this.days = days;
+  }
+
+  @Override
+  public Findings run(DrillRun run) throws IOException {
+    var growth = new Growth(days);
+    var use =
+        new SteadyUse(days * VISITS_PER_DAY, VISIT_EVERY, Duration.ofDays(Math.min(days / 8, 7)));
+    Path scratch = Files.createTempDirectory("refloat-simulation");
+    try (var opened = Closer.create();
+        var bugs = new LoggedBugs()) {
+      Simulation.run(
+          run.seed(),
+          simulation -> {
+            bugs.watch(simulation.driver());
+            var store =
+                opened.register(
+                    new StoreOnFileService(simulation, TIMEOUTS, SNAPSHOT_EVERY, scratch));
+            store.start();
+            try (RefloatClient operator = store.connect(CLIENT);
+                SharedStorage storage = store.storage()) {
+              use.createTables(operator.admin());
+              for (int day = 0; day < days; day++) {
+                run.progress("day %d of %d".formatted(day + 1, days));
+                passDay(day, simulation, store, use, operator.admin());
+                use.operate(operator.admin(), simulation.random());
+                simulation.driver().sleep(Duration.ofSeconds(3));
+                operator.admin().check().getViolationsList().forEach(run.violations()::add);
+                measureStorage(day, store, storage, operator.admin().status(), growth);
+                measureHeap(day, store, growth);
+              }
+            }
+          });
+    } finally {
+      MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    growth.growing().forEach(trend -> run.violations().add("it keeps growing: " + trend));
+    return new Findings(
+        use.acknowledgedWrites(),
+        new Figures(days, growth.trends(name -> !name.startsWith(INSTANCES))));
+  }
+
+  private void passDay(int day, Simulation simulation, StoreOnFileService store, SteadyUse use, Admin admin)
+      throws IOException, InterruptedException {
+    int racks = StoreOnFileService.RACKS;
+    String rack = StoreOnFileService.rack(day < days / 4 ? day % racks + 1 : racks);
+    for (int hour = 0; hour < VISITS_PER_DAY; hour++) {
+      try (RefloatClient client = store.connect(CLIENT)) {
+        use.visit(client, simulation.random());
+      }
+      if (hour == 2) {
+        store.kill(rack);
+        awaitRecovery(simulation, admin);
+      } else if (hour == 10) {
+        store.restart(rack);
+      }
+      for (long jump = 0; jump < VISIT_EVERY.dividedBy(JUMP); jump++) {
+        jump(simulation);
+      }
+    }
+  }
+
+  /** A coordinator that has just taken over waits out the limit on silence, and no client would. */
+  private static void awaitRecovery(Simulation simulation, Admin admin) throws InterruptedException {
+    for (long jumps = 0; jumps < Duration.ofDays(1).dividedBy(JUMP); jumps++) {
+      ClusterStatus status = admin.status();
+      if (status.getOfflineShards() == 0 && status.getServersList().stream().anyMatch(it -> it.getState() == ServerStatus.State.DEAD)) {
+        return;
+      }
+      jump(simulation);
+    }
+    throw new AssertionError("a rack has been dead for a day, and is not recovered");
+  }
+
+  private static void jump(Simulation simulation) throws InterruptedException {
+    simulation.skip(JUMP.minus(SPELL));
+    simulation.driver().sleep(SPELL);
+  }
+
+  private static void measureStorage(
+      int day, StoreOnFileService store, SharedStorage storage, ClusterStatus status, Growth growth)
+      throws IOException {
+    LongSummaryStatistics disks = store.diskFiles();
+    growth.note(day, "shards", status.getShards(), 0);
+    growth.note(day, "sorted files", status.getFiles(), 4);
+    growth.note(day, "bytes in sorted files", status.getStoredBytes(), 0);
+    growth.note(day, "names in the catalog", store.catalogStatus(LIMIT).getNames(), 4);
+    growth.note(
+        day, "names of the procedure log", storage.list("procedures/", "", 10_000).size(), 1);
+    growth.note(day, "files on disks", disks.getCount(), 12);
+    growth.note(day, "bytes on disks", disks.getSum(), 0);
+  }
+
+  private static void measureHeap(int day, StoreOnFileService store, Growth growth) {
+    HeapCensus heap = HeapCensus.take();
+    growth.note(day, "bytes of heap", heap.bytes() - store.modelHeapBytes(), 0);
+    heap.instancesByClass()
+        .forEach(
+            (name, count) -> growth.note(day, INSTANCES + name, name.equals("[B") ? 0 : count, 5));
+  }
+}
