@@ -176,9 +176,11 @@ final class Leader implements AutoCloseable {
 
   private void tickUntilClosed() {
     try {
+      long eraNanos = environment.nanos();
       for (long ticks = 1; !closed; ticks++) {
         int era = leadership.state().namespace().era();
-        if (era == 0 || ticks % ERA.dividedBy(Liveness.TICK) == 0) {
+        if (era == 0 || environment.since(eraNanos).compareTo(ERA) >= 0) {
+          eraNanos = environment.nanos();
           int next = era == 0 ? environment.random().nextInt(1, FIRST_ERAS) : era + 1;
           var begin = BeginEra.newBuilder().setExpected(era).setEra(next);
           leadership.submit(Command.newBuilder().setBeginEra(begin));

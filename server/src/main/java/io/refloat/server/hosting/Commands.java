@@ -52,7 +52,6 @@ public final class Commands {
    */
   public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
       throws InterruptedException, ExecutionException {
-    request.getSchemasList().forEach(schemas::adopt);
     List<CompletableFuture<Result>> results = begin(request);
     CompletableFuture<?>[] ends = results.toArray(CompletableFuture<?>[]::new);
     if (!endsWithin(CompletableFuture.allOf(ends), wait) && idleWait.isPositive()) {
@@ -83,6 +82,7 @@ public final class Commands {
   }
 
   private synchronized List<CompletableFuture<Result>> begin(CommandRequest request) {
+    schemas.adopt(request.getSchemasList(), shards);
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     var results = new ArrayList<CompletableFuture<Result>>();
     var openings = new Openings(request);

@@ -42,6 +42,7 @@ public final class HostedShard {
   private final CompletableFuture<Result> opened = new CompletableFuture<>();
   private final CompletableFuture<Result> closed = new CompletableFuture<>();
   private volatile @Nullable String overload;
+  private volatile boolean fullCompactionWanted;
 
   // Changed only while synchronized.
   private volatile Phase phase = Phase.OPENING;
@@ -79,6 +80,10 @@ public final class HostedShard {
 
   public KeyRange range() {
     return assignment.range();
+  }
+
+  public Schema schema() {
+    return schema.get();
   }
 
   public Ledger ledger() {
@@ -154,14 +159,30 @@ public final class HostedShard {
     return dueCompaction != null;
   }
 
-  /** Merges files of {@code shard}, which is this one's: all, if that is awaited. Blocks. */
+  /** Has its next compaction take all of its files, though nobody waits for that. */
+  public void wantFullCompaction() {
+    fullCompactionWanted = true;
+  }
+
+  public boolean wantsFullCompaction() {
+    return fullCompactionWanted || isCompactionAwaited();
+  }
+
+  /** Merges files of {@code shard}, which is this one's: all, if that is wanted. Blocks. */
   public void compact(Shard shard, LongConsumer pace) throws InterruptedException {
     Requested awaited = dueCompaction;
-    if (awaited == null) {
+    if (awaited == null && !fullCompactionWanted) {
       shard.compact(this::isLeaving, pace);
       return;
     }
     shard.compactAll(this::isLeaving, pace);
+    fullCompactionWanted = false;
+    if (awaited != null) {
+      confirmOnceRecorded(awaited);
+    }
+  }
+
+  private void confirmOnceRecorded(Requested awaited) {
     synchronized (this) {
       dueCompaction = awaited.equals(dueCompaction) ? null : dueCompaction;
     }

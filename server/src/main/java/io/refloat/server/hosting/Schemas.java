@@ -4,11 +4,14 @@ import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.life.ServerClock;
 import io.refloat.shard.model.Schema;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The newest schema that this incarnation has been told of, for each table. */
+/** The newest schema that this incarnation has been told of, for each table in use here. */
 final class Schemas {
   private final ServerClock clock;
   private final Map<Long, Newest> tables = new HashMap<>();
@@ -17,8 +20,21 @@ final class Schemas {
     this.clock = clock;
   }
 
-  /** Takes effect at once for the table's open shards, unless a later version is known. */
-  synchronized void adopt(TableSchema table) {
+  /**
+   * Takes effect at once for open shards, unless a later version is known. A new table is the time
+   * to forget those that have no shard here, which is safe because every open brings its schema.
+   */
+  synchronized void adopt(List<TableSchema> told, HostedShards shards) {
+    if (!told.stream().map(TableSchema::getId).allMatch(tables::containsKey)) {
+      Set<Long> needed = new HashSet<>();
+      told.forEach(table -> needed.add(table.getId()));
+      shards.all().forEach(shard -> needed.add(shard.table()));
+      tables.keySet().retainAll(needed);
+    }
+    told.forEach(this::adopt);
+  }
+
+  private void adopt(TableSchema table) {
     Newest known = tables.get(table.getId());
     if (known == null) {
       tables.put(table.getId(), new Newest(table));

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.server.hosting.Host;
+import io.refloat.server.life.ServerClock;
 import io.refloat.shard.model.Epoch;
 import java.time.Duration;
 import java.util.HashMap;
@@ -37,7 +38,9 @@ final class Compactions {
       new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
 
   private final Environment environment;
+  private final ServerClock clock;
   private final Chores running;
+  private final PeriodicCompaction periodic = new PeriodicCompaction();
   private Map<Epoch, Integer> filesWhenDue = Map.of();
   private volatile int doublings;
 
@@ -49,16 +52,18 @@ final class Compactions {
     environment = host.lifetime().environment();
     running =
         new Chores("compaction", AFTER_FAILURE, host.lifetime(), host.flushWanted(), succeeded);
+    clock = host.clock();
     paidUntilNanos = environment.nanos();
   }
 
   /** One that is behind goes before requests, since it makes them cheaper. The others go after. */
   void startDue(List<Sight> sights, boolean requestsWait) {
+    periodic.markDue(sights, clock.agreedMicros());
     List<Sight> due =
         sights.stream()
             .filter(sight -> !sight.hosted().isLeaving())
             .filter(
-                sight -> sight.hosted().isCompactionAwaited() || sight.shard().needsCompaction())
+                sight -> sight.hosted().wantsFullCompaction() || sight.shard().needsCompaction())
             .sorted(comparingInt(Sight::files).reversed())
             .toList();
     setRate(due);

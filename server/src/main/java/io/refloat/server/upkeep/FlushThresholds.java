@@ -61,8 +61,7 @@ public record FlushThresholds(
 
   /** Shards that began together then flush at different intervals, and so drift apart for good. */
   private static long stretched(long threshold, Epoch epoch) {
-    double phase = ((epoch.value() * 0x9E3779B97F4A7C15L) >>> 11) / (double) (1L << 53);
-    return threshold + (long) (threshold * phase * MOST_STRETCH);
+    return threshold + (long) (threshold * Phase.of(epoch.value()) * MOST_STRETCH);
   }
 
   long logLimit() {

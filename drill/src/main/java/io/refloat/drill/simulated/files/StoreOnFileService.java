@@ -29,10 +29,16 @@ import java.util.stream.Stream;
 public final class StoreOnFileService implements Closeable {
   public static final int RACKS = 4;
 
+  /** Each coordinator stands in a rack of its own, which has its name. */
+  public static final List<String> COORDINATOR_RACKS = List.of("coordinator-1", "coordinator-2");
+
   private static final int PORT = 7_000;
-  private static final long HEAP_BYTES = 256 << 20;
+
+  /** So small that the caches fill within days, and then stop growing. */
+  private static final long HEAP_BYTES = 4 << 20;
+
   private static final List<Address> COORDINATORS =
-      List.of(new Address("coordinator-1", PORT), new Address("coordinator-2", PORT));
+      COORDINATOR_RACKS.stream().map(name -> new Address(name, PORT)).toList();
 
   private final Simulation simulation;
   private final Path scratch;
@@ -48,15 +54,14 @@ public final class StoreOnFileService implements Closeable {
         new FileServiceKnobs(
             RACKS, RACKS, 3, Duration.ofMillis(1), timeouts.silence(), Duration.ZERO, 1, timeouts);
     files = new SimulatedFileService(simulation, knobs, scratch);
-    for (int index = 0; index < COORDINATORS.size(); index++) {
-      Address address = COORDINATORS.get(index);
+    for (Address address : COORDINATORS) {
       var settings =
-          CoordinatorSettings.of(address.host(), rack(index + 1), address)
+          CoordinatorSettings.of(address.host(), address.host(), address)
               .withTimeouts(timeouts)
               .withSnapshotEvery(snapshotEvery);
       add(
           address.host(),
-          rack(index + 1),
+          address.host(),
           node -> Coordinator.start(settings, node, node.network(), files.connect(node)));
     }
     for (int number = 1; number <= RACKS; number++) {

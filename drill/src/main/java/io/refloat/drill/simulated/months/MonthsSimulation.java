@@ -1,7 +1,5 @@
 package io.refloat.drill.simulated.months;
 
-import io.refloat.protocol.admin.ServerStatus;
-import io.refloat.client.Admin;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -13,6 +11,8 @@ import io.refloat.drill.simulated.LoggedBugs;
 import io.refloat.drill.simulated.files.StoreOnFileService;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.NodeUsage;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
 import java.io.IOException;
@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.regex.Pattern;
 
 /**
  * The real store on the real file service, for months. Every loop that polls would make that take
@@ -36,8 +37,8 @@ public final class MonthsSimulation implements Drill {
   private static final Duration JUMP = Duration.ofMinutes(10);
   private static final Duration SPELL = Duration.ofMillis(300);
   private static final Duration VISIT_EVERY = Duration.ofHours(1);
-  private static final int VISITS_PER_DAY = 24;
-  private static final Duration LIMIT = Duration.ofHours(2);
+  private static final int VISITS_PER_DAY = 18;
+  private static final Duration LIMIT = Duration.ofHours(1);
   private static final Timeouts TIMEOUTS =
       new Timeouts(LIMIT, LIMIT, LIMIT, LIMIT, LIMIT, LIMIT.dividedBy(2));
   private static final ClientOptions CLIENT = ClientOptions.DEFAULT;
@@ -45,7 +46,17 @@ public final class MonthsSimulation implements Drill {
   /** A day's records, as the shipped number is hours of a real cluster's. */
   private static final int SNAPSHOT_EVERY = 1_000;
 
+  /** Three copies of a segment for each log. One is not trimmed until it is full. */
+  private static final long OPEN_SEGMENT_BYTES = 3 * (16L << 20) * (StoreOnFileService.RACKS + 1);
+
   private static final String INSTANCES = "instances of ";
+
+  /**
+   * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries and its
+   * chart of shards offline, which reach their limits only after more days than most runs have.
+   */
+  private static final Pattern NOT_COUNTED =
+      Pattern.compile("\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point)");
 
   private final int days;
 
@@ -81,7 +92,7 @@ public final class MonthsSimulation implements Drill {
               use.createTables(operator.admin());
               for (int day = 0; day < days; day++) {
                 run.progress("day %d of %d".formatted(day + 1, days));
-                passDay(day, simulation, store, use, operator.admin());
+                passDay(day, simulation, store, use);
                 use.operate(operator.admin(), simulation.random());
                 simulation.driver().sleep(Duration.ofSeconds(3));
                 operator.admin().check().getViolationsList().forEach(run.violations()::add);
@@ -99,55 +110,51 @@ public final class MonthsSimulation implements Drill {
         new Figures(days, growth.trends(name -> !name.startsWith(INSTANCES))));
   }
 
-  private void passDay(int day, Simulation simulation, StoreOnFileService store, SteadyUse use, Admin admin)
+  /** Nobody visits just after the loss, which with these limits takes hours to be noticed. */
+  private void passDay(int day, Simulation simulation, StoreOnFileService store, SteadyUse use)
       throws IOException, InterruptedException {
     int racks = StoreOnFileService.RACKS;
     String rack = StoreOnFileService.rack(day < days / 4 ? day % racks + 1 : racks);
-    for (int hour = 0; hour < VISITS_PER_DAY; hour++) {
+    store.kill(rack);
+    pass(simulation, Duration.ofDays(1).minus(VISIT_EVERY.multipliedBy(VISITS_PER_DAY)));
+    for (int visit = 0; visit < VISITS_PER_DAY; visit++) {
       try (RefloatClient client = store.connect(CLIENT)) {
         use.visit(client, simulation.random());
       }
-      if (hour == 2) {
-        store.kill(rack);
-        awaitRecovery(simulation, admin);
-      } else if (hour == 10) {
+      if (visit == VISITS_PER_DAY / 4) {
         store.restart(rack);
       }
-      for (long jump = 0; jump < VISIT_EVERY.dividedBy(JUMP); jump++) {
-        jump(simulation);
+      if (visit == VISITS_PER_DAY / 2 && day < days / 4) {
+        String coordinator = StoreOnFileService.COORDINATOR_RACKS.get(day % 2);
+        store.kill(coordinator);
+        store.restart(coordinator);
       }
+      pass(simulation, VISIT_EVERY);
     }
   }
 
-  /** A coordinator that has just taken over waits out the limit on silence, and no client would. */
-  private static void awaitRecovery(Simulation simulation, Admin admin) throws InterruptedException {
-    for (long jumps = 0; jumps < Duration.ofDays(1).dividedBy(JUMP); jumps++) {
-      ClusterStatus status = admin.status();
-      if (status.getOfflineShards() == 0 && status.getServersList().stream().anyMatch(it -> it.getState() == ServerStatus.State.DEAD)) {
-        return;
-      }
-      jump(simulation);
+  private static void pass(Simulation simulation, Duration time) throws InterruptedException {
+    for (long jump = 0; jump < time.dividedBy(JUMP); jump++) {
+      simulation.skip(JUMP.minus(SPELL));
+      simulation.driver().sleep(SPELL);
     }
-    throw new AssertionError("a rack has been dead for a day, and is not recovered");
-  }
-
-  private static void jump(Simulation simulation) throws InterruptedException {
-    simulation.skip(JUMP.minus(SPELL));
-    simulation.driver().sleep(SPELL);
   }
 
   private static void measureStorage(
       int day, StoreOnFileService store, SharedStorage storage, ClusterStatus status, Growth growth)
       throws IOException {
+    CatalogStatus catalog = store.catalogStatus(LIMIT);
     LongSummaryStatistics disks = store.diskFiles();
     growth.note(day, "shards", status.getShards(), 0);
     growth.note(day, "sorted files", status.getFiles(), 4);
     growth.note(day, "bytes in sorted files", status.getStoredBytes(), 0);
-    growth.note(day, "names in the catalog", store.catalogStatus(LIMIT).getNames(), 4);
+    growth.note(day, "names in the catalog", catalog.getNames(), 4);
     growth.note(
         day, "names of the procedure log", storage.list("procedures/", "", 10_000).size(), 1);
     growth.note(day, "files on disks", disks.getCount(), 12);
-    growth.note(day, "bytes on disks", disks.getSum(), 0);
+    growth.note(day, "bytes on disks", disks.getSum(), OPEN_SEGMENT_BYTES);
+    long listed = catalog.getUsageList().stream().mapToLong(NodeUsage::getBytes).sum();
+    growth.note(day, "bytes on disks, but for open segments", listed, 0);
   }
 
   private static void measureHeap(int day, StoreOnFileService store, Growth growth) {
@@ -155,6 +162,8 @@ public final class MonthsSimulation implements Drill {
     growth.note(day, "bytes of heap", heap.bytes() - store.modelHeapBytes(), 0);
     heap.instancesByClass()
         .forEach(
-            (name, count) -> growth.note(day, INSTANCES + name, name.equals("[B") ? 0 : count, 5));
+            (name, count) ->
+                growth.note(
+                    day, INSTANCES + name, NOT_COUNTED.matcher(name).matches() ? 0 : count, 5));
   }
 }
