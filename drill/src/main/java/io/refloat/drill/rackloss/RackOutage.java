@@ -102,7 +102,7 @@ public final class RackOutage {
             part.add(call);
           }
         });
-    var own = new LoadReport(List.of(), 0, List.of(), part.finish(), List.of());
+    var own = new LoadReport(List.of(), 0, List.of(), List.of(), part.finish(), List.of());
     var clockError = Duration.ofNanos(team.max("the clocks", team.clockError().toNanos()));
     double awayS = Units.seconds(Duration.ofNanos(returnNanos - faultNanos()));
     var noBacklog = new Backlog.Built(List.of(), 0, Optional.empty());
