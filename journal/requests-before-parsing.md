@@ -28,9 +28,11 @@ This applies to every method, also those that nodes call. Requests of under 1 KB
 
 ## What a new attack found
 
-With the limit in place, the old attack is simply refused, and proves little. So `mixed-extremes` sends every extreme kind at once, in sizes drawn at random, of which some are just small enough. It found two more faults.
+With the limit in place, the old attack is simply refused, and proves little. So `mixed-extremes` sends every extreme kind at once, in sizes drawn at random, of which some are just small enough. It found three more faults.
 
 - **A call's first turn could still last for minutes.** A batch of 100,000 gets each copied 10 MB, and was then refused for wanting five versions. The refusal dropped the result, and with it the count of work done. The call kept the
   memory for large reads, and another table's scans failed for over 70 s. This is the fault that we had cured for gets that must wait, by another road. Now all that is copied counts, whatever becomes of it, and the turn also looks at whether its caller is still there.
 - **A refused request was still sent to its end.** gRPC does that when the refusal comes after the caller has finished writing. The retries queued behind it, the attackers' own process reached 12 GB, and 5 of 1,500 large writes got through in 20 s.
   An honest client would have met the same. The caller now resets such a call, and 43 got through.
+- **A server ran out of memory outside its heap, and gave up its shards.** That happened in three of about ten runs. The network keeps a copy of each append for each of three file nodes, and again when the log hops to others,
+  beside what is arriving and what flushes are sending. Each of these has a bound, and none depends on the heap, but the JVM by default allows only as much as the heap. The limit is now set apart from it.

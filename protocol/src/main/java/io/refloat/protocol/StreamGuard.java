@@ -31,7 +31,7 @@ final class StreamGuard extends ServerStreamTracer {
   private static final long UNSENT_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 8, 512 << 20);
 
-  /** These bytes lie outside the heap, where the JVM allows as much as the heap again. */
+  /** These bytes lie outside the heap, in the room that an operator leaves beside it. */
   private static final long NODES_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   /** What one port's streams have received of messages that are not yet whole. */
