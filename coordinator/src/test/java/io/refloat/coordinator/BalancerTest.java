@@ -2,12 +2,16 @@ package io.refloat.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With the shipped settings, in virtual time. Four servers begin with six shards each. */
 class BalancerTest {
@@ -147,6 +151,37 @@ class BalancerTest {
 
           assertThat(keys).allMatch(key -> cluster.ownerOf(key).name.equals("s0"));
           assertThat(cluster.shardCounts().getFirst()).isEqualTo(8);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 300})
+  void aColdStartPlacesEvenlyWithNoMove(int millisBetweenServers) {
+    SimulatedCluster.run(
+        1,
+        1,
+        12,
+        cluster -> {
+          var create = Ask.create("wide", "");
+          IntStream.range(1, 342)
+              .forEach(
+                  i ->
+                      create
+                          .getCreateTableBuilder()
+                          .addSplitKeys(
+                              ByteString.copyFrom(
+                                  new byte[] {(byte) ('a' + i / 20), (byte) ('a' + i % 20)})));
+          cluster.complete(create);
+          cluster.servers.forEach(server -> server.node.kill());
+          cluster.restartCoordinator(0);
+          for (int i = 0; i < 12; i++) {
+            cluster.restartServer(i);
+            cluster.sleep(Duration.ofMillis(millisBetweenServers));
+          }
+          cluster.awaitRecovered(12);
+
+          assertThat(cluster.shardCounts()).allMatch(count -> count >= 28 && count <= 33);
+          assertThat(cluster.unasked()).isEmpty();
         });
   }
 

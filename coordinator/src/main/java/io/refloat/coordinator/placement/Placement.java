@@ -34,6 +34,9 @@ public final class Placement {
 
   private static final long TAIL_BYTES_PER_HEIR = 16 << 20;
 
+  /** Enough for most logs to need just one heir. */
+  private static final double EXCESS_AT_A_COLD_START = 1.01;
+
   private final ClusterState state;
   private final Loads loads;
   private final double meanRate;
@@ -42,14 +45,20 @@ public final class Placement {
   private static final class Candidate {
     final Server server;
     final int turn;
+    final int shardsBefore;
     final List<ShardId> given = new ArrayList<>();
     double weight;
     int shardsOfTable;
 
-    Candidate(Server server, int turn, double weight) {
+    Candidate(Server server, int turn, int shardsBefore, double weight) {
+      this.shardsBefore = shardsBefore;
       this.server = server;
       this.turn = turn;
       this.weight = weight;
+    }
+
+    int shards() {
+      return shardsBefore + given.size();
     }
 
     /** A table's own shards count twice, so that each table is spread as well as the whole. */
@@ -67,7 +76,7 @@ public final class Placement {
       Incarnation id = server.incarnation();
       double weight =
           weigh(state.shardsOn(id).size(), loads.rateOf(id), loads.bytesBeingReplayed(id));
-      candidates.add(new Candidate(server, candidates.size(), weight));
+      candidates.add(new Candidate(server, candidates.size(), state.shardsOn(id).size(), weight));
     }
   }
 
@@ -85,9 +94,15 @@ public final class Placement {
           .add(shard);
     }
     long orphans = Math.max(expectedOrphans(), 1);
+    boolean isColdStart = 2 * orphans > state.shards().size();
     byDeadOwner.forEach(
         (dead, group) ->
-            placeAmong(lightest(heirsFor(dead, group.size(), orphans)), group, shunned));
+            placeAmong(
+                isColdStart && !dead.equals(Incarnation.NONE)
+                    ? withRoomFor(group.size(), dead)
+                    : lightest(heirsFor(dead, group.size(), orphans)),
+                group,
+                shunned));
     var placed = new LinkedHashMap<Incarnation, List<ShardId>>();
     for (Candidate candidate : candidates) {
       if (!candidate.given.isEmpty()) {
@@ -107,14 +122,35 @@ public final class Placement {
       return candidates.size();
     }
     long share = Math.ceilDiv((long) candidates.size() * shards, allOrphans);
+    return Math.min(share, mostHeirsOf(dead));
+  }
+
+  private long mostHeirsOf(Incarnation dead) {
     return state
         .deadLog(dead)
-        .map(
-            log ->
-                Math.min(
-                    share,
-                    Math.max(MOST_HEIRS_OF_A_SHORT_TAIL, log.tailBytes() / TAIL_BYTES_PER_HEIR)))
-        .orElse(share);
+        .map(log -> Math.max(MOST_HEIRS_OF_A_SHORT_TAIL, log.tailBytes() / TAIL_BYTES_PER_HEIR))
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * The fewest of the emptiest servers that can take so many shards within their share. When most
+   * shards are orphans, a log's part of the servers is one or two, and rounding that would leave
+   * some with half of their share, and others with one and a half.
+   */
+  private List<Candidate> withRoomFor(int shards, Incarnation dead) {
+    double share =
+        Math.ceil((double) state.shards().size() / candidates.size() * EXCESS_AT_A_COLD_START);
+    var emptiest =
+        new PriorityQueue<>(
+            Comparator.comparingInt(Candidate::shards).thenComparingInt(each -> each.turn));
+    emptiest.addAll(candidates);
+    var heirs = new ArrayList<Candidate>();
+    long most = Math.min(mostHeirsOf(dead), candidates.size());
+    for (double room = 0; room < shards && heirs.size() < most; ) {
+      heirs.add(emptiest.remove());
+      room += Math.max(share - heirs.getLast().shards(), 0);
+    }
+    return heirs;
   }
 
   /** A silent rack's servers are declared dead one by one, so those that are missing count too. */

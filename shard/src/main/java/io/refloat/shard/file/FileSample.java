@@ -32,6 +32,7 @@ public record FileSample(long bytes, List<byte[]> rows) {
       if (cell != null) {
         rows.add(rowOf(cell));
       }
+      scope.dropBlocks();
     }
     return new FileSample(to - from, rows);
   }
