@@ -42,6 +42,14 @@ public final class Cells {
         selection.toBuilder().setFromMicros(fromMicros).setUntilMicros(untilMicros).build());
   }
 
+  /** Only versions with timestamps from {@code fromMicros} on. */
+  public Cells since(long fromMicros) {
+    if (fromMicros < 0) {
+      throw RefloatException.invalid("a timestamp cannot be negative: " + fromMicros);
+    }
+    return new Cells(selection.toBuilder().setFromMicros(fromMicros).clearUntilMicros().build());
+  }
+
   private static int positive(int count, String what) {
     if (count < 1) {
       throw RefloatException.invalid("the number of " + what + " must be at least 1");

@@ -3,6 +3,7 @@ package io.refloat.client;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.CellsDigest;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Column;
@@ -10,6 +11,7 @@ import io.refloat.protocol.data.Condition;
 import io.refloat.protocol.data.Increment;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Put;
+import java.util.List;
 
 /**
  * Mutations of one row, which take effect in order, all or none, exactly once. A delete removes
@@ -67,6 +69,19 @@ public final class RowChange {
     return add(Mutation.newBuilder().setIncrement(increment));
   }
 
+  /** Adds a version that is the newest, even if another has a timestamp in the future. */
+  public RowChange putNewest(String family, ByteString qualifier, ByteString value) {
+    return add(Mutation.newBuilder().setPutNewest(putOf(family, qualifier, value)));
+  }
+
+  /**
+   * Adds one to the result's {@linkplain WriteResult#counters counters}: the timestamp of the
+   * cell's newest version, as the mutations so far have left it, or -1 if it has none.
+   */
+  public RowChange readTimestamp(String family, ByteString qualifier) {
+    return add(Mutation.newBuilder().setReadTimestamp(column(family, qualifier)));
+  }
+
   /** Deletes every version of a cell. */
   public RowChange deleteColumn(String family, ByteString qualifier) {
     return add(Mutation.newBuilder().setDeleteColumn(column(family, qualifier)));
@@ -88,6 +103,29 @@ public final class RowChange {
   /** Makes the whole change depend on a cell having no version. */
   public RowChange onlyIfAbsent(String family, ByteString qualifier) {
     return when(Condition.newBuilder().setColumn(column(family, qualifier)));
+  }
+
+  /** Makes the whole change depend on the row having any of the {@code selected} cells. */
+  public RowChange onlyIfAny(Cells selected) {
+    return when(
+        Condition.newBuilder().setSelection(selected.firstColumns(1).versions(1).selection));
+  }
+
+  /**
+   * Makes the whole change depend on a read of {@code selected} still returning {@code cells},
+   * which may be none. A caller that reads, decides, writes with this condition, and begins again
+   * if it is not met, changes a row atomically by any rule. The cells may have at most 32 MB.
+   */
+  public RowChange onlyIfUnchanged(Cells selected, List<Cell> cells) {
+    var digest = new CellsDigest();
+    for (Cell cell : cells) {
+      digest.add(
+          cell.family(),
+          cell.qualifier().asReadOnlyByteBuffer(),
+          cell.timestampMicros(),
+          cell.value().asReadOnlyByteBuffer());
+    }
+    return when(Condition.newBuilder().setSelection(selected.selection).setDigest(digest.finish()));
   }
 
   /** The change as it stands now. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class Scanner implements Iterable<Row> {
   private final Router router;
   private final String table;
   private final Scan scan;
+  private final Consumer<Row> pieceListener;
   private final Queue<Row> fetched = new ArrayDeque<>();
 
   /** The first key not yet looked at; null at the end. */
@@ -56,7 +58,8 @@ public final class Scanner implements Iterable<Row> {
     long bytes;
   }
 
-  Scanner(Router router, String table, Scan scan) {
+  Scanner(Router router, String table, Scan scan, Consumer<Row> pieceListener) {
+    this.pieceListener = pieceListener;
     this.router = router;
     this.table = table;
     this.scan = scan;
@@ -150,6 +153,7 @@ public final class Scanner implements Iterable<Row> {
     }
     // A row that is cut has its replies to itself.
     Row piece = rows.isEmpty() ? new Row(from, List.of()) : rows.get(0);
+    pieceListener.accept(piece);
     CutRow row = take(piece, reply);
     position = piece.key();
     boolean last = !reply.hasCut() || (maxColumns() > 0 && row.columns >= maxColumns());

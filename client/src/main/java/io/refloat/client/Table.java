@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +28,29 @@ public final class Table {
 
   private final String name;
   private final Router router;
+  private final Consumer<Row> pieceListener;
 
   Table(String name, Router router) {
+    this(name, router, piece -> {});
+  }
+
+  private Table(String name, Router router, Consumer<Row> pieceListener) {
+    this.pieceListener = pieceListener;
     this.name = name;
     this.router = router;
   }
 
   public String name() {
     return name;
+  }
+
+  /**
+   * The same table, for a caller that must bound its memory. A large row is put together from many
+   * replies, and {@code listener} is shown each piece before it is kept. It must not block, and
+   * ends the read if it throws.
+   */
+  public Table withPieceListener(Consumer<Row> listener) {
+    return new Table(name, router, listener);
   }
 
   public WriteResult write(RowChange change) {
@@ -131,7 +147,7 @@ public final class Table {
 
   /** Nothing is sent until the first row is asked for. */
   public Scanner scan(Scan scan) {
-    return new Scanner(router, name, scan);
+    return new Scanner(router, name, scan, pieceListener);
   }
 
   private CompletableFuture<WriteResult> send(Change change) {

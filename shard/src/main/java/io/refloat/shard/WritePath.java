@@ -11,6 +11,7 @@ import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Outcome;
 import io.refloat.shard.model.Row;
@@ -78,7 +79,8 @@ final class WritePath {
    */
   CompletableFuture<Outcome> write(Change change, ReadScope scope) {
     List<Column> columnsRead = Draft.columnsRead(change);
-    if (columnsRead.isEmpty() || !scope.mayWait()) {
+    boolean blind = columnsRead.isEmpty() && !(change.condition() instanceof Condition.OnCells);
+    if (blind || !scope.mayWait()) {
       return writeUnderLock(change, columnsRead, scope);
     }
     while (true) {
@@ -87,7 +89,7 @@ final class WritePath {
         return writeUnderLock(change, columnsRead, scope);
       } catch (ReadScope.WouldWaitException _) {
         scope.allowWaiting(true);
-        fetchRow(change.row(), columnsRead, scope);
+        fetchRow(change, columnsRead, scope);
       } finally {
         scope.allowWaiting(true);
         scope.dropResult();
@@ -157,8 +159,12 @@ final class WritePath {
     if (newest.more()) {
       throw new InvalidRequestException("the cells to increment are too large to be counters");
     }
+    Row selected = selected(change, schema, now, scope);
+    if (selected.more()) {
+      throw new InvalidRequestException("the cells that the condition selects are too large");
+    }
     long timestamp = history.nextTimestamp(now);
-    var draft = new Draft(change, schema, newest.cells(), now, timestamp);
+    var draft = new Draft(change, schema, newest.cells(), selected.cells(), now, timestamp);
     long counter = lastCounter + 1;
     byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
 
@@ -173,10 +179,23 @@ final class WritePath {
     return edit.outcome().copy();
   }
 
-  private void fetchRow(byte[] row, List<Column> columns, ReadScope scope) {
+  private void fetchRow(Change change, List<Column> columns, ReadScope scope) {
     Schema schema = host.schema();
     List<Column> known = columns.stream().filter(column -> schema.has(column.family())).toList();
-    scope.rehearse(() -> newest(row, known, schema, host.nowMicros(), scope));
+    scope.rehearse(() -> newest(change.row(), known, schema, host.nowMicros(), scope));
+    try {
+      scope.rehearse(() -> selected(change, schema, host.nowMicros(), scope));
+    } catch (InvalidRequestException _) {
+      // It is found again under the lock, where a retry gets its first outcome instead.
+    }
+  }
+
+  private Row selected(Change change, Schema schema, long now, ReadScope scope) {
+    if (!(change.condition() instanceof Condition.OnCells condition)) {
+      return new Row(change.row(), List.of(), false);
+    }
+    var plan = new ReadPlan(condition.selection(), schema, now);
+    return contents.row(() -> lastCounter, change.row(), () -> plan, MAX_BYTES_READ, scope);
   }
 
   private Row newest(byte[] row, List<Column> columns, Schema schema, long now, ReadScope scope) {

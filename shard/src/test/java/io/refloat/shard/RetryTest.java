@@ -69,7 +69,8 @@ class RetryTest {
 
   @Test
   void anUnmetConditionStaysUnmet() {
-    Change swap = cluster.change("r", new Condition(column("g:a"), bytes("1")), put("g:a", "2"));
+    Change swap =
+        cluster.change("r", new Condition.OnValue(column("g:a"), bytes("1")), put("g:a", "2"));
     shard.write(swap);
     shard.write("r", put("g:a", "1"));
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Mutation;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,8 @@ final class Request {
   private static boolean readsRow(Change change) {
     boolean reads = change.hasCondition();
     for (int i = 0; i < change.getMutationsCount(); i++) {
-      reads |= change.getMutations(i).hasIncrement();
+      Mutation mutation = change.getMutations(i);
+      reads |= mutation.hasIncrement() || mutation.hasPutNewest() || mutation.hasReadTimestamp();
     }
     return reads;
   }

@@ -2,6 +2,7 @@ package io.refloat.server.serving;
 
 import com.google.protobuf.ByteString;
 import io.refloat.protocol.ByteViews;
+import io.refloat.protocol.CellsDigest;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.ChangeOrBuilder;
 import io.refloat.protocol.data.ColumnOrBuilder;
@@ -14,6 +15,7 @@ import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.SelectionOrBuilder;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.server.hosting.ControlWire;
+import io.refloat.shard.model.Cell;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Column;
@@ -120,6 +122,8 @@ final class RequestWire {
     return switch (mutation.getKindCase()) {
       case PUT -> put(mutation.getPut());
       case INCREMENT -> increment(mutation.getIncrement());
+      case PUT_NEWEST -> putNewest(mutation.getPutNewest());
+      case READ_TIMESTAMP -> new Mutation.ReadTimestamp(column(mutation.getReadTimestamp()));
       case DELETE_COLUMN -> new Mutation.DeleteColumn(column(mutation.getDeleteColumn()));
       case DELETE_FAMILY -> new Mutation.DeleteFamily(family(mutation.getDeleteFamily()));
       case DELETE_ROW -> {
@@ -133,7 +137,7 @@ final class RequestWire {
     };
   }
 
-  private static Mutation put(Put put) {
+  private static Mutation.Put put(Put put) {
     if (put.getTimestampMicros() < 0) {
       throw new InvalidRequestException("a timestamp must not be negative");
     }
@@ -145,17 +149,46 @@ final class RequestWire {
             : OptionalLong.empty());
   }
 
+  private static Mutation putNewest(Put message) {
+    if (message.hasTimestampMicros()) {
+      throw new InvalidRequestException("put_newest takes no timestamp");
+    }
+    Mutation.Put put = put(message);
+    return new Mutation.PutNewest(put.column(), put.value());
+  }
+
   private static Mutation increment(Increment increment) {
     return new Mutation.Increment(
         column(increment.getFamily(), increment.getQualifier()), increment.getAmount());
   }
 
   private static Condition condition(ConditionOrBuilder condition) {
-    return new Condition(
+    if (condition.hasSelection()) {
+      if (condition.hasColumn() || condition.hasValue()) {
+        throw new InvalidRequestException("a condition has a column or a selection, not both");
+      }
+      ByteString digest = condition.getDigest();
+      return new Condition.OnCells(
+          selection(condition.getSelection()),
+          cells -> digest.isEmpty() ? !cells.isEmpty() : digest.equals(digestOf(cells)));
+    }
+    return new Condition.OnValue(
         column(condition.getColumn()),
         condition.hasValue()
             ? bytes("a value", condition.getValue(), Limits.MAX_VALUE_BYTES)
             : null);
+  }
+
+  private static ByteString digestOf(List<Cell> cells) {
+    var digest = new CellsDigest();
+    for (Cell cell : cells) {
+      digest.add(
+          cell.column().family(),
+          ByteBuffer.wrap(cell.column().qualifier()),
+          cell.timestampMicros(),
+          ByteBuffer.wrap(cell.value()));
+    }
+    return digest.finish();
   }
 
   private static Column column(ColumnOrBuilder column) {

@@ -21,6 +21,7 @@ final class SpaceCheck {
   }
 
   private static boolean onlyDeletes(Change change) {
-    return change.getMutationsList().stream().noneMatch(it -> it.hasPut() || it.hasIncrement());
+    return change.getMutationsList().stream()
+        .noneMatch(it -> it.hasPut() || it.hasPutNewest() || it.hasIncrement());
   }
 }

@@ -140,7 +140,10 @@ public final class Writes {
     public long parts() {
       long parts = 0;
       for (int index = 0; index < count(); index++) {
-        parts += request.getChanges(index).getMutationsCount();
+        var change = request.getChanges(index);
+        var selection = change.getCondition().getSelection();
+        parts += change.getMutationsCount();
+        parts += selection.getFamiliesCount() + selection.getColumnsCount();
       }
       return parts;
     }

@@ -38,14 +38,26 @@ public final class Draft {
   private final List<Long> counters = new ArrayList<>();
   private final Outcome.Decided outcome;
 
+  /** For a change with no condition on cells. */
+  public Draft(
+      Change change, Schema schema, List<Cell> newest, long nowMicros, long pickedTimestamp) {
+    this(change, schema, newest, List.of(), nowMicros, pickedTimestamp);
+  }
+
   /**
    * Evaluates a change, or throws an {@link InvalidRequestException}.
    *
    * @param newest the newest version of each of {@link #columnsRead} that has one
+   * @param selected the cells that a condition {@linkplain Condition.OnCells on cells} selects
    * @param pickedTimestamp for the puts that have none
    */
   public Draft(
-      Change change, Schema schema, List<Cell> newest, long nowMicros, long pickedTimestamp) {
+      Change change,
+      Schema schema,
+      List<Cell> newest,
+      List<Cell> selected,
+      long nowMicros,
+      long pickedTimestamp) {
     this.change = change;
     this.schema = schema;
     this.nowMicros = nowMicros;
@@ -53,7 +65,7 @@ public final class Draft {
     for (Cell cell : newest) {
       stored.add(version(cell.column(), cell.timestampMicros(), cell.value()));
     }
-    outcome = decide();
+    outcome = decide(selected);
     if (!(outcome instanceof Outcome.Applied)) {
       cells.clear();
     }
@@ -62,12 +74,16 @@ public final class Draft {
   /** The columns on whose stored values a change depends. */
   public static List<Column> columnsRead(Change change) {
     List<Column> columns = new ArrayList<>();
-    if (change.condition() != null) {
-      columns.add(change.condition().column());
+    if (change.condition() instanceof Condition.OnValue condition) {
+      columns.add(condition.column());
     }
     for (Mutation mutation : change.mutations()) {
       if (mutation instanceof Mutation.Increment increment) {
         columns.add(increment.column());
+      } else if (mutation instanceof Mutation.PutNewest put) {
+        columns.add(put.column());
+      } else if (mutation instanceof Mutation.ReadTimestamp read) {
+        columns.add(read.column());
       }
     }
     return columns;
@@ -85,13 +101,19 @@ public final class Draft {
 
   // The mutations are gone through even if the condition fails, so that a bad one is always
   // refused.
-  private Outcome.Decided decide() {
-    boolean met = change.condition() == null || isMet(change.condition());
+  private Outcome.Decided decide(List<Cell> selected) {
+    boolean met = change.condition() == null || isMet(change.condition(), selected);
     boolean allCounters = true;
     for (Mutation mutation : change.mutations()) {
       switch (mutation) {
         case Mutation.Put put -> put(put);
         case Mutation.Increment increment -> allCounters &= increment(increment);
+        case Mutation.PutNewest(Column column, byte[] value) ->
+            replace(version(column, timestampAbove(newest(column)), value));
+        case Mutation.ReadTimestamp(Column column) -> {
+          NewCell newest = newest(column);
+          counters.add(newest == null ? -1 : newest.timestamp());
+        }
         case Mutation.DeleteColumn(Column column) -> delete(tombstone(column));
         case Mutation.DeleteFamily(String name) ->
             delete(NewCell.deleteFamily(schema.named(name).id()));
@@ -104,9 +126,14 @@ public final class Draft {
     return allCounters ? new Outcome.Applied(List.copyOf(counters)) : new Outcome.NotACounter();
   }
 
-  private boolean isMet(Condition condition) {
-    NewCell newest = newest(condition.column());
-    return Arrays.equals(condition.value(), newest == null ? null : newest.value());
+  private boolean isMet(Condition condition, List<Cell> selected) {
+    return switch (condition) {
+      case Condition.OnCells onCells -> onCells.test().test(selected);
+      case Condition.OnValue onValue -> {
+        NewCell newest = newest(onValue.column());
+        yield Arrays.equals(onValue.value(), newest == null ? null : newest.value());
+      }
+    };
   }
 
   private void put(Mutation.Put put) {
@@ -120,22 +147,24 @@ public final class Draft {
   /** Returns false if the column holds something other than a counter. */
   private boolean increment(Mutation.Increment increment) {
     long sum = increment.amount();
-    long timestamp = pickedTimestamp;
     NewCell newest = newest(increment.column());
     if (newest != null) {
       if (newest.value().length != Long.BYTES) {
         return false;
       }
       sum += ByteBuffer.wrap(newest.value()).getLong();
-      if (newest.timestamp() > timestamp) {
-        // A client chose a timestamp in the future, and the sum must still be the newest version.
-        timestamp = Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;
-      }
     }
     counters.add(sum);
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(sum).array();
-    replace(version(increment.column(), timestamp, value));
+    replace(version(increment.column(), timestampAbove(newest), value));
     return true;
+  }
+
+  /** A client may have chosen a timestamp in the future. */
+  private long timestampAbove(@Nullable NewCell newest) {
+    return newest == null || newest.timestamp() <= pickedTimestamp
+        ? pickedTimestamp
+        : Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;
   }
 
   private void delete(NewCell tombstone) {

@@ -10,6 +10,12 @@ public sealed interface Mutation {
   /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
   record Increment(Column column, long amount) implements Mutation {}
 
+  /** Adds a version that is the newest, even if a client has chosen a timestamp in the future. */
+  record PutNewest(Column column, byte[] value) implements Mutation {}
+
+  /** Changes nothing. Adds the newest version's timestamp, or -1, to the outcome's counters. */
+  record ReadTimestamp(Column column) implements Mutation {}
+
   record DeleteColumn(Column column) implements Mutation {}
 
   record DeleteFamily(String family) implements Mutation {}
