@@ -20,6 +20,7 @@ import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,10 @@ class OperationsTest {
           refusals.put(Ask.create("u", "aa"), "INVALID_ARGUMENT: the split key 'a' is given twice");
           refusals.put(Ask.drop("u"), "NOT_FOUND: there is no table 'u'");
           refusals.put(Ask.dropFamily("t", "g"), "NOT_FOUND: table 't' has no family 'g'");
-          refusals.put(Ask.dropFamily("t", "f"), "INVALID_ARGUMENT: a table has from 1 to 100");
+          var crowded = Ask.addFamily("t", "g0");
+          IntStream.range(1, 100)
+              .forEach(i -> crowded.mergeFrom(Ask.addFamily("t", "g" + i).build()));
+          refusals.put(crowded, "INVALID_ARGUMENT: a table has at most 100 families, and this");
           refusals.put(
               Ask.split("t", "b"), "INVALID_ARGUMENT: a shard of 't' already starts at 'b'");
           refusals.put(

@@ -102,15 +102,17 @@ final class Requests {
 
   /** Must be called on the thread that was handed the request. */
   static String submitter(SubmitRequest request) {
-    return AccessControl.caller()
-        .map(CertificateHolder::name)
-        .orElse(unverified(request.getClaimedSubmitter()));
+    return actor(request.getClaimedSubmitter()).orElse(unverified(""));
   }
 
   /** Must be called on the thread that was handed the request. */
   static Optional<String> canceller(CancelRequest request) {
+    return actor(request.getClaimedCaller());
+  }
+
+  /** A node is believed, since a console or a gateway has seen its own caller's certificate. */
+  private static Optional<String> actor(String claimed) {
     Optional<CertificateHolder> caller = AccessControl.caller();
-    String claimed = request.getClaimedCaller();
     if (claimed.isEmpty()) {
       return caller.map(CertificateHolder::name);
     }
@@ -158,7 +160,6 @@ final class Requests {
   }
 
   private static CreateTable create(String table, List<Family> families, List<ByteString> splits) {
-    require(!families.isEmpty(), "a table needs at least one family");
     require(
         splits.size() < MAX_SPLIT_KEYS
             && splits.stream().mapToLong(ByteString::size).sum() <= MAX_SPLIT_KEY_BYTES,

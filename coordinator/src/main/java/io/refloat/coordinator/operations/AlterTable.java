@@ -58,9 +58,9 @@ public record AlterTable(String table, List<Family> set, List<String> dropped)
     }
     int left = schema.altered(set, dropped).families().size();
     return Refusal.when(
-        left == 0 || left > Limits.MAX_FAMILIES,
+        left > Limits.MAX_FAMILIES,
         Refusal.Kind.INVALID,
-        "a table has from 1 to " + Limits.MAX_FAMILIES + " families, and this would leave " + left);
+        "a table has at most " + Limits.MAX_FAMILIES + " families, and this would leave " + left);
   }
 
   @Override
