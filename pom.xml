@@ -35,6 +35,7 @@
     <module>localcluster</module>
     <module>drill</module>
     <module>cli</module>
+    <module>gateway</module>
     <module>fuzz</module>
   </modules>
 
@@ -44,6 +45,7 @@
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
+    <bigtable.version>2.75.1</bigtable.version>
     <hadoop.version>3.5.0</hadoop.version>
     <!-- The simulation gives virtual threads its own scheduler, which needs java.lang opened. -->
     <test.jvm>-Xmx3g -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm>

@@ -2,7 +2,7 @@
 # What ./refloat and a release's bin/refloat share. Sourced with $root and $JAVA_HOME set.
 
 # Takes the folder with the start-up cache, the class path, and the command's arguments.
-# $add_on_builder may name a program that makes the folder's lib-hdfs or lib-ycsb when that is needed.
+# $add_on_builder may name a program that makes the folder's lib-hdfs, or the like, when that is needed.
 launch() {
   local folder=$1 class_path=$2 terminal=false
   # In the C locale Java would turn every byte of a non-ASCII key or value into the same character.

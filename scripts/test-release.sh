@@ -43,8 +43,11 @@ refloat put greetings row f:q 'grüß dich' >/dev/null
 [[ $(refloat get greetings row) == *'grüß dich'* ]] || fail "what was put did not come back"
 refloat cluster down >/dev/null
 
-# Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.
-! compgen -G "$home/lib/@(*hadoop*|*hdfs*|*ycsb*|core-*)" || fail "an add-on is on everybody's class path"
+# The gateway, Hadoop and YCSB come in archives of their own, and only the processes that use them open their jars.
+! compgen -G "$home/lib/@(*bigtable*|*hadoop*|*hdfs*|*ycsb*|core-*)" || fail "an add-on is on everybody's class path"
+tar -xf "${archive%.tar.gz}-gateway.tar" -C "$home" --strip-components 1
+[[ $(refloat cluster up --gateway) == *BIGTABLE_EMULATOR_HOST=* ]] || fail "the gateway does not start"
+refloat cluster down >/dev/null
 rm -rf "$scratch/cluster"
 up_on_hdfs() { refloat cluster up --storage hdfs --racks 3 --servers 1 --file-nodes 3 --coordinators 1; }
 [[ $(up_on_hdfs 2>&1 || true) == *'-hdfs archive'* ]] || fail "it does not say that HDFS is not installed"

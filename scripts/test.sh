@@ -65,7 +65,10 @@ run_lanes() {
 # With a number, only that lane; the release is tried with the first.
 test_everything() {
   check_planted
+  scripts/install-bigtable-clients & # mostly waits for downloads, so the build goes on beside it
+  local installing=$!
   maven --threads 4 verify -DskipTests
+  wait $installing
   maven --quiet "${JARS[@]}" # so that the lanes find them all made, and write none
   if (($# == 1)); then run_lane "$1"; else run_lanes; fi
   if [[ ${1:-0} == 0 ]]; then scripts/test-release.sh "$(./dev release)"; fi

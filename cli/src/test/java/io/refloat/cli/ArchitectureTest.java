@@ -126,7 +126,15 @@ class ArchitectureTest {
 
   /** This module's dependencies are the class path of every node and command. */
   @ParameterizedTest
-  @ValueSource(strings = {"org/apache/hadoop", "io/refloat/hdfs", "site/ycsb", "io/refloat/ycsb"})
+  @ValueSource(
+      strings = {
+        "org/apache/hadoop",
+        "io/refloat/hdfs",
+        "site/ycsb",
+        "io/refloat/ycsb",
+        "com/google/bigtable",
+        "io/refloat/gateway"
+      })
   void addOnsAreNotOnTheCommonClassPath(String folder) {
     assertThat(getClass().getClassLoader().getResource(folder)).isNull();
     assertThat(getClass().getClassLoader().getResource("org/apache/ratis")).isNotNull();

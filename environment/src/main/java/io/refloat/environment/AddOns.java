@@ -3,13 +3,20 @@ package io.refloat.environment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
 
 /**
  * The modules that bring another project's jars, and are kept off the common class path: {@code
- * hdfs} and {@code ycsb}. Each has a folder {@code lib-NAME} in the one that the launcher names.
+ * gateway}, {@code hdfs} and {@code ycsb}. Each has a folder {@code lib-NAME} in the one that the
+ * launcher names.
  */
 public final class AddOns {
   /** The system property that names that folder. */
@@ -18,7 +25,33 @@ public final class AddOns {
   /** In a source tree, the program that makes an add-on's folder when it is first needed. */
   private static final String BUILDER = "refloat.addons.builder";
 
+  // Guarded by the class.
+  private static final Map<Class<?>, Object> PLUGINS = new HashMap<>();
+
   private AddOns() {}
+
+  /** The add-on's implementation of {@code plugin}, made once, in a class loader of its own. */
+  public static synchronized <T> T load(String name, Class<T> plugin) {
+    return plugin.cast(PLUGINS.computeIfAbsent(plugin, absent -> find(name, plugin)));
+  }
+
+  private static <T> T find(String name, Class<T> plugin) {
+    URL[] jars = jars(name).stream().map(AddOns::urlOf).toArray(URL[]::new);
+    var loader = new URLClassLoader(name, jars, plugin.getClassLoader());
+    // Hadoop looks for its classes and defaults there, in this thread and those that it starts.
+    Thread.currentThread().setContextClassLoader(loader);
+    return ServiceLoader.load(plugin, loader)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("the module " + name + " is not installed"));
+  }
+
+  private static URL urlOf(Path jar) {
+    try {
+      return jar.toUri().toURL();
+    } catch (MalformedURLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** Empty without a launcher, as in tests, where the class path must have whatever is used. */
   public static List<Path> jars(String name) {

@@ -9,7 +9,8 @@ public record ClusterShape(
     int fileNodes,
     int coordinators,
     int catalogMembers,
-    StorageKind storage) {
+    StorageKind storage,
+    int gateways) {
   private static final int MOST_OF_A_KIND = 2_000;
 
   public ClusterShape {
@@ -17,6 +18,7 @@ public record ClusterShape(
     check("servers", servers, 0);
     check("file nodes", fileNodes, 3);
     check("coordinators", coordinators, servers == 0 ? 0 : 1);
+    check("gateways", gateways, 0);
     // 0 is also what a layout reads as that was written before the number could be chosen.
     if (catalogMembers == 0) {
       catalogMembers = racks >= 5 ? 5 : 3;
@@ -29,7 +31,7 @@ public record ClusterShape(
 
   /** On the file service. */
   public ClusterShape(int racks, int servers, int fileNodes, int coordinators, int catalogMembers) {
-    this(racks, servers, fileNodes, coordinators, catalogMembers, StorageKind.FILE_SERVICE);
+    this(racks, servers, fileNodes, coordinators, catalogMembers, StorageKind.FILE_SERVICE, 0);
   }
 
   /** With five members of the catalog if each can have a rack of its own, and otherwise three. */
@@ -43,7 +45,13 @@ public record ClusterShape(
   }
 
   public ClusterShape on(StorageKind other) {
-    return new ClusterShape(racks, servers, fileNodes, coordinators, catalogMembers, other);
+    return new ClusterShape(
+        racks, servers, fileNodes, coordinators, catalogMembers, other, gateways);
+  }
+
+  public ClusterShape withGateways(int count) {
+    return new ClusterShape(
+        racks, servers, fileNodes, coordinators, catalogMembers, storage, count);
   }
 
   /** How many nodes have {@code role}. */
@@ -53,6 +61,7 @@ public record ClusterShape(
       case FILE_NODE -> fileNodes;
       case COORDINATOR -> coordinators;
       case SERVER -> servers;
+      case GATEWAY -> gateways;
     };
   }
 

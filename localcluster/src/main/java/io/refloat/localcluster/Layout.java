@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 
-/** Which nodes a cluster has, and where. Fixed when the cluster is made. */
+/** Which nodes a cluster has, and where. Fixed when the cluster is made, but for gateways. */
 public record Layout(ClusterShape shape, List<Node> nodes) {
   public Layout {
     nodes = List.copyOf(nodes);
@@ -15,9 +15,14 @@ public record Layout(ClusterShape shape, List<Node> nodes) {
 
   /** Deals the nodes of each role out over the racks, from the first rack on. */
   static Layout plan(ClusterShape shape, IntSupplier ports) {
-    var nodes = new ArrayList<Node>();
+    return new Layout(shape, List.of()).grownTo(shape, ports);
+  }
+
+  /** The same nodes, and those that {@code shape} has beyond them. */
+  Layout grownTo(ClusterShape shape, IntSupplier ports) {
+    var nodes = new ArrayList<>(this.nodes);
     for (Role role : Role.values()) {
-      for (int i = 0; i < shape.count(role); i++) {
+      for (int i = withRole(role).size(); i < shape.count(role); i++) {
         // The NameNode has no standby, so it is kept out of the racks that drills take away.
         boolean apart = role == Role.CATALOG && shape.storage() == StorageKind.HDFS;
         String rack = "rack-" + (apart ? 0 : i % shape.racks() + 1);
@@ -64,6 +69,10 @@ public record Layout(ClusterShape shape, List<Node> nodes) {
         ? Optional.of(
             URI.create("hdfs://" + withRole(Role.CATALOG).getFirst().address() + "/refloat"))
         : Optional.empty();
+  }
+
+  public List<Address> gateways() {
+    return withRole(Role.GATEWAY).stream().map(Node::address).toList();
   }
 
   public List<Address> coordinators() {

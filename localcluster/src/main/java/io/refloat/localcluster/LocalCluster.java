@@ -77,6 +77,19 @@ public final class LocalCluster {
     ProcessTable.kill(ProcessTable.scan(ClusterFolder.at(folder)).values());
   }
 
+  /** The same cluster, which is given a gateway if it has none. Starts nothing. */
+  public LocalCluster withGateway() throws IOException {
+    try (var _ = folder.lock()) {
+      Layout saved = folder.readLayout();
+      if (saved.gateways().isEmpty()) {
+        Ports ports = Ports.ofThisMachine();
+        folder.writeLayout(
+            saved.grownTo(saved.shape().withGateways(1), () -> ports.claimForNode(folder.root())));
+      }
+    }
+    return new LocalCluster(folder);
+  }
+
   public Layout layout() {
     return layout;
   }

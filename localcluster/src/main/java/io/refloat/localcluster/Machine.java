@@ -136,7 +136,7 @@ public record Machine(int cores, long memoryMib) {
   private static long ampleHeapMib(Role role) {
     return switch (role) {
       case SERVER, COORDINATOR -> 4096;
-      case CATALOG -> 2048;
+      case CATALOG, GATEWAY -> 2048;
       case FILE_NODE -> 1024;
     };
   }
@@ -153,6 +153,7 @@ public record Machine(int cores, long memoryMib) {
           case FILE_NODE -> 8;
           case CATALOG -> 10;
           case COORDINATOR -> 12;
+          case GATEWAY -> 16;
         };
     return Math.clamp(memoryMib / oneIn / alike, LEAST_HEAP_MIB, ampleHeapMib(role));
   }

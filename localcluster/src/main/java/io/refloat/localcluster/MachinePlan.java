@@ -29,6 +29,7 @@ public record MachinePlan(
   private static final int COORDINATOR_PORT = 7300;
   private static final int FIRST_FILE_NODE_PORT = 7201;
   private static final int FIRST_SERVER_PORT = 7401;
+  private static final int FIRST_GATEWAY_PORT = 7500;
   private static final int MOST_OF_A_KIND = 99;
 
   /**
@@ -61,8 +62,9 @@ public record MachinePlan(
     crews = new TreeMap<>(crews);
     require(crews.values().stream().anyMatch(it -> it.count() > 0), "a machine needs some node");
     require(
-        crewOf(crews, Role.SERVER).count() == 0 || !coordinators.isEmpty(),
-        "servers need the addresses of the coordinators");
+        crewOf(crews, Role.SERVER).count() + crewOf(crews, Role.GATEWAY).count() == 0
+            || !coordinators.isEmpty(),
+        "gateways and servers need the addresses of the coordinators");
     require(
         hdfs == null || (catalog.isEmpty() && crewOf(crews, Role.FILE_NODE).count() == 0),
         "a cluster on HDFS has no catalog and no file nodes");
@@ -105,6 +107,7 @@ public record MachinePlan(
       case FILE_NODE -> FIRST_FILE_NODE_PORT;
       case COORDINATOR -> COORDINATOR_PORT;
       case SERVER -> FIRST_SERVER_PORT;
+      case GATEWAY -> FIRST_GATEWAY_PORT;
     };
   }
 

@@ -44,13 +44,15 @@ record NodeLauncher(ClusterFolder folder, Site site) {
     if (!site.listen(node).equals(node.address())) {
       words.add("--advertise=" + node.address());
     }
-    words.add(
-        site.hdfs().map(it -> "--storage=" + it).orElse("--catalog=" + joined(site.catalog())));
+    if (node.role() != Role.GATEWAY) {
+      words.add(
+          site.hdfs().map(it -> "--storage=" + it).orElse("--catalog=" + joined(site.catalog())));
+    }
     words.addAll(
         switch (node.role()) {
           case CATALOG, FILE_NODE -> List.of("--data-dir=" + folder.data(node));
           case COORDINATOR -> List.<String>of();
-          case SERVER -> List.of("--coordinators=" + joined(site.coordinators()));
+          case SERVER, GATEWAY -> List.of("--coordinators=" + joined(site.coordinators()));
         });
     folder.credentials(AccessRole.NODE).ifPresent(tls -> words.add("--tls-dir=" + tls));
     words.addAll(site.arguments(node));

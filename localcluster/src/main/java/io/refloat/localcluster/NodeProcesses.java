@@ -3,6 +3,7 @@ package io.refloat.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.gateway.GatewayPlugin;
 import io.refloat.storage.HdfsPlugin;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -25,7 +26,9 @@ final class NodeProcesses {
   /** Coordinators go first, so that they do not set about recovering servers that have stopped. */
   private static final List<List<Role>> STOPPING_ORDER =
       List.of(
-          List.of(Role.COORDINATOR), List.of(Role.SERVER), List.of(Role.FILE_NODE, Role.CATALOG));
+          List.of(Role.GATEWAY, Role.COORDINATOR),
+          List.of(Role.SERVER),
+          List.of(Role.FILE_NODE, Role.CATALOG));
 
   private final ClusterFolder folder;
   private final Map<String, OsProcess> byName = new ConcurrentHashMap<>();
@@ -62,6 +65,9 @@ final class NodeProcesses {
     resume(nodes);
     // Built once here if it must be, and its absence is then the command's own error.
     site.hdfs().ifPresent(_ -> HdfsPlugin.load());
+    if (nodes.stream().anyMatch(node -> node.role() == Role.GATEWAY)) {
+      GatewayPlugin.load();
+    }
     var launcher = new NodeLauncher(folder, site);
     for (Node node : nodes) {
       if (living(node).isEmpty()) {

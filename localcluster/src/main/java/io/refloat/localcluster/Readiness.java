@@ -25,7 +25,7 @@ final class Readiness implements AutoCloseable {
 
   /** The first thing that is not ready, or nothing if the cluster serves. */
   Optional<String> obstacle() {
-    return obstacleInStorage().or(this::obstacleInStore);
+    return obstacleInStorage().or(this::obstacleInStore).or(this::obstacleInGateways);
   }
 
   @Override
@@ -58,6 +58,11 @@ final class Readiness implements AutoCloseable {
     return absent(Role.COORDINATOR, node -> view.answers().containsKey(node.address()))
         .or(() -> absent(Role.SERVER, view::countsAsLive))
         .or(() -> offline == 0 ? Optional.empty() : Optional.of(offline + " shards to open"));
+  }
+
+  private Optional<String> obstacleInGateways() {
+    GatewayView view = GatewayView.ask(network, layout.gateways(), TIMEOUT);
+    return absent(Role.GATEWAY, node -> view.isReady(node.address()));
   }
 
   private Optional<String> absent(Role role, Predicate<Node> present) {

@@ -1,5 +1,6 @@
 package io.refloat.localcluster;
 
+import java.util.List;
 import java.util.Locale;
 
 /** What a node does. */
@@ -7,7 +8,11 @@ public enum Role {
   CATALOG,
   FILE_NODE,
   COORDINATOR,
-  SERVER;
+  SERVER,
+  GATEWAY;
+
+  /** The roles without which nothing is served. A gateway is only their client. */
+  public static final List<Role> ESSENTIAL = List.of(CATALOG, FILE_NODE, COORDINATOR, SERVER);
 
   /** The word that {@code refloat run} and {@code refloat status} use. */
   public String label() {

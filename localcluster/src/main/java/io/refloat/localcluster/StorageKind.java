@@ -11,7 +11,7 @@ public enum StorageKind {
     return switch (role) {
       case CATALOG -> this == HDFS ? "name-node" : role.label();
       case FILE_NODE -> this == HDFS ? "data-node" : role.label();
-      case COORDINATOR, SERVER -> role.label();
+      case COORDINATOR, SERVER, GATEWAY -> role.label();
     };
   }
 

@@ -16,6 +16,7 @@ import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyChannelBuilder;
@@ -138,18 +139,27 @@ public final class GrpcNetwork implements Network {
             .map(service -> RequestScreen.guardService(service, memory))
             .toList();
     Server server =
-        serverFor(new InetSocketAddress(address.host(), address.port()))
-            .directExecutor()
-            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
-            .permitKeepAliveWithoutCalls(true)
-            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+        serverFor(address)
             .intercept(guard)
             .addStreamTracerFactory(StreamGuard.factoryFor(routes, streaming))
             .addServices(services)
             .fallbackHandlerRegistry(registryOf(routes, memory))
             .build();
+    return start(server, address);
+  }
+
+  /**
+   * Serves another system's protocol, with the same TLS, roles and limit on connections as every
+   * port. The services must not block, and must bound their own memory, for which {@code tracer}
+   * sees every call's bytes as they arrive.
+   */
+  public Listener listenForForeignCallers(
+      Address address, List<ServerServiceDefinition> services, ServerStreamTracer.Factory tracer) {
+    Server server = serverFor(address).addStreamTracerFactory(tracer).addServices(services).build();
+    return start(server, address);
+  }
+
+  private static Listener start(Server server, Address address) {
     try {
       server.start();
     } catch (IOException e) {
@@ -159,7 +169,17 @@ public final class GrpcNetwork implements Network {
     return new GrpcListener(new Address(address.host(), server.getPort()), server);
   }
 
-  private NettyServerBuilder serverFor(InetSocketAddress address) {
+  private NettyServerBuilder serverFor(Address address) {
+    return guardedServerFor(new InetSocketAddress(address.host(), address.port()))
+        .directExecutor()
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+        .permitKeepAliveWithoutCalls(true)
+        .permitKeepAliveTime(1, TimeUnit.SECONDS);
+  }
+
+  private NettyServerBuilder guardedServerFor(InetSocketAddress address) {
     var limit = ConnectionLimit.forHeap(MAX_CALLS_PER_CONNECTION);
     if (tls.isEmpty()) {
       return NettyServerBuilder.forAddress(

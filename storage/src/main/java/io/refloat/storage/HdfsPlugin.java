@@ -1,5 +1,6 @@
 package io.refloat.storage;
 
+import io.refloat.environment.AddOns;
 import io.refloat.environment.Environment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,7 +16,7 @@ import java.util.Set;
 public interface HdfsPlugin {
   /** Fails with an {@link IllegalStateException} that says how to get it, if it is not there. */
   static HdfsPlugin load() {
-    return HdfsPluginLoader.load();
+    return AddOns.load("hdfs", HdfsPlugin.class);
   }
 
   /** A client of the store in the folder that an {@code hdfs://} address names. Asks nobody yet. */

@@ -12,6 +12,7 @@ import io.refloat.cli.frame.Escapes;
 import io.refloat.cli.frame.Subcommand;
 import io.refloat.localcluster.CatalogView;
 import io.refloat.localcluster.CoordinatorView;
+import io.refloat.localcluster.GatewayView;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.OsProcess;
@@ -25,6 +26,7 @@ import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.protocol.gateway.DescribeReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,13 @@ public final class StatusCommand extends Subcommand {
           "With a cluster's addresses: its catalog, to show its members, the file nodes and repair.")
   private List<Address> members = List.of();
 
+  @Option(
+      names = "--gateways",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "With a cluster's addresses: its gateways, to list those too.")
+  private List<Address> gateways = List.of();
+
   @Override
   protected void run() {
     try (var network = new GrpcNetwork()) {
@@ -69,8 +78,10 @@ public final class StatusCommand extends Subcommand {
     local.refresh();
     var view = CoordinatorView.ask(network, awake(local, Role.COORDINATOR), TIMEOUT);
     Optional<CatalogView> catalog = CatalogView.ask(network, awakeCatalog(local), TIMEOUT);
+    var gateways = GatewayView.ask(network, awake(local, Role.GATEWAY), TIMEOUT);
     return report(
-        local.layout().nodes().stream().map(node -> localNode(local, node, view, catalog)),
+        local.layout().nodes().stream()
+            .map(node -> localNode(local, node, view, catalog, gateways)),
         view,
         catalog,
         waitsOfCatalog(local, network, catalog.isPresent()));
@@ -102,14 +113,18 @@ public final class StatusCommand extends Subcommand {
   }
 
   private static NodeStatus localNode(
-      LocalCluster local, Node node, CoordinatorView view, Optional<CatalogView> catalog) {
+      LocalCluster local,
+      Node node,
+      CoordinatorView view,
+      Optional<CatalogView> catalog,
+      GatewayView gateways) {
     Optional<OsProcess> process = local.process(node);
     return new NodeStatus(
         node.name(),
         node.role().label(),
         node.rack(),
         process
-            .map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view, catalog))
+            .map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view, catalog, gateways))
             .orElse("dead"),
         node.address().toString(),
         process.map(OsProcess::pid).orElse(null),
@@ -118,12 +133,13 @@ public final class StatusCommand extends Subcommand {
   }
 
   private static String stateOfRunning(
-      Node node, CoordinatorView view, Optional<CatalogView> catalog) {
+      Node node, CoordinatorView view, Optional<CatalogView> catalog, GatewayView gateways) {
     Optional<Boolean> joined =
         switch (node.role()) {
           case CATALOG, FILE_NODE -> catalog.map(leader -> leader.hears(node));
           case COORDINATOR -> Optional.of(view.answers().containsKey(node.address()));
           case SERVER -> view.status().map(_ -> view.countsAsLive(node));
+          case GATEWAY -> Optional.of(gateways.isReady(node.address()));
         };
     return joined.map(yes -> yes ? "live" : "joining").orElse("running");
   }
@@ -138,6 +154,8 @@ public final class StatusCommand extends Subcommand {
     catalog.ifPresent(leader -> nodes.addAll(remoteStorage(leader.status())));
     coordinators.forEach(address -> nodes.add(remoteCoordinator(address, view)));
     view.servers().forEach(server -> nodes.add(remoteServer(server)));
+    var heard = GatewayView.ask(network, gateways, TIMEOUT);
+    gateways.forEach(address -> nodes.add(remoteGateway(address, heard)));
     boolean leaderless = catalog.isEmpty() && !members.isEmpty();
     return report(
         nodes.stream(),
@@ -175,6 +193,19 @@ public final class StatusCommand extends Subcommand {
         null,
         null,
         isActive(address, view));
+  }
+
+  private static NodeStatus remoteGateway(Address address, GatewayView view) {
+    Optional<DescribeReply> answer = Optional.ofNullable(view.answers().get(address));
+    return new NodeStatus(
+        answer.map(DescribeReply::getName).orElse(address.toString()),
+        Role.GATEWAY.label(),
+        answer.map(DescribeReply::getRack).orElse(null),
+        answer.map(it -> it.getReady() ? "live" : "joining").orElse("unreachable"),
+        address.toString(),
+        null,
+        null,
+        null);
   }
 
   private static NodeStatus remoteServer(ServerStatus server) {

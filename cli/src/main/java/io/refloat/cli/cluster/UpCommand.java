@@ -11,6 +11,7 @@ import io.refloat.localcluster.StorageKind;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.ProcessCredentials;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,6 +60,11 @@ final class UpCommand extends Subcommand {
       description = "Make a new cluster use mutual TLS, with certificates in its folder tls.")
   private boolean tls;
 
+  @Option(
+      names = "--gateway",
+      description = "Give the cluster, new or not, a gateway for Cloud Bigtable's clients.")
+  private boolean gateway;
+
   @Override
   protected void run() throws Exception {
     if (givenCredentials().isPresent()) {
@@ -76,7 +82,12 @@ final class UpCommand extends Subcommand {
           "the cluster in %s has %s; for other numbers or storage, name a new folder with --cluster"
               .formatted(local.folder(), shape));
     }
+    serve(gateway ? local.withGateway() : local);
+  }
+
+  private void serve(LocalCluster local) throws IOException, InterruptedException {
     local.up(output()::progress);
+    List<String> gateways = local.layout().gateways().stream().map(Address::toString).toList();
     List<String> addresses = local.layout().coordinators().stream().map(Address::toString).toList();
     // A new cluster had no certificates when this command began, and its console needs https.
     ProcessCredentials.use(local.credentials(AccessRole.ADMIN));
@@ -87,8 +98,9 @@ final class UpCommand extends Subcommand {
             .orElse(null);
     output()
         .result(
-            new Serving(local.folder().toString(), shape, addresses, console),
-            () -> describe(local, addresses));
+            new Serving(
+                local.folder().toString(), local.layout().shape(), addresses, gateways, console),
+            () -> describe(local, addresses) + describeGateway(local));
   }
 
   private ClusterShape askedOr(ClusterShape otherwise) {
@@ -98,7 +110,16 @@ final class UpCommand extends Subcommand {
         requireNonNullElse(fileNodes, otherwise.fileNodes()),
         requireNonNullElse(coordinators, otherwise.coordinators()),
         requireNonNullElse(catalogMembers, otherwise.catalogMembers()),
-        requireNonNullElse(storage, otherwise.storage()));
+        requireNonNullElse(storage, otherwise.storage()),
+        otherwise.gateways());
+  }
+
+  private static String describeGateway(LocalCluster local) {
+    String how =
+        local.credentials(AccessRole.NODE).isPresent()
+            ? "\nBigtable's clients connect to %s, with TLS as docs/bigtable.md shows"
+            : "\nFor Bigtable's clients: export BIGTABLE_EMULATOR_HOST=%s";
+    return local.layout().gateways().stream().findFirst().map(how::formatted).orElse("");
   }
 
   private static String describe(LocalCluster local, List<String> addresses) {
@@ -116,5 +137,9 @@ final class UpCommand extends Subcommand {
   }
 
   private record Serving(
-      String folder, ClusterShape shape, List<String> coordinators, @Nullable String console) {}
+      String folder,
+      ClusterShape shape,
+      List<String> coordinators,
+      List<String> gateways,
+      @Nullable String console) {}
 }

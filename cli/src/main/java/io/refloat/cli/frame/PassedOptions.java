@@ -33,6 +33,12 @@ public final class PassedOptions {
   private List<String> catalog = new ArrayList<>();
 
   @Option(
+      names = "--gateway-option",
+      paramLabel = "OPTION",
+      description = "The same for every gateway.")
+  private List<String> gateway = new ArrayList<>();
+
+  @Option(
       names = "--server-jvm-option",
       paramLabel = "OPTION",
       description = "For the JVM of every server, as in --server-jvm-option=-Xmx6g. Repeatable.")
@@ -51,6 +57,7 @@ public final class PassedOptions {
       case COORDINATOR -> coordinator;
       case FILE_NODE -> fileNode;
       case CATALOG -> catalog;
+      case GATEWAY -> gateway;
     };
   }
 

@@ -68,7 +68,7 @@ final class MachineUpCommand extends MachineSubcommand {
       names = "--coordinators",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Every coordinator, for the servers.")
+      description = "Every coordinator, for the servers and the gateway.")
   private List<Address> coordinators = List.of();
 
   @Option(names = "--servers", paramLabel = "N", description = "On ports 7401 and up.")
@@ -82,6 +82,9 @@ final class MachineUpCommand extends MachineSubcommand {
 
   @Option(names = "--coordinator", description = "Run a coordinator, on port 7300.")
   private boolean coordinator;
+
+  @Option(names = "--gateway", description = "Run a gateway for Bigtable's clients, on port 7500.")
+  private boolean gateway;
 
   @Option(
       names = "--server-heap",
@@ -157,6 +160,7 @@ final class MachineUpCommand extends MachineSubcommand {
       case FILE_NODE -> crew(role, fileNodes, fileNodeHeap);
       case COORDINATOR -> crew(role, coordinator ? 1 : 0, coordinatorHeap);
       case SERVER -> crew(role, servers, serverHeap);
+      case GATEWAY -> crew(role, gateway ? 1 : 0, null);
     };
   }
 

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       FileNodeCommand.class,
       CoordinatorCommand.class,
       ServerCommand.class,
+      GatewayCommand.class,
       HdfsDaemonCommand.NameNodeCommand.class,
       HdfsDaemonCommand.DataNodeCommand.class
     })

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.cluster.Stranger.Protocol;
@@ -320,6 +321,7 @@ class SecureClusterTest {
           case FILE_NODE -> List.of(CopiesGrpc.getServiceDescriptor());
           case COORDINATOR -> List.of(MembershipGrpc.getServiceDescriptor());
           case SERVER -> List.of(HostingGrpc.getServiceDescriptor());
+          case GATEWAY -> List.<ServiceDescriptor>of();
         };
     return services.stream().flatMap(service -> service.getMethods().stream());
   }

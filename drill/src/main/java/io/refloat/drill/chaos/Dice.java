@@ -119,7 +119,7 @@ final class Dice {
       case PARTITION -> bothWays(victims, others, 100);
       case ONE_WAY_PARTITION -> List.of(anyOf(bothWays(victims, others, 100)));
       case PARTIAL_PARTITION -> {
-        Role role = anyOf(List.of(Role.values()));
+        Role role = anyOf(Role.ESSENTIAL);
         yield bothWays(victims, others.stream().filter(node -> node.role() == role).toList(), 100);
       }
       case LOSSY_LINKS -> bothWays(victims, others, anyOf(List.of(2, 10, 25, 50)));

@@ -48,7 +48,7 @@ class DamageTest {
 
   @Test
   void theLossOfAWholeRoleIsAnExcuseUntilItEnds() {
-    for (Role role : Role.values()) {
+    for (Role role : Role.ESSENTIAL) {
       assertThat(serves(fault(Harm.KILL, LAYOUT.withRole(role)))).isFalse();
       assertThat(serves()).isTrue();
     }

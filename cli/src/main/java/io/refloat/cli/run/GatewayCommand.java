@@ -1,0 +1,56 @@
+package io.refloat.cli.run;
+
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.gateway.GatewayPlugin;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code refloat run gateway}. */
+@Command(
+    name = "gateway",
+    description =
+        "Run a gateway, through which Cloud Bigtable's clients use the cluster. It keeps no state,"
+            + " and sizes its memory by the JVM's heap.",
+    footer =
+        "refloat run gateway --name g1 --rack r1 --listen 127.0.0.1:7500"
+            + " --coordinators c1:7300,c2:7300")
+final class GatewayCommand extends NodeCommand {
+  /** The rest is for the client library's copies of what is in flight, and for garbage. */
+  private static final int HEAP_PER_BYTE_FOR_CALLS = 3;
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every coordinator, active or not.")
+  private List<Address> coordinators;
+
+  @Option(
+      names = "--instance",
+      paramLabel = "NAME",
+      description =
+          "Serve only this projects/P/instances/I. Default: every name, all with the same tables.")
+  private @Nullable String instance;
+
+  @Override
+  void start(GrpcNetwork network, NodeProcess process) {
+    long memory = Runtime.getRuntime().maxMemory() / HEAP_PER_BYTE_FOR_CALLS;
+    var settings =
+        new GatewayPlugin.Settings(
+            name, rack, listen, coordinators, Optional.ofNullable(instance), memory);
+    process.own(GatewayPlugin.load().start(settings, network, process.environment()));
+  }
+
+  @Override
+  void check() {
+    if (instance != null && !instance.matches("projects/[^/]+/instances/[^/]+")) {
+      throw new CommandFailure("--instance takes projects/P/instances/I, not '" + instance + "'");
+    }
+  }
+}

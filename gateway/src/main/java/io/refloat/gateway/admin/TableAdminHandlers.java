@@ -1,0 +1,153 @@
+package io.refloat.gateway.admin;
+
+import static io.refloat.gateway.calls.CallStatuses.invalid;
+import static io.refloat.gateway.calls.CallStatuses.unimplemented;
+
+import com.google.bigtable.admin.v2.ColumnFamily;
+import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.GetTableRequest;
+import com.google.bigtable.admin.v2.ListTablesRequest;
+import com.google.bigtable.admin.v2.ListTablesResponse;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.Table;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.refloat.client.Admin;
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.TableInfo;
+import io.refloat.gateway.calls.GatewayCall;
+import io.refloat.gateway.calls.ResourceNames;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/** The methods of BigtableTableAdmin. Each change is one operation, and is answered at its end. */
+public final class TableAdminHandlers {
+  /** Keeps a response with every family of every table far below the 4 MB that clients take. */
+  private static final int MAX_TABLES_PER_PAGE = 100;
+
+  private final Admin admin;
+  private final ResourceNames names;
+
+  /** The size of the list of tables is known only once it is here, so one is fetched at a time. */
+  private final Lock listing = new ReentrantLock(true);
+
+  public TableAdminHandlers(Admin admin, ResourceNames names) {
+    this.admin = admin;
+    this.names = names;
+  }
+
+  public Table create(CreateTableRequest request, GatewayCall call) {
+    String resource = request.getParent() + "/tables/" + request.getTableId();
+    String table = names.table(resource);
+    if (request.getTable().getGranularity() == Table.TimestampGranularity.UNRECOGNIZED) {
+      throw unimplemented("the granularity " + request.getTable().getGranularityValue());
+    }
+    List<Family> families =
+        request.getTable().getColumnFamiliesMap().entrySet().stream()
+            .map(family -> GcRules.family(family.getKey(), family.getValue().getGcRule()))
+            .sorted(Comparator.comparing(Family::name))
+            .toList();
+    // Every table has a shard that starts at the empty key, and SampleRowKeys ends with that key.
+    List<ByteString> splits =
+        request.getInitialSplitsList().stream()
+            .map(CreateTableRequest.Split::getKey)
+            .filter(key -> !key.isEmpty())
+            .distinct()
+            .toList();
+    run(OperationRequest.createTable(table, families, splits), call);
+    return describe(resource, families);
+  }
+
+  public Table get(GetTableRequest request, GatewayCall call) {
+    boolean withSchema = showsSchema(request.getView(), true);
+    List<Family> families = familiesOf(names.table(request.getName()), call);
+    return withSchema ? describe(request.getName(), families) : named(request.getName());
+  }
+
+  public ListTablesResponse list(ListTablesRequest request, GatewayCall call) {
+    names.checkInstance(request.getParent(), "");
+    boolean withSchema = showsSchema(request.getView(), false);
+    if (request.getPageSize() < 0) {
+      throw invalid("page_size cannot be negative");
+    }
+    int most = withSchema ? MAX_TABLES_PER_PAGE : 50 * MAX_TABLES_PER_PAGE;
+    int size = request.getPageSize() == 0 ? most : Math.min(request.getPageSize(), most);
+    List<TableInfo> rest =
+        inTurn(
+            call,
+            () ->
+                admin.tables().stream()
+                    .filter(table -> table.name().compareTo(request.getPageToken()) > 0)
+                    .sorted(Comparator.comparing(TableInfo::name))
+                    .limit(size + 1)
+                    .toList());
+    var page = ListTablesResponse.newBuilder();
+    for (TableInfo table : rest.subList(0, Math.min(size, rest.size()))) {
+      String resource = request.getParent() + "/tables/" + table.name();
+      page.addTables(withSchema ? describe(resource, table.families()) : named(resource));
+    }
+    return page.setNextPageToken(rest.size() > size ? rest.get(size - 1).name() : "").build();
+  }
+
+  public Empty delete(DeleteTableRequest request, GatewayCall call) {
+    run(OperationRequest.dropTable(names.table(request.getName())), call);
+    return Empty.getDefaultInstance();
+  }
+
+  public Table modifyFamilies(ModifyColumnFamiliesRequest request, GatewayCall call) {
+    String table = names.table(request.getName());
+    if (request.getModificationsCount() == 0) {
+      throw invalid("there must be a modification");
+    }
+    var changes = new FamilyChanges(familiesOf(table, call));
+    request.getModificationsList().forEach(changes::apply);
+    changes.toOperation(table).ifPresent(operation -> run(operation, call));
+    return describe(request.getName(), changes.families());
+  }
+
+  private void run(OperationRequest operation, GatewayCall call) {
+    call.checkAlive();
+    admin.run(operation.withSubmitter(call.caller().orElse("gateway")));
+  }
+
+  private List<Family> familiesOf(String table, GatewayCall call) {
+    return inTurn(call, () -> admin.table(table).families());
+  }
+
+  private <T> T inTurn(GatewayCall call, Supplier<T> fetch) {
+    listing.lock();
+    try {
+      call.checkAlive();
+      return fetch.get();
+    } finally {
+      listing.unlock();
+    }
+  }
+
+  private static boolean showsSchema(Table.View view, boolean byDefault) {
+    return switch (view) {
+      case VIEW_UNSPECIFIED -> byDefault;
+      case NAME_ONLY -> false;
+      case SCHEMA_VIEW, FULL -> true;
+      case REPLICATION_VIEW, ENCRYPTION_VIEW, UNRECOGNIZED -> throw unimplemented("the " + view);
+    };
+  }
+
+  private static Table named(String resource) {
+    return Table.newBuilder().setName(resource).build();
+  }
+
+  private static Table describe(String resource, List<Family> families) {
+    var table = named(resource).toBuilder().setGranularity(Table.TimestampGranularity.MILLIS);
+    for (Family family : families) {
+      table.putColumnFamilies(
+          family.name(), ColumnFamily.newBuilder().setGcRule(GcRules.rule(family)).build());
+    }
+    return table.build();
+  }
+}

@@ -1,0 +1,2 @@
+/** Creates, describes, alters and drops tables. */
+package io.refloat.gateway.admin;

@@ -1,0 +1,191 @@
+package io.refloat.gateway.calls;
+
+import static io.refloat.gateway.calls.CallStatuses.failure;
+import static io.refloat.gateway.calls.CallStatuses.invalid;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.gateway.calls.CallMemory.Reservation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each call a thread, on which its request is checked, parsed and answered. */
+public final class CallDispatcher {
+  private final Map<String, ServerServiceDefinition.Builder> services = new LinkedHashMap<>();
+  private final CallMemory memory;
+  private final Environment environment;
+
+  /** Answers with any number of responses. Sending one waits until the caller has room for it. */
+  public interface StreamingHandler<Q, R> {
+    void handle(Q request, GatewayCall call, Consumer<R> responses);
+  }
+
+  public CallDispatcher(long memoryBytes, Environment environment) {
+    this.memory = new CallMemory(memoryBytes, environment.metrics());
+    this.environment = environment;
+  }
+
+  public <Q extends Message, R extends MessageLite> void addUnary(
+      MethodDescriptor<Q, R> method, BiFunction<Q, GatewayCall, R> handler) {
+    addStreaming(method, (request, call, out) -> out.accept(handler.apply(request, call)));
+  }
+
+  @SuppressWarnings("unchecked") // only its handler sends on a call, and only an R
+  public <Q extends Message, R extends MessageLite> void addStreaming(
+      MethodDescriptor<Q, R> method, StreamingHandler<Q, R> handler) {
+    var endpoint = new Endpoint<>(method, handler);
+    services
+        .computeIfAbsent(
+            Objects.requireNonNull(method.getServiceName()), ServerServiceDefinition::builder)
+        .addMethod(
+            method.toBuilder(new Unparsed(), method.getResponseMarshaller()).build(),
+            (stream, _) -> {
+              var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
+              // With room for a second request, all that the caller sends is seen and counted.
+              stream.request(2);
+              return new RequestListener(endpoint, call);
+            });
+  }
+
+  public List<ServerServiceDefinition> services() {
+    return services.values().stream().map(ServerServiceDefinition.Builder::build).toList();
+  }
+
+  /** The port must have these, since a call begins with its tracer. */
+  public ServerStreamTracer.Factory tracers() {
+    return new ServerStreamTracer.Factory() {
+      @Override
+      public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+        return new GatewayCall(memory, environment).tracer();
+      }
+    };
+  }
+
+  private final class Endpoint<Q extends Message, R extends MessageLite> {
+    private final String name;
+    private final Q prototype;
+    private final StreamingHandler<Q, R> handler;
+    private final Metrics.Timer timer;
+
+    Endpoint(MethodDescriptor<Q, R> method, StreamingHandler<Q, R> handler) {
+      this.name = Objects.requireNonNull(method.getBareMethodName());
+      this.prototype = method.parseRequest(InputStream.nullInputStream());
+      this.handler = handler;
+      String help = "How long calls took, from the whole request to the last response.";
+      this.timer =
+          environment.metrics().timer("refloat_gateway_call_seconds", help, "method", name);
+    }
+
+    void serve(byte[] wire, Reservation held, GatewayCall call) {
+      long start = environment.nanos();
+      try (held) {
+        handler.handle(StrictParser.parse(prototype, wire, held), call, call::send);
+        call.finish(Status.OK);
+      } catch (RuntimeException e) {
+        call.finish(CallStatuses.of(e));
+      }
+      call.noteHandled();
+      timer.record(environment.since(start));
+      if (call.outcome() != Status.Code.OK) {
+        String help = "Calls that ended with an error.";
+        String code = call.outcome().name();
+        environment
+            .metrics()
+            .counter("refloat_gateway_errors_total", help, "method", name, "code", code)
+            .increment();
+      }
+    }
+  }
+
+  /** Runs on the network's thread. */
+  private final class RequestListener extends ServerCall.Listener<byte[]> {
+    private final Endpoint<?, ?> endpoint;
+    private final GatewayCall call;
+    private final Reservation held;
+    private byte @Nullable [] request;
+
+    RequestListener(Endpoint<?, ?> endpoint, GatewayCall call) {
+      this.endpoint = endpoint;
+      this.call = call;
+      this.held = call.reserve();
+    }
+
+    @Override
+    public void onMessage(byte[] wire) {
+      try {
+        if (request != null) {
+          throw invalid("a call has one request");
+        }
+        call.checkAlive();
+        held.add(wire.length);
+        request = wire;
+      } catch (RuntimeException e) {
+        call.finish(CallStatuses.of(e));
+        onCancel();
+      }
+    }
+
+    @Override
+    public void onHalfClose() {
+      byte[] wire = request;
+      request = null;
+      if (wire == null) {
+        call.finish(Status.INVALID_ARGUMENT.withDescription("the call has no request"));
+      } else {
+        call.noteArrived();
+        environment.start(endpoint.name, () -> endpoint.serve(wire, held, call));
+      }
+    }
+
+    @Override
+    public void onReady() {
+      call.noteWritable();
+    }
+
+    /** Once the handler has the request, it gives the memory back itself. */
+    @Override
+    public void onCancel() {
+      if (request != null) {
+        request = null;
+        held.close();
+      }
+    }
+
+    @Override
+    public void onComplete() {
+      onCancel();
+    }
+  }
+
+  /** Leaves parsing until there is known to be room for the result. */
+  private static final class Unparsed implements MethodDescriptor.Marshaller<byte[]> {
+    @Override
+    public InputStream stream(byte[] request) {
+      throw new UnsupportedOperationException("a server sends no requests");
+    }
+
+    @Override
+    public byte[] parse(InputStream wire) {
+      try {
+        return wire.readAllBytes();
+      } catch (IOException e) {
+        throw failure(Status.INVALID_ARGUMENT, "the request cannot be read: " + e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.refloat.gateway.calls;
+
+import static io.refloat.gateway.calls.CallStatuses.failure;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.gateway.calls.CallMemory.Reservation;
+import io.refloat.protocol.security.AccessControl;
+import io.refloat.protocol.security.CertificateHolder;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call, from its first byte until its stream has closed. Its handler runs on a thread of its
+ * own, and the methods here throw once the call has ended, which is how a handler is stopped.
+ */
+public final class GatewayCall {
+  private static final Context.Key<GatewayCall> CURRENT = Context.key("refloat-gateway-call");
+
+  /** The stream's own objects, and a parked thread. */
+  private static final int BYTES_OF_ANY_CALL = 8 << 10;
+
+  /** A stream says that it is ready while less than this is queued. */
+  private static final int QUEUED_WHILE_READY = 32 << 10;
+
+  /** Some milliseconds. */
+  private static final long STEPS_PER_TURN = 1 << 20;
+
+  private final CallMemory.Account account;
+  private final Reservation onStream;
+  private final Signal writable;
+  private final AtomicLong steps = new AtomicLong();
+  private volatile Context.@Nullable CancellableContext context;
+  private volatile Optional<String> caller = Optional.empty();
+  private volatile @Nullable Status ended;
+
+  // Guarded by this, since gRPC's calls are not safe to share.
+  private @Nullable ServerCall<?, MessageLite> stream;
+  private long sentBytes;
+  private boolean sentHeaders;
+
+  GatewayCall(CallMemory memory, Environment environment) {
+    account = memory.open(this::evict);
+    onStream = account.reserve();
+    writable = new Signal(environment);
+  }
+
+  /** Takes over the call that this network thread has just been handed. */
+  static GatewayCall accept(ServerCall<?, MessageLite> stream) {
+    GatewayCall call = Objects.requireNonNull(CURRENT.get());
+    synchronized (call) {
+      call.stream = stream;
+    }
+    call.caller = AccessControl.caller().map(CertificateHolder::name);
+    call.holdArriving(BYTES_OF_ANY_CALL);
+    return call;
+  }
+
+  /** The name in the caller's certificate. */
+  public Optional<String> caller() {
+    return caller;
+  }
+
+  /** An empty reservation, which its user closes. */
+  public Reservation reserve() {
+    return account.reserve();
+  }
+
+  public void checkAlive() {
+    Status status = ended;
+    if (status != null) {
+      throw status.asRuntimeException();
+    }
+  }
+
+  /**
+   * Notes computing whose length the caller can choose. Virtual threads are not preempted, so a few
+   * costly filters would otherwise keep every other call from running.
+   */
+  public void compute(long moreSteps) {
+    if (steps.addAndGet(moreSteps) >= STEPS_PER_TURN) {
+      steps.set(0);
+      stallWhile(this::yieldProcessor);
+    }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // on a virtual thread it is no mere hint
+  private void yieldProcessor() {
+    Thread.yield();
+  }
+
+  /** Waits until the caller has taken what was sent before. */
+  void send(MessageLite response) {
+    while (!trySend(response)) {
+      stallWhile(this::awaitWritable);
+    }
+  }
+
+  private void stallWhile(Runnable wait) {
+    account.setStalled(true);
+    wait.run();
+    checkAlive();
+    account.setStalled(false);
+  }
+
+  private void awaitWritable() {
+    try {
+      writable.await();
+    } catch (InterruptedException e) {
+      throw failure(Status.UNAVAILABLE, "the gateway is stopping");
+    }
+  }
+
+  private synchronized boolean trySend(MessageLite response) {
+    checkAlive();
+    ServerCall<?, MessageLite> open = Objects.requireNonNull(stream);
+    if (!sentHeaders) {
+      open.sendHeaders(new Metadata());
+      sentHeaders = true;
+    } else if (!open.isReady()) {
+      return false;
+    }
+    int bytes = response.getSerializedSize();
+    onStream.setTo(BYTES_OF_ANY_CALL + Math.min(sentBytes, QUEUED_WHILE_READY) + bytes);
+    sentBytes += bytes;
+    open.sendMessage(response);
+    return true;
+  }
+
+  void noteWritable() {
+    writable.raise();
+  }
+
+  /** The request is whole, so it is no longer the caller that the call waits for. */
+  void noteArrived() {
+    account.setStalled(false);
+  }
+
+  /** Ends the call, unless it has ended. What is unsent stays counted until it has left. */
+  void finish(Status status) {
+    synchronized (this) {
+      if (ended != null || stream == null) {
+        return;
+      }
+      ended = status;
+      stream.close(status, new Metadata());
+    }
+    writable.raise();
+  }
+
+  /** Nothing is left but for the caller to read the end. */
+  void noteHandled() {
+    account.setStalled(true);
+  }
+
+  /** The status that it ended with. */
+  Status.Code outcome() {
+    return Objects.requireNonNullElse(ended, Status.UNKNOWN).getCode();
+  }
+
+  /**
+   * First the call is ended with a status that clients try again after, which frees its rows. But
+   * that status queues behind what is unsent, so the second time the stream is reset.
+   */
+  private void evict() {
+    if (ended == null) {
+      finish(Status.UNAVAILABLE.withDescription("the gateway needed this stalled call's memory"));
+      account.closeAllBut(onStream);
+      account.setStalled(true);
+    } else {
+      // gRPC resets a stream only for a deadline that has passed.
+      Objects.requireNonNull(context).cancel(new TimeoutException("the caller does not read"));
+      onStream.close();
+    }
+  }
+
+  private void holdArriving(long bytes) {
+    try {
+      onStream.add(bytes);
+      account.setStalled(true);
+    } catch (StatusRuntimeException e) {
+      finish(e.getStatus());
+    }
+  }
+
+  /** Sees the call before gRPC has gathered its request, and whichever way the stream closes. */
+  ServerStreamTracer tracer() {
+    return new ServerStreamTracer() {
+      @Override
+      public Context filterContext(Context given) {
+        Context.CancellableContext cancellable = given.withCancellation();
+        context = cancellable;
+        return cancellable.withValue(CURRENT, GatewayCall.this);
+      }
+
+      @Override
+      public void inboundWireSize(long bytes) {
+        holdArriving(bytes);
+      }
+
+      @Override
+      public void streamClosed(Status status) {
+        if (ended == null) {
+          ended = Status.CANCELLED;
+        }
+        onStream.close();
+        writable.raise();
+      }
+    };
+  }
+}

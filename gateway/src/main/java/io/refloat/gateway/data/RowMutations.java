@@ -1,0 +1,147 @@
+package io.refloat.gateway.data;
+
+import static io.refloat.gateway.calls.CallStatuses.invalid;
+import static io.refloat.gateway.calls.CallStatuses.unimplemented;
+
+import com.google.bigtable.v2.Mutation;
+import com.google.protobuf.ByteString;
+import io.refloat.client.Cell;
+import io.refloat.client.RowChange;
+import io.refloat.gateway.filter.Pushdown;
+import io.refloat.gateway.filter.Pushdown.ColumnName;
+import io.refloat.gateway.filter.TimeInterval;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Bigtable's mutations of one row, as a change for the store. The store deletes whole columns only.
+ * So to delete a range of timestamps, the change deletes the column and puts its other versions
+ * back, which it must first have read.
+ */
+final class RowMutations {
+  private static final long SERVER_TIME = -1;
+
+  /** Each such delete is compared with every version and put of its column. */
+  private static final int MAX_RANGED_DELETES = 1_000;
+
+  private final ByteString row;
+  private final List<Mutation> mutations;
+  private final Map<ColumnName, List<RangedDelete>> rangedDeletes = new LinkedHashMap<>();
+
+  private record RangedDelete(int position, TimeInterval times) {}
+
+  /** Throws if a mutation is at fault. There may be none. */
+  RowMutations(ByteString row, List<Mutation> mutations) {
+    this.row = row;
+    this.mutations = mutations;
+    int count = 0;
+    for (int position = 0; position < mutations.size(); position++) {
+      var delete = mutations.get(position).getDeleteFromColumn();
+      TimeInterval times = TimeInterval.of(delete.getTimeRange());
+      if (!times.equals(TimeInterval.ALWAYS)) {
+        if (++count > MAX_RANGED_DELETES) {
+          throw invalid("a row's mutations delete at most " + MAX_RANGED_DELETES + " time ranges");
+        }
+        rangedDeletes
+            .computeIfAbsent(
+                new ColumnName(delete.getFamilyName(), delete.getColumnQualifier()),
+                _ -> new ArrayList<>())
+            .add(new RangedDelete(position, times));
+      }
+    }
+  }
+
+  static RowMutations atLeastOne(ByteString row, List<Mutation> mutations) {
+    if (mutations.isEmpty()) {
+      throw invalid("a row's change needs at least one mutation");
+    }
+    return new RowMutations(row, mutations);
+  }
+
+  ByteString row() {
+    return row;
+  }
+
+  boolean isEmpty() {
+    return mutations.isEmpty();
+  }
+
+  /** The columns whose versions {@link #toChange} must be given. */
+  Set<ColumnName> columnsRead() {
+    return rangedDeletes.keySet();
+  }
+
+  /** All versions of those columns. */
+  Pushdown cellsRead() {
+    return Pushdown.of(columnsRead(), Integer.MAX_VALUE);
+  }
+
+  /** The change for a row that has {@code stored}, among which may be cells of other columns. */
+  RowChange toChange(List<Cell> stored) {
+    RowChange change = RowChange.of(row);
+    for (ColumnName column : columnsRead()) {
+      change.deleteColumn(column.family(), Objects.requireNonNull(column.qualifier()));
+    }
+    for (Cell cell : stored) {
+      var column = new ColumnName(cell.family(), cell.qualifier());
+      if (rangedDeletes.containsKey(column)
+          && !isDeletedAfter(-1, column, cell.timestampMicros())) {
+        change.put(cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
+      }
+    }
+    for (int position = 0; position < mutations.size(); position++) {
+      add(position, change);
+    }
+    return change;
+  }
+
+  private void add(int position, RowChange change) {
+    Mutation mutation = mutations.get(position);
+    switch (mutation.getMutationCase()) {
+      case SET_CELL -> put(position, mutation.getSetCell(), change);
+      case DELETE_FROM_COLUMN -> {
+        var delete = mutation.getDeleteFromColumn();
+        if (TimeInterval.of(delete.getTimeRange()).equals(TimeInterval.ALWAYS)) {
+          change.deleteColumn(delete.getFamilyName(), delete.getColumnQualifier());
+        }
+      }
+      case DELETE_FROM_FAMILY ->
+          change.deleteFamily(mutation.getDeleteFromFamily().getFamilyName());
+      case DELETE_FROM_ROW -> change.deleteRow();
+      case ADD_TO_CELL, MERGE_TO_CELL -> throw unimplemented(mutation.getMutationCase().name());
+      case MUTATION_NOT_SET -> throw invalid("a mutation must be of some kind");
+    }
+  }
+
+  private void put(int position, Mutation.SetCell cell, RowChange change) {
+    String family = cell.getFamilyName();
+    ByteString qualifier = cell.getColumnQualifier();
+    long micros = cell.getTimestampMicros();
+    if (!rangedDeletes.isEmpty()
+        && isDeletedAfter(position, new ColumnName(family, qualifier), micros)) {
+      return;
+    }
+    if (micros == SERVER_TIME) {
+      change.put(family, qualifier, cell.getValue());
+    } else {
+      change.put(family, qualifier, micros, cell.getValue());
+    }
+  }
+
+  private boolean isDeletedAfter(int position, ColumnName column, long micros) {
+    for (RangedDelete delete : rangedDeletes.getOrDefault(column, List.of())) {
+      if (delete.position > position && micros == SERVER_TIME) {
+        throw unimplemented(
+            "a set_cell at the server's time that is followed by a time_range for its column");
+      }
+      if (delete.position > position && delete.times.contains(micros)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

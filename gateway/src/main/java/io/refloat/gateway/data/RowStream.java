@@ -1,0 +1,135 @@
+package io.refloat.gateway.data;
+
+import com.google.common.collect.Iterables;
+import io.grpc.StatusRuntimeException;
+import io.refloat.client.Cells;
+import io.refloat.client.Row;
+import io.refloat.client.Table;
+import io.refloat.gateway.calls.CallMemory.Reservation;
+import io.refloat.gateway.calls.GatewayCall;
+import io.refloat.gateway.filter.CompiledFilter;
+import io.refloat.gateway.filter.LabeledCell;
+import io.refloat.gateway.filter.Pushdown;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers one ReadRows, in rounds. A round fetches the first page of each of the next few spans
+ * side by side, and sends those spans to their ends. No further page is fetched until the caller
+ * has taken the last.
+ */
+final class RowStream {
+  private static final int FIRST_SPANS_PER_ROUND = 16;
+  private static final int MOST_SPANS_PER_ROUND = 512;
+  private static final long BYTES_PER_ROUND = 4 << 20;
+
+  private final Table table;
+  private final CompiledFilter filter;
+  private final GatewayCall call;
+  private final ChunkWriter out;
+  private final Deque<RowSpan> spans;
+
+  private Cells selection;
+  private boolean narrowed = true;
+  private long rowsLeft;
+  private long rowsFilteredOut;
+  private int spansPerRound = FIRST_SPANS_PER_ROUND;
+
+  RowStream(
+      Table table,
+      List<RowSpan> spans,
+      CompiledFilter filter,
+      long limit,
+      GatewayCall call,
+      ChunkWriter out) {
+    this.table = table;
+    this.spans = new ArrayDeque<>(spans);
+    this.filter = filter;
+    this.selection = filter.pushdown().cells();
+    this.rowsLeft = limit;
+    this.call = call;
+    this.out = out;
+  }
+
+  void run() {
+    while (!spans.isEmpty() && rowsLeft > 0) {
+      call.checkAlive();
+      try (Reservation held = call.reserve()) {
+        List<FirstPage> round = fetchRound(held);
+        if (!round.isEmpty()) {
+          long fitting = round.size() * BYTES_PER_ROUND / Math.max(held.bytes(), 1);
+          spansPerRound = Math.clamp(fitting, 1, Math.min(4 * spansPerRound, MOST_SPANS_PER_ROUND));
+          round.forEach(this::sendSpan);
+        }
+      }
+      out.flush();
+    }
+  }
+
+  private record FirstPage(SpanReader reader, CompletableFuture<List<Row>> rows) {}
+
+  /** Returns nothing if the round is to be made again in another way. */
+  private List<FirstPage> fetchRound(Reservation held) {
+    // A filter that has turned many rows down is likely to go on doing so.
+    long wanted = Math.max(rowsLeft, rowsFilteredOut);
+    var round = new ArrayList<FirstPage>();
+    try {
+      for (RowSpan span : Iterables.limit(spans, (int) Math.min(spansPerRound, wanted))) {
+        var reader = new SpanReader(table, span, selection, wanted);
+        round.add(new FirstPage(reader, reader.nextPage(held)));
+      }
+      round.forEach(page -> SpanReader.await(page.rows));
+      return round;
+    } catch (RuntimeException e) {
+      if (narrowed && SpanReader.mayBeUnknownFamily(e)) {
+        narrowed = false;
+        selection = Pushdown.NONE.cells();
+      } else if (round.size() > 1 && e instanceof StatusRuntimeException) {
+        // There was no memory for all of them.
+        spansPerRound = 1;
+      } else {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  private void sendSpan(FirstPage first) {
+    RowSpan span = spans.remove();
+    first.rows.join().forEach(this::send);
+    for (boolean more = !span.isOneRow(); more && rowsLeft > 0; ) {
+      call.checkAlive();
+      try (Reservation held = call.reserve()) {
+        CompletableFuture<List<Row>> next = first.reader.nextPage(held);
+        if (!next.isDone()) {
+          out.flush();
+        }
+        List<Row> rows = SpanReader.await(next);
+        more = !rows.isEmpty();
+        long leftBefore = rowsLeft;
+        rows.forEach(this::send);
+        if (more && rowsLeft == leftBefore) {
+          out.writeScannedThrough(rows.getLast().key());
+        }
+      }
+    }
+  }
+
+  private void send(Row row) {
+    if (rowsLeft == 0) {
+      return;
+    }
+    try (var meter = new CallFilterMeter(call)) {
+      List<LabeledCell> cells = filter.apply(row, meter);
+      if (cells.isEmpty()) {
+        rowsFilteredOut++;
+      } else {
+        rowsLeft--;
+        out.write(row.key(), cells);
+      }
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.refloat.gateway.data;
+
+import static io.refloat.gateway.calls.CallStatuses.failure;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.refloat.client.Cells;
+import io.refloat.client.Row;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.client.WriteResult;
+import io.refloat.environment.Metrics;
+import io.refloat.gateway.calls.CallMemory.Reservation;
+import io.refloat.gateway.calls.GatewayCall;
+import io.refloat.gateway.filter.Pushdown;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Changes a row by any rule, atomically: it reads, decides, and writes on the condition that what
+ * it read is unchanged. If that is not met, it begins again. See journal/gateway-atomic-rows.md.
+ */
+final class RowTransactions {
+  /** Each try fails only because another change to the same cells has succeeded. */
+  private static final int MAX_TRIES = 1_000;
+
+  private final RowLocks locks = new RowLocks();
+  private final Metrics.Counter conflicts;
+
+  /**
+   * What to do about a row as it was read.
+   *
+   * @param change empty if the read alone settles the answer
+   * @param answer is given the counters of the change's result
+   */
+  record Decision<T>(Optional<RowChange> change, Function<List<Long>, T> answer) {}
+
+  RowTransactions(Metrics metrics) {
+    conflicts =
+        metrics.counter(
+            "refloat_gateway_conflicts_total",
+            "Tries at an atomic change that began again, because its row had changed.");
+  }
+
+  <T> T run(
+      Table table,
+      ByteString row,
+      Pushdown needed,
+      GatewayCall call,
+      Function<Row, Decision<T>> rule) {
+    RowSpan span = RowSpan.ofKey(row);
+    return locks.holding(table.name(), row, () -> untilUnopposed(table, span, needed, call, rule));
+  }
+
+  private <T> T untilUnopposed(
+      Table table,
+      RowSpan span,
+      Pushdown needed,
+      GatewayCall call,
+      Function<Row, Decision<T>> rule) {
+    Pushdown reading = needed;
+    for (int tried = 0; tried < MAX_TRIES; tried++) {
+      try (Reservation held = call.reserve()) {
+        call.checkAlive();
+        Optional<Row> found = read(table, span, reading, held);
+        if (found.isEmpty()) {
+          reading = Pushdown.NONE;
+          continue;
+        }
+        Decision<T> decision = rule.apply(found.get());
+        if (decision.change.isEmpty()) {
+          return decision.answer.apply(List.of());
+        }
+        call.checkAlive();
+        WriteResult result = table.write(guarded(decision.change.get(), reading, found.get()));
+        if (result.applied()) {
+          return decision.answer.apply(result.counters());
+        }
+        conflicts.increment();
+      }
+    }
+    throw failure(Status.ABORTED, "nothing was changed, because the row kept changing");
+  }
+
+  /** Empty if the whole row must be read instead. */
+  private static Optional<Row> read(Table table, RowSpan span, Pushdown reading, Reservation held) {
+    try {
+      var reader = new SpanReader(table, span, reading.cells(), 1);
+      List<Row> rows = SpanReader.await(reader.nextPage(held));
+      return Optional.of(rows.isEmpty() ? new Row(span.start(), List.of()) : rows.getFirst());
+    } catch (RuntimeException e) {
+      if (reading.columns().isEmpty() || !SpanReader.mayBeUnknownFamily(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** If it only matters that some cell exists, no number of puts makes the change begin again. */
+  private static RowChange guarded(RowChange change, Pushdown reading, Row found) {
+    Cells cells = reading.cells();
+    return reading.decidesMatch() && !found.cells().isEmpty()
+        ? change.onlyIfAny(cells)
+        : change.onlyIfUnchanged(cells, found.cells());
+  }
+}

@@ -1,0 +1,134 @@
+package io.refloat.gateway.data;
+
+import static io.refloat.gateway.calls.CallStatuses.invalid;
+
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowResponse;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.MutateRowsResponse;
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.bigtable.v2.ReadModifyWriteRowResponse;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.Row;
+import io.refloat.client.Table;
+import io.refloat.environment.Environment;
+import io.refloat.gateway.calls.GatewayCall;
+import io.refloat.gateway.calls.ResourceNames;
+import io.refloat.gateway.data.RowTransactions.Decision;
+import io.refloat.gateway.filter.CompiledFilter;
+import io.refloat.gateway.filter.Pushdown;
+import io.refloat.protocol.Limits;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** MutateRow, MutateRows, CheckAndMutateRow and ReadModifyWriteRow. */
+public final class WriteHandlers {
+  private final RefloatClient client;
+  private final ResourceNames names;
+  private final Environment environment;
+  private final RowTransactions transactions;
+
+  public WriteHandlers(RefloatClient client, ResourceNames names, Environment environment) {
+    this.client = client;
+    this.names = names;
+    this.environment = environment;
+    this.transactions = new RowTransactions(environment.metrics());
+  }
+
+  public MutateRowResponse mutateRow(MutateRowRequest request, GatewayCall call) {
+    Table table = table(request.getTableName(), request.getAppProfileId());
+    apply(table, RowMutations.atLeastOne(request.getRowKey(), request.getMutationsList()), call);
+    return MutateRowResponse.getDefaultInstance();
+  }
+
+  public void mutateRows(
+      MutateRowsRequest request, GatewayCall call, Consumer<MutateRowsResponse> out) {
+    Table table = table(request.getTableName(), request.getAppProfileId());
+    if (request.getEntriesCount() == 0 || request.getEntriesCount() > Limits.MAX_BATCH_ITEMS) {
+      throw invalid("a batch has from 1 to " + Limits.MAX_BATCH_ITEMS + " entries");
+    }
+    var bulk = new BulkWrite(request.getEntriesList());
+    call.checkAlive();
+    bulk.apply(table, mutations -> apply(table, mutations, call), environment);
+    bulk.sendOutcomes(out);
+  }
+
+  public CheckAndMutateRowResponse checkAndMutateRow(
+      CheckAndMutateRowRequest request, GatewayCall call) {
+    Table table = table(request.getTableName(), request.getAppProfileId());
+    ByteString key = request.getRowKey();
+    var ifTrue = new RowMutations(key, request.getTrueMutationsList());
+    var ifFalse = new RowMutations(key, request.getFalseMutationsList());
+    if (ifTrue.isEmpty() && ifFalse.isEmpty()) {
+      throw invalid("there must be true_mutations or false_mutations");
+    }
+    // So that a mutation which is at fault is refused whichever way the predicate goes.
+    List.of(ifTrue, ifFalse).forEach(branch -> branch.toChange(List.of()));
+    try (var meter = new CallFilterMeter(call)) {
+      var predicate = new CompiledFilter(request.getPredicateFilter(), meter);
+      Pushdown needed =
+          predicate
+              .pushdown()
+              .forMatching()
+              .plus(Sets.union(ifTrue.columnsRead(), ifFalse.columnsRead()));
+      return transactions.run(
+          table,
+          key,
+          needed,
+          call,
+          row -> choose(matches(predicate, row, call), ifTrue, ifFalse, row));
+    }
+  }
+
+  public ReadModifyWriteRowResponse readModifyWriteRow(
+      ReadModifyWriteRowRequest request, GatewayCall call) {
+    Table table = table(request.getTableName(), request.getAppProfileId());
+    ByteString key = request.getRowKey();
+    var rules = new ReadModifyWrite(key, request.getRulesList());
+    call.checkAlive();
+    var changed =
+        rules.needsRead()
+            ? transactions.run(
+                table, key, rules.cellsRead(), call, row -> rules.decide(row.cells()))
+            : rules.increment(table);
+    return ReadModifyWriteRowResponse.newBuilder().setRow(changed).build();
+  }
+
+  private static boolean matches(CompiledFilter predicate, Row row, GatewayCall call) {
+    try (var meter = new CallFilterMeter(call)) {
+      return !predicate.apply(row, meter).isEmpty();
+    }
+  }
+
+  private static Decision<CheckAndMutateRowResponse> choose(
+      boolean matched, RowMutations ifTrue, RowMutations ifFalse, Row row) {
+    return new Decision<>(
+        Optional.of(matched ? ifTrue : ifFalse)
+            .filter(branch -> !branch.isEmpty())
+            .map(branch -> branch.toChange(row.cells())),
+        _ -> CheckAndMutateRowResponse.newBuilder().setPredicateMatched(matched).build());
+  }
+
+  private void apply(Table table, RowMutations mutations, GatewayCall call) {
+    call.checkAlive();
+    if (mutations.columnsRead().isEmpty()) {
+      table.write(mutations.toChange(List.of()));
+    } else {
+      transactions.run(
+          table,
+          mutations.row(),
+          mutations.cellsRead(),
+          call,
+          row -> new Decision<>(Optional.of(mutations.toChange(row.cells())), _ -> row));
+    }
+  }
+
+  private Table table(String resource, String appProfile) {
+    return client.table(names.table(resource, appProfile));
+  }
+}

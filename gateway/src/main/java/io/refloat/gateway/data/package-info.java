@@ -1,0 +1,2 @@
+/** Reads and writes rows. */
+package io.refloat.gateway.data;

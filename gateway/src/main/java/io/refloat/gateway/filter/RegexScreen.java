@@ -1,0 +1,162 @@
+package io.refloat.gateway.filter;
+
+import static io.refloat.gateway.calls.CallStatuses.invalid;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through a pattern before RE2/J does, for what that lacks and RE2 has. It has no limit on a
+ * program's size, so twenty characters of nested repeats would fill any heap. It also has no {@code
+ * \C}, and no mode for bytes. Mistakes of syntax are left for it to find.
+ */
+final class RegexScreen {
+  private static final long MAX_INSTRUCTIONS = 50_000;
+
+  /** A Unicode class is one instruction with hundreds of ranges. */
+  private static final int UNICODE_CLASS_WEIGHT = 50;
+
+  private static final Pattern REPEAT = Pattern.compile("\\{(\\d++)(?:,(\\d*+))?}");
+  private static final Pattern FLAGS = Pattern.compile("\\(\\?[a-zA-Z-]*+\\)");
+  private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]++:]");
+  private static final Pattern CODE_POINT = Pattern.compile("\\\\x\\{0*+([0-9a-fA-F]*+)}");
+
+  private final String pattern;
+  private final StringBuilder translated = new StringBuilder();
+  private final Deque<Long> groupStarts = new ArrayDeque<>();
+  private int at;
+  private long instructions = 3;
+
+  /** The size of what a repeat here would repeat. */
+  private long operand;
+
+  RegexScreen(String pattern) {
+    this.pattern = pattern;
+    while (at < pattern.length()) {
+      if (pattern.startsWith("\\C", at)) {
+        translated.append("(?s:.)");
+        at += 2;
+        addOperand(1);
+      } else {
+        int start = at;
+        readToken();
+        at = Math.min(at, pattern.length());
+        translated.append(pattern, start, at);
+      }
+      if (instructions > MAX_INSTRUCTIONS) {
+        throw invalid("a regular expression is too large once its repeats are written out");
+      }
+    }
+  }
+
+  String translated() {
+    return translated.toString();
+  }
+
+  /** No fewer than the program will have. */
+  long instructions() {
+    return instructions;
+  }
+
+  private void readToken() {
+    Matcher repeat = here(REPEAT);
+    Matcher flags = here(FLAGS);
+    if (repeat.lookingAt()) {
+      // Each copy may be optional. What is not a valid repeat stands for its own characters.
+      long copies = Math.max(count(repeat.group(1)), count(repeat.group(2))) + 1;
+      grow((operand + 1) * copies - operand + repeat.end() - at);
+      at = repeat.end();
+    } else if (flags.lookingAt()) {
+      at = flags.end();
+    } else if (pattern.startsWith("\\Q", at)) {
+      int end = pattern.indexOf("\\E", at + 2);
+      int after = end < 0 ? pattern.length() : end + 2;
+      // If it is empty, a repeat after it belongs to what came before it.
+      grow(after - at);
+      at = after;
+    } else {
+      readOperator(pattern.charAt(at));
+    }
+  }
+
+  private void readOperator(char first) {
+    switch (first) {
+      case '\\' -> addOperand(readCharacter());
+      case '[' -> addOperand(readClass());
+      default -> {
+        at++;
+        switch (first) {
+          case '(' -> {
+            groupStarts.push(instructions);
+            instructions += 2;
+          }
+          case ')' -> operand = ++instructions - Objects.requireNonNullElse(groupStarts.poll(), 0L);
+          case '*', '+', '?', '|' -> grow(2);
+          default -> addOperand(1);
+        }
+      }
+    }
+  }
+
+  private long readClass() {
+    at += pattern.startsWith("[^", at) ? 2 : 1;
+    long weight = 1;
+    for (int first = at; at < pattern.length() && (at == first || pattern.charAt(at) != ']'); ) {
+      Matcher named = here(NAMED_CLASS);
+      if (!named.lookingAt()) {
+        weight += readCharacter() - 1;
+      } else if (pattern.charAt(at - 1) == '-') {
+        // Its bracket may end a range, and then the class ends earlier than it seems to.
+        throw invalid("in a regular expression's class, a name cannot follow '-'");
+      } else {
+        at = named.end();
+      }
+    }
+    at++;
+    return weight;
+  }
+
+  /** Passes one character or escape, and returns its weight. */
+  private int readCharacter() {
+    Matcher code = here(CODE_POINT);
+    if (code.lookingAt()) {
+      // Besides, RE2/J never finishes folding the case of some such characters.
+      if (code.group(1).length() > 2) {
+        throw invalid("a regular expression matches bytes, and " + code.group() + " is none");
+      }
+      at = code.end();
+      return 1;
+    }
+    boolean unicode = pattern.startsWith("\\p", at) || pattern.startsWith("\\P", at);
+    at += pattern.charAt(at) == '\\' ? 2 : 1;
+    if (unicode) {
+      at = Math.max(pattern.startsWith("{", at) ? pattern.indexOf('}', at) : at, at) + 1;
+    }
+    return unicode ? UNICODE_CLASS_WEIGHT : 1;
+  }
+
+  private void addOperand(long size) {
+    instructions += size;
+    operand = size;
+  }
+
+  private void grow(long more) {
+    instructions += more;
+    operand += more;
+  }
+
+  private Matcher here(Pattern token) {
+    return token.matcher(pattern).region(at, pattern.length());
+  }
+
+  private static long count(@Nullable String digits) {
+    if (digits == null || digits.isEmpty()) {
+      return 0;
+    }
+    return digits.length() > 6 ? MAX_INSTRUCTIONS : Long.parseLong(digits);
+  }
+}

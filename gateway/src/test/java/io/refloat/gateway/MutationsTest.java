@@ -1,0 +1,253 @@
+package io.refloat.gateway;
+
+import static com.google.cloud.bigtable.data.v2.models.Filters.FILTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.cloud.bigtable.data.v2.BigtableDataClient;
+import com.google.cloud.bigtable.data.v2.models.BulkMutation;
+import com.google.cloud.bigtable.data.v2.models.ConditionalRowMutation;
+import com.google.cloud.bigtable.data.v2.models.Filters.Filter;
+import com.google.cloud.bigtable.data.v2.models.MutateRowsException;
+import com.google.cloud.bigtable.data.v2.models.Mutation;
+import com.google.cloud.bigtable.data.v2.models.Range.TimestampRange;
+import com.google.cloud.bigtable.data.v2.models.ReadModifyWriteRow;
+import com.google.cloud.bigtable.data.v2.models.Row;
+import com.google.cloud.bigtable.data.v2.models.RowCell;
+import com.google.cloud.bigtable.data.v2.models.RowMutation;
+import io.grpc.Status;
+import io.refloat.client.RowChange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Writes with Google's Java client. The races go through two gateways, which share no lock. */
+class MutationsTest extends BigtableTestCase {
+  private static final int RACERS = 6;
+  private static final int ROUNDS = 25;
+  private static final long FUTURE = 5_000_000_000_000_000L;
+
+  private static Mutation deleteBetween(Mutation before, long from, long until) {
+    return before.deleteCells("f", bytes("q"), TimestampRange.create(from, until));
+  }
+
+  private boolean check(String row, Filter predicate, Mutation then, Mutation otherwise) {
+    return data.checkAndMutateRow(
+        ConditionalRowMutation.create(table, row)
+            .condition(predicate)
+            .then(then)
+            .otherwise(otherwise));
+  }
+
+  /** Each racer has a thread, and makes its moves with the numbers from 0 up. */
+  private void race(ObjIntConsumer<BigtableDataClient> move) {
+    IntStream.range(0, RACERS)
+        .mapToObj(
+            racer ->
+                CompletableFuture.runAsync(
+                    () ->
+                        IntStream.range(0, ROUNDS)
+                            .forEach(
+                                round ->
+                                    move.accept(
+                                        cluster.clients.get(racer % 2), round * RACERS + racer)),
+                    Thread.ofPlatform()::start))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void mutationsTakeEffectInOrderAndTheNativeClientSeesThem() {
+    write("r", set("f", "a", 1000, "1").setCell("f", "b", 1000, "2").setCell("g", "a", 1000, "3"));
+    write("r", Mutation.create().deleteCells("f", "a").deleteFamily("g").setCell("g", "c", 0, "4"));
+    assertThat(read("r")).containsExactly("f:b@1000=2", "g:c@0=4");
+
+    write("r", Mutation.createUnsafe().deleteRow().setCell("f", "q", -1, "now"));
+    RowCell cell = data.readRow(table, "r").getCells().getFirst();
+    assertThat(cell.getTimestamp() / 1000).isCloseTo(System.currentTimeMillis(), within(60_000L));
+    assertThat(cluster.direct.table(name).get("r").orElseThrow().text("f", "q")).contains("now");
+  }
+
+  @Test
+  void aRangeOfTimestampsIsDeletedInItsPlaceAmongTheMutations() {
+    LongStream.rangeClosed(1, 4).forEach(i -> write("r", set("f", "q", i * 1000, "v" + i)));
+
+    Mutation before = set("f", "q", 2500, "gone").setCell("f", "q", 4000, "replaced");
+    write("r", deleteBetween(before, 2000, 4000).setCell("f", "q", 3000, "later"));
+
+    assertThat(read("r")).containsExactly("f:q@4000=replaced", "f:q@3000=later", "f:q@1000=v1");
+  }
+
+  @Test
+  void eachEntryOfABatchSucceedsOrFailsAloneAndInItsRowsOrder() {
+    BulkMutation bulk =
+        BulkMutation.create(table)
+            .add("a", set("f", "q", 1000, "first"))
+            .add("b", set("absent", "q", 1000, "x"))
+            .add("a", set("f", "q", 1000, "second"))
+            .add("z", set("f", "q", 1000, "kept").setCell("f", "q", 2000, "gone"))
+            .add("z", deleteBetween(Mutation.create(), 2000, 3000))
+            .add("z", set("f", "q", 2500, "later"));
+
+    var failure = catchThrowableOfType(MutateRowsException.class, () -> data.bulkMutateRows(bulk));
+
+    assertThat(failure.getFailedMutations()).extracting(it -> it.getIndex()).containsExactly(1);
+    assertThat(read("a")).containsExactly("f:q@1000=second");
+    assertThat(read("z")).containsExactly("f:q@2500=later", "f:q@1000=kept");
+  }
+
+  @Test
+  void aPredicateChoosesOneBranch() {
+    Mutation yes = set("g", "answer", 0, "yes");
+    Mutation no = set("g", "answer", 0, "no");
+
+    assertThat(data.checkAndMutateRow(ConditionalRowMutation.create(table, "r").then(yes)))
+        .isFalse();
+    assertThat(read("r")).isEmpty();
+    assertThat(check("r", FILTERS.family().exactMatch("absent"), yes, no)).isFalse();
+    assertThat(check("r", FILTERS.value().regex("n."), set("f", "q", 1000, "v"), no)).isTrue();
+    assertThat(check("r", FILTERS.family().exactMatch("g"), deleteBetween(yes, 0, 2000), no))
+        .isTrue();
+    assertThat(read("r")).containsExactly("g:answer@0=yes");
+  }
+
+  @Test
+  void ofThoseWhoFindRoomInARowOnlyAsManyAsFitGetIn() {
+    var admitted = new AtomicIntegerArray(ROUNDS);
+    Filter full = FILTERS.offset().cellsPerRow(1);
+
+    race(
+        (client, move) -> {
+          var enter = ConditionalRowMutation.create(table, "r" + move / RACERS).condition(full);
+          if (!client.checkAndMutateRow(enter.otherwise(set("f", "q" + move, 0, "in")))) {
+            admitted.incrementAndGet(move / RACERS);
+          }
+        });
+
+    for (int round = 0; round < ROUNDS; round++) {
+      assertThat(read("r" + round)).hasSize(2).hasSize(admitted.get(round));
+    }
+  }
+
+  @Test
+  void ofThoseWhoFindACellOnlyOneDeletesIt() {
+    IntStream.range(0, ROUNDS).forEach(round -> write("r" + round, set("f", "token", 0, "")));
+    var taken = new ConcurrentLinkedQueue<Integer>();
+
+    race(
+        (client, move) -> {
+          var take = ConditionalRowMutation.create(table, "r" + move / RACERS);
+          if (client.checkAndMutateRow(take.then(Mutation.create().deleteRow()))) {
+            taken.add(move / RACERS);
+          }
+        });
+
+    assertThat(taken).hasSize(ROUNDS).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aStreamOfPutsCannotStarveATestForExistence() {
+    var stop = new AtomicBoolean();
+    RowChange put = RowChange.of("r").put("f", "q", "v");
+    cluster.direct.table(name).write(put);
+    Runnable putting =
+        () -> {
+          while (!stop.get()) {
+            cluster.direct.table(name).write(put);
+          }
+        };
+    IntStream.range(0, 4).forEach(_ -> Thread.ofPlatform().start(putting));
+    try {
+      assertThat(
+              check(
+                  "r",
+                  FILTERS.family().exactMatch("f"),
+                  set("g", "q", 0, "y"),
+                  set("g", "q", 0, "n")))
+          .isTrue();
+    } finally {
+      stop.set(true);
+    }
+  }
+
+  @Test
+  void rulesApplyInOrderAndAnswerWithTheCellsThatTheyWrote() {
+    write("r", set("f", "text", FUTURE, "a"));
+
+    Row mixed =
+        data.readModifyWriteRow(
+            ReadModifyWriteRow.create(table, "r")
+                .increment("g", "n", 2)
+                .append("f", "text", "b")
+                .increment("g", "n", 3)
+                .append("f", "text", "c"));
+    assertThat(mixed).isEqualTo(data.readRow(table, "r", FILTERS.limit().cellsPerColumn(1)));
+    assertThat(cellsOf(mixed)).first().isEqualTo("f:text@" + (FUTURE + 1) + "=abc");
+
+    Row counted =
+        data.readModifyWriteRow(
+            ReadModifyWriteRow.create(table, "r").increment("g", "n", -1).increment("g", "n", 6));
+    assertThat(counterIn(counted)).isEqualTo(10);
+    assertThat(counted.getCells().getFirst())
+        .isEqualTo(data.readRow(table, "r").getCells("g", "n").getFirst());
+
+    List<String> before = read("r");
+    for (var more :
+        List.of(
+            ReadModifyWriteRow.create(table, "r").increment("g", "n", 1),
+            ReadModifyWriteRow.create(table, "r").append("g", "other", "x"))) {
+      assertFails(
+          Status.Code.INVALID_ARGUMENT,
+          "8 bytes",
+          () -> data.readModifyWriteRow(more.increment("f", "text", 1)));
+    }
+    assertThat(read("r")).isEqualTo(before);
+  }
+
+  @Test
+  void racingAppendsAndIncrementsAreEachAppliedOnce() {
+    var counts = new ConcurrentLinkedQueue<Long>();
+    var texts = new ConcurrentLinkedQueue<String>();
+
+    race(
+        (client, move) -> {
+          var rules = ReadModifyWriteRow.create(table, "r").increment("g", "n", 1);
+          Row row =
+              client.readModifyWriteRow(move % 3 == 0 ? rules : rules.append("f", "q", move + ","));
+          counts.add(counterIn(row));
+          row.getCells("f").forEach(cell -> texts.add(cell.getValue().toStringUtf8()));
+        });
+
+    assertThat(counts)
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.rangeClosed(1, RACERS * ROUNDS).boxed().toList());
+    String last = data.readRow(table, "r").getCells("f").getFirst().getValue().toStringUtf8();
+    assertThat(last.split(",")).hasSize(RACERS * ROUNDS * 2 / 3).doesNotHaveDuplicates();
+    assertThat(texts).allMatch(last::startsWith).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void deletingARangeLosesNoVersionThatIsPutMeanwhile() {
+    race(
+        (client, move) -> {
+          Mutation mutation =
+              move % 3 == 0
+                  ? deleteBetween(Mutation.create(), 0, 1000)
+                  : set("f", "q", (move + 1) * 1000L, "v");
+          client.mutateRow(RowMutation.create(table, "r", mutation));
+        });
+
+    assertThat(read("r")).hasSize(RACERS * ROUNDS * 2 / 3);
+  }
+
+  private static long counterIn(Row row) {
+    return row.getCells("g", "n").getFirst().getValue().asReadOnlyByteBuffer().getLong();
+  }
+}

@@ -1,0 +1,125 @@
+package io.refloat.gateway.filter;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.grpc.StatusRuntimeException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ByteRegexTest {
+  private final CountingMeter meter = new CountingMeter();
+
+  private boolean matches(String pattern, String text) {
+    return ByteRegex.compile(ByteString.copyFrom(pattern, ISO_8859_1), meter)
+        .matches(ByteString.copyFrom(text, ISO_8859_1), meter);
+  }
+
+  @Test
+  void aPatternMatchesAllOfTheRawBytes() {
+    assertThat(matches("b", "abc")).isFalse();
+    assertThat(matches("b+", "abc")).isFalse();
+    assertThat(matches("a.c", "a\nc")).isFalse();
+    assertThat(matches("a\\Cc", "a\nc")).isTrue();
+    assertThat(matches("\\\\C+", "\\CC")).isTrue();
+    assertThat(matches("\\Q\\C\\E+", "\\C")).isTrue();
+    assertThat(matches("..", "\303\251")).isTrue();
+    assertThat(matches("\377[\\x80-\\xfe]\\x00", "\377\200\0")).isTrue();
+    assertThat(matches("\377\\.\\x00", "\377.\0")).isTrue();
+    assertThat(
+            matches(
+                "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}",
+                "0".repeat(8) + "-0000".repeat(4) + "0".repeat(8)))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "((a{1000}){1000}){1000}",
+        "a{1000}(?i){1000}(?i){1000}",
+        "a{1000}\\Q\\E{1000}",
+        "[!-[:alpha:](a{1000}){1000}]",
+        "(?i)\\x{1c80}",
+        "(\\pL{1000}){30}"
+      })
+  void whatWouldFillTheHeapOrNeverEndIsRefused(String pattern) {
+    assertThatThrownBy(() -> matches(pattern, "a"))
+        .isInstanceOf(StatusRuntimeException.class)
+        .hasMessageStartingWith("INVALID_ARGUMENT");
+  }
+
+  @Test
+  void foldingTheCaseOfAnyCharacterThatCanBeWrittenEnds() {
+    assertThat(matches("(?i)[\\0-\\777]\\pL[^\\pN]\\W", "aaa ")).isTrue();
+  }
+
+  @Test
+  void noProgramIsLargerThanItsEstimate() {
+    var random = new Random(4);
+    List<String> tokens =
+        List.of(
+            "a",
+            "b",
+            "(",
+            "(",
+            ")",
+            ")",
+            ")",
+            "(?:",
+            "(?i)",
+            "|",
+            "*",
+            "+",
+            "?",
+            "{7}",
+            "{3,9}",
+            "{5,}",
+            "{0}",
+            "{,4}",
+            "{07}",
+            "[",
+            "]",
+            "[^",
+            "-",
+            "[:alpha:]",
+            "\\Q",
+            "\\E",
+            "\\",
+            "\\pL",
+            "\\x{41}",
+            "\\C",
+            "^",
+            ".");
+    int compiled = 0;
+    for (int round = 0; round < 300_000; round++) {
+      var pattern = new StringBuilder();
+      random
+          .ints(random.nextInt(1, 12), 0, tokens.size())
+          .forEach(i -> pattern.append(tokens.get(i)));
+      try {
+        var screened = new RegexScreen(pattern.toString());
+        int size = Pattern.compile(screened.translated()).programSize();
+        assertThat(screened.instructions()).as("%s", pattern).isGreaterThanOrEqualTo(size);
+        compiled++;
+      } catch (PatternSyntaxException | StatusRuntimeException _) {
+        // Most random patterns are not valid.
+      }
+    }
+    assertThat(compiled).isGreaterThan(20_000);
+  }
+
+  @Test
+  void aLongMatchReportsItsWorkAsItGoes() {
+    assertThat(matches("(a|b){0,100}a*", "a".repeat(10_000))).isTrue();
+
+    assertThat(meter.steps).isGreaterThan(100 * 10_000);
+  }
+}

@@ -1,0 +1,17 @@
+package io.refloat.gateway.filter;
+
+/** A meter that only adds up. */
+final class CountingMeter implements FilterMeter {
+  long steps;
+  long bytes;
+
+  @Override
+  public void compute(long more) {
+    steps += more;
+  }
+
+  @Override
+  public void allocate(long more) {
+    bytes += more;
+  }
+}

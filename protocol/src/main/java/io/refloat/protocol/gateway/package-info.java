@@ -1,0 +1,2 @@
+/** All that the other modules know of the Bigtable gateway, whose jars they do not carry. */
+package io.refloat.protocol.gateway;
