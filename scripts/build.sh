@@ -49,6 +49,7 @@ gather_jars() {
     return 1
   fi
   cp "$root/$module/target/refloat-$module"-*.jar "$folder/lib"
+  rm -f "$folder"/lib/*-tests.jar # which an earlier run of the tests has left beside it
 }
 
 # Keeps the latest, which a command may be about to start, and any that a process is running from.

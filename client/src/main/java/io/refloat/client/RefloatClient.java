@@ -7,6 +7,7 @@ import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.security.TlsCredentials;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import java.util.Optional;
 public final class RefloatClient implements AutoCloseable {
   private final Network network;
   private final Router router;
+  private final RowTransport rows;
   private final Admin admin;
 
   private RefloatClient(
@@ -31,6 +33,14 @@ public final class RefloatClient implements AutoCloseable {
         new Router(
             coordinator, network, environment, options.timeout(), options.maxOutstandingBytes());
     this.admin = new Admin(coordinator, environment, options.timeout());
+    this.rows = router;
+  }
+
+  private RefloatClient(RefloatClient shared, RowTransport rows) {
+    this.network = shared.network;
+    this.router = shared.router;
+    this.admin = shared.admin;
+    this.rows = rows;
   }
 
   /** Connects to the cluster whose coordinators are at {@code HOST:PORT,HOST:PORT,...}. */
@@ -61,7 +71,12 @@ public final class RefloatClient implements AutoCloseable {
 
   /** A handle that costs nothing. Whether the table exists shows at the first request. */
   public Table table(String name) {
-    return new Table(name, router);
+    return new Table(name, rows);
+  }
+
+  /** For drills: the same connection, with its reads and writes carried in another way. */
+  public RefloatClient withTransport(RowTransport transport) {
+    return new RefloatClient(this, transport);
   }
 
   /** Tables, shards and operations. */

@@ -1,7 +1,7 @@
 package io.refloat.client;
 
 import com.google.protobuf.ByteString;
-import io.refloat.client.routing.Router;
+import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.RowPosition;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
@@ -35,7 +35,7 @@ public final class Scanner implements Iterable<Row> {
   /** A try fails only if the row's server seals or moves the row's shard in the middle of it. */
   private static final int MAX_TRIES_AT_A_ROW = 10;
 
-  private final Router router;
+  private final RowTransport router;
   private final String table;
   private final Scan scan;
   private final Consumer<Row> pieceListener;
@@ -58,7 +58,7 @@ public final class Scanner implements Iterable<Row> {
     long bytes;
   }
 
-  Scanner(Router router, String table, Scan scan, Consumer<Row> pieceListener) {
+  Scanner(RowTransport router, String table, Scan scan, Consumer<Row> pieceListener) {
     this.pieceListener = pieceListener;
     this.router = router;
     this.table = table;
@@ -153,7 +153,6 @@ public final class Scanner implements Iterable<Row> {
     }
     // A row that is cut has its replies to itself.
     Row piece = rows.isEmpty() ? new Row(from, List.of()) : rows.get(0);
-    pieceListener.accept(piece);
     CutRow row = take(piece, reply);
     position = piece.key();
     boolean last = !reply.hasCut() || (maxColumns() > 0 && row.columns >= maxColumns());
@@ -170,6 +169,7 @@ public final class Scanner implements Iterable<Row> {
   }
 
   private CutRow take(Row piece, ScanReply reply) {
+    pieceListener.accept(piece);
     CutRow row = cut == null ? new CutRow() : cut;
     cut = row;
     row.after = reply.getCut();

@@ -3,7 +3,7 @@ package io.refloat.client;
 import com.google.protobuf.ByteString;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
-import io.refloat.client.routing.Router;
+import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Outcome;
@@ -27,14 +27,14 @@ public final class Table {
   private static final WriteResult APPLIED = new WriteResult(true, List.of());
 
   private final String name;
-  private final Router router;
+  private final RowTransport router;
   private final Consumer<Row> pieceListener;
 
-  Table(String name, Router router) {
+  Table(String name, RowTransport router) {
     this(name, router, piece -> {});
   }
 
-  private Table(String name, Router router, Consumer<Row> pieceListener) {
+  private Table(String name, RowTransport router, Consumer<Row> pieceListener) {
     this.pieceListener = pieceListener;
     this.name = name;
     this.router = router;

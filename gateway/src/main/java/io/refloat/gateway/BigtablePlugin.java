@@ -13,11 +13,15 @@ import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.ReadHandlers;
 import io.refloat.gateway.data.WriteHandlers;
+import io.refloat.gateway.reverse.BigtableTransport;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.gateway.DescribeReply;
 import io.refloat.protocol.gateway.GatewayGrpc;
 import io.refloat.protocol.gateway.GatewayPlugin;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +31,7 @@ public final class BigtablePlugin implements GatewayPlugin {
   private static final Logger log = LoggerFactory.getLogger(BigtablePlugin.class);
 
   @Override
-  public AutoCloseable start(Settings settings, GrpcNetwork network, Environment environment) {
+  public Network.Listener start(Settings settings, GrpcNetwork network, Environment environment) {
     var options = ClientOptions.DEFAULT.withMaxOutstandingBytes(settings.memoryBytes());
     var client = RefloatClient.connect(settings.coordinators(), options, network, environment);
     var names = new ResourceNames(settings.instance());
@@ -43,11 +47,27 @@ public final class BigtablePlugin implements GatewayPlugin {
     Network.Listener port =
         network.listenForForeignCallers(settings.listen(), calls.services(), calls.tracers());
     Thread contact = environment.start("first-contact", () -> reach(client, environment, ready));
-    return () -> {
+    return new Running(port, contact, client);
+  }
+
+  @Override
+  public RowTransport connect(List<Address> gateways, GrpcNetwork network) {
+    return new BigtableTransport(gateways, network);
+  }
+
+  private record Running(Network.Listener port, Thread contact, RefloatClient client)
+      implements Network.Listener {
+    @Override
+    public Address address() {
+      return port.address();
+    }
+
+    @Override
+    public void close() {
       contact.interrupt();
       port.close();
       client.close();
-    };
+    }
   }
 
   private static void addData(

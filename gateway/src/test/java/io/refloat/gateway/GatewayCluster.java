@@ -42,10 +42,15 @@ final class GatewayCluster implements AutoCloseable {
   final List<BigtableDataClient> clients;
 
   GatewayCluster(ClusterShape shape) throws Exception {
+    this(
+        shape,
+        Tuning.DEFAULTS.withJvmOptions(it -> it.role() == Role.GATEWAY, "-Xms64m", GATEWAY_HEAP));
+  }
+
+  GatewayCluster(ClusterShape shape, Tuning tuning) throws Exception {
     local =
         own(new ThrowawayCluster(Path.of("target", "clusters"), shape.withGateways(2))).cluster();
-    local.tune(
-        Tuning.DEFAULTS.withJvmOptions(it -> it.role() == Role.GATEWAY, "-Xms64m", GATEWAY_HEAP));
+    local.tune(tuning);
     local.up(_ -> {});
     direct = own(RefloatClient.connect(local.layout().coordinators(), ClientOptions.DEFAULT));
     clients = local.layout().gateways().stream().map(this::connect).toList();

@@ -21,8 +21,13 @@ final class ChaosCommand extends DrillSubcommand {
       description = "For how long faults keep coming. Default: 5.")
   private double minutes = 5;
 
+  @Option(
+      names = "--gateway",
+      description = "Send the recorded load through two Bigtable gateways, which no fault hits.")
+  private boolean gateway;
+
   @Override
   protected Drill drill() {
-    return new ChaosDrill(Duration.ofMillis(Math.round(minutes * 60_000)));
+    return new ChaosDrill(Duration.ofMillis(Math.round(minutes * 60_000)), gateway ? 2 : 0);
   }
 }

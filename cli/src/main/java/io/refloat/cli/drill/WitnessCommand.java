@@ -3,7 +3,9 @@ package io.refloat.cli.drill;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.drill.Drill;
 import io.refloat.drill.witness.WitnessDrill;
+import io.refloat.protocol.Address;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,11 +26,18 @@ final class WitnessCommand extends DrillSubcommand {
   @Option(names = "--writes-per-s", paramLabel = "N", description = "Default: 3000.")
   private int writesPerSecond = 3_000;
 
+  @Option(
+      names = "--gateways",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Send the recorded load through these Bigtable gateways, in turn.")
+  private List<Address> gateways = List.of();
+
   @Override
   protected Drill drill() {
     if (!clusterIsOnCommandLine()) {
       throw new CommandFailure("name the cluster with --cluster");
     }
-    return new WitnessDrill(cluster().coordinators(), shards, writesPerSecond, length);
+    return new WitnessDrill(cluster().coordinators(), gateways, shards, writesPerSecond, length);
   }
 }

@@ -25,7 +25,7 @@ public final class RequestFailure extends CompletionException {
   private final boolean mayHaveApplied;
   private final @Nullable Duration retryAfter;
 
-  RequestFailure(
+  public RequestFailure(
       Reason reason, String message, boolean mayHaveApplied, @Nullable Duration retryAfter) {
     super(message);
     this.retryAfter = retryAfter;

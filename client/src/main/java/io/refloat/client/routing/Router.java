@@ -6,6 +6,7 @@ import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Got;
@@ -29,7 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>Every event happens in one of its {@link Turns}.
  */
-public final class Router implements AutoCloseable {
+public final class Router implements RowTransport, AutoCloseable {
   private static final String DENIED = "permission denied: the certificate's role forbids this";
   private static final Duration TICK = Duration.ofMillis(5);
 
@@ -68,7 +69,7 @@ public final class Router implements AutoCloseable {
     this.outstanding = new Outstanding(environment);
   }
 
-  /** The futures here fail with a {@link RequestFailure}, and never hold a refusal. */
+  @Override
   public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
     List<Request> requests =
         changes.stream().map(each -> new Request(Kind.WRITE, table, each.getRow(), each)).toList();
@@ -76,10 +77,12 @@ public final class Router implements AutoCloseable {
     return requests.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
   }
 
+  @Override
   public CompletableFuture<Got> get(String table, Get get) {
     return submit(new Request(Kind.GET, table, get.getRow(), get)).thenApply(Got.class::cast);
   }
 
+  @Override
   public CompletableFuture<ScanReply> scan(String table, ScanRequest scan) {
     return submit(new Request(Kind.SCAN, table, scan.getRange().getStart(), scan))
         .thenApply(ScanReply.class::cast);

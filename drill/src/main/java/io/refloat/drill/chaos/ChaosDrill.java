@@ -7,6 +7,7 @@ import io.refloat.drill.DrillRun;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.model.ModelLoad;
 import io.refloat.drill.model.ModelPlan;
+import io.refloat.drill.stage.GatewayDetour;
 import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CatalogWatch;
 import io.refloat.environment.Environment;
@@ -23,7 +24,7 @@ import java.util.List;
  * After each it must become whole by itself. At the end the table is scanned, every node loses
  * power, the table is scanned again, and the whole record is checked.
  */
-public record ChaosDrill(Duration length) implements Drill {
+public record ChaosDrill(Duration length, int gateways) implements Drill {
   /** Five racks, so that the catalog has five members and two racks can be lost at once. */
   static final ClusterShape SHAPE = new ClusterShape(5, 4, 5, 2);
 
@@ -77,7 +78,8 @@ public record ChaosDrill(Duration length) implements Drill {
       throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
     }
     try (var hardware = startOnShim(run, cluster, tuningFor(run.seed()));
-        var stage = new Stage(run, cluster, loadFor(run.seed()));
+        var detour = GatewayDetour.ownGateways(gateways, cluster.layout().coordinators());
+        var stage = new Stage(run, cluster, loadFor(run.seed()), detour::of);
         var client = RefloatClient.connect(stage.coordinators(), ClientOptions.DEFAULT);
         var model = modelLoad(run, client, stage.table());
         var lookout = new Lookout(cluster.layout());

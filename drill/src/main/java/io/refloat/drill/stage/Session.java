@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -55,11 +56,23 @@ public sealed class Session implements AutoCloseable permits Stage {
   /** Keeps the history in a file of its own in {@code folder}. */
   Session(DrillRun run, List<Address> coordinators, Path folder, LoadPlan plan, Team team)
       throws IOException, InterruptedException {
+    this(run, coordinators, folder, plan, team, UnaryOperator.identity());
+  }
+
+  /** The load uses what {@code detour} makes of each client. */
+  Session(
+      DrillRun run,
+      List<Address> coordinators,
+      Path folder,
+      LoadPlan plan,
+      Team team,
+      UnaryOperator<RefloatClient> detour)
+      throws IOException, InterruptedException {
     this.run = run;
     this.coordinators = coordinators;
     this.team = team;
     clients =
-        Stream.generate(() -> RefloatClient.connect(coordinators, CLIENT))
+        Stream.generate(() -> detour.apply(RefloatClient.connect(coordinators, CLIENT)))
             .limit(plan.clients())
             .toList();
     history = Files.createTempFile(Files.createDirectories(folder), "history", ".bin");

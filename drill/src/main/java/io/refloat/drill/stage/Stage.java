@@ -1,6 +1,7 @@
 package io.refloat.drill.stage;
 
 import io.grpc.Status;
+import io.refloat.client.RefloatClient;
 import io.refloat.drill.DrillRun;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.load.Load;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A session on a local cluster, whose processes the drill can reach, with this process alone. */
 public final class Stage extends Session {
@@ -32,12 +34,20 @@ public final class Stage extends Session {
 
   public Stage(DrillRun run, LocalCluster cluster, LoadPlan plan)
       throws IOException, InterruptedException {
+    this(run, cluster, plan, UnaryOperator.identity());
+  }
+
+  /** The load uses what {@code detour} makes of each client. */
+  public Stage(
+      DrillRun run, LocalCluster cluster, LoadPlan plan, UnaryOperator<RefloatClient> detour)
+      throws IOException, InterruptedException {
     super(
         run,
         cluster.layout().coordinators(),
         cluster.folder(),
         plan,
-        Team.alone(Environment.system()));
+        Team.alone(Environment.system()),
+        detour);
     this.cluster = cluster;
   }
 

@@ -14,6 +14,7 @@ import io.refloat.drill.load.Load;
 import io.refloat.drill.load.LoadPlan;
 import io.refloat.drill.load.LoadReport;
 import io.refloat.drill.load.StraightTraffic;
+import io.refloat.drill.stage.GatewayDetour;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
@@ -32,7 +33,12 @@ import java.util.Objects;
  * hit, and heal the faults before it ends.
  */
 public record WitnessDrill(
-    List<Address> coordinators, int shards, int writesPerSecond, Duration length) implements Drill {
+    List<Address> coordinators,
+    List<Address> gateways,
+    int shards,
+    int writesPerSecond,
+    Duration length)
+    implements Drill {
   private static final Duration BETWEEN_OPERATIONS = Duration.ofMillis(500);
   private static final int SERVERS_TEMPTED = 8;
 
@@ -52,7 +58,9 @@ public record WitnessDrill(
         LoadPlan.of(run.seed(), shards, writesPerSecond).withWritesPerRead(3).withNewTableName();
     try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT);
         var network = new GrpcNetwork();
-        var load = Load.create(Environment.system(), client, plan.withHistoryFile(history))) {
+        var detour = new GatewayDetour(gateways);
+        var load =
+            Load.create(Environment.system(), detour.of(client), plan.withHistoryFile(history))) {
       List<RowRange> ranges = load.shards().stream().map(Load::rowsOf).toList();
       List<StraightTraffic> straight = tempt(load, network);
       load.startTraffic();

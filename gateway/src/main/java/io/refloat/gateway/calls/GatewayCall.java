@@ -14,6 +14,7 @@ import io.refloat.environment.Signal;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.CertificateHolder;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
@@ -38,6 +39,7 @@ public final class GatewayCall {
 
   private final CallMemory.Account account;
   private final Reservation onStream;
+  private final Environment environment;
   private final Signal writable;
   private final AtomicLong steps = new AtomicLong();
   private volatile Context.@Nullable CancellableContext context;
@@ -52,6 +54,7 @@ public final class GatewayCall {
   GatewayCall(CallMemory memory, Environment environment) {
     account = memory.open(this::evict);
     onStream = account.reserve();
+    this.environment = environment;
     writable = new Signal(environment);
   }
 
@@ -90,35 +93,31 @@ public final class GatewayCall {
   public void compute(long moreSteps) {
     if (steps.addAndGet(moreSteps) >= STEPS_PER_TURN) {
       steps.set(0);
-      stallWhile(this::yieldProcessor);
+      // Not Thread.yield, after which a carrier prefers the threads that it has to any new one.
+      stallWhile(() -> environment.sleep(Duration.ZERO));
     }
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // on a virtual thread it is no mere hint
-  private void yieldProcessor() {
-    Thread.yield();
   }
 
   /** Waits until the caller has taken what was sent before. */
   void send(MessageLite response) {
     while (!trySend(response)) {
-      stallWhile(this::awaitWritable);
+      stallWhile(writable::await);
     }
   }
 
-  private void stallWhile(Runnable wait) {
-    account.setStalled(true);
-    wait.run();
-    checkAlive();
-    account.setStalled(false);
+  private interface Wait {
+    void run() throws InterruptedException;
   }
 
-  private void awaitWritable() {
+  private void stallWhile(Wait wait) {
+    account.setStalled(true);
     try {
-      writable.await();
+      wait.run();
     } catch (InterruptedException e) {
       throw failure(Status.UNAVAILABLE, "the gateway is stopping");
     }
+    checkAlive();
+    account.setStalled(false);
   }
 
   private synchronized boolean trySend(MessageLite response) {

@@ -4,6 +4,8 @@ import io.refloat.environment.AddOns;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.RowTransport;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,7 +20,10 @@ public interface GatewayPlugin {
   }
 
   /** Serves until the result is closed, which closes {@code network} too. */
-  AutoCloseable start(Settings settings, GrpcNetwork network, Environment environment);
+  Network.Listener start(Settings settings, GrpcNetwork network, Environment environment);
+
+  /** For drills: sends requests through gateways, as a Bigtable client would that never retries. */
+  RowTransport connect(List<Address> gateways, GrpcNetwork network);
 
   /**
    * Who a gateway is, and whom it serves.

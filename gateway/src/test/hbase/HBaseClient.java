@@ -1,0 +1,155 @@
+import static org.apache.hadoop.hbase.util.Bytes.toBytes;
+
+import com.google.cloud.bigtable.hbase.BigtableConfiguration;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.CompareOperator;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.*;
+import org.apache.hadoop.hbase.filter.*;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/**
+ * HBase's API, unchanged, against the address in the property {@code gateway}. With the argument {@code
+ * features} it tries tables, writes, reads and filters. Otherwise it plays its part in RackLossTest.
+ */
+static final byte[] F = toBytes("f");
+static final byte[] G = toBytes("g");
+static final byte[] Q = toBytes("q");
+
+volatile boolean struck;
+
+void main(String[] arguments) throws Exception {
+  var settings = BigtableConfiguration.configure("p", "i");
+  // This version fails to start if BIGTABLE_EMULATOR_HOST is set, whatever server is there.
+  settings.set("google.bigtable.emulator.endpoint.host", System.getProperty("gateway"));
+  try (Connection connection = BigtableConfiguration.connect(settings)) {
+    if (arguments[0].equals("features")) {
+      features(connection);
+    } else {
+      rackLoss(connection, Integer.parseInt(arguments[1]));
+    }
+  } catch (Throwable failure) {
+    failure.printStackTrace();
+    System.exit(1);
+  }
+  System.exit(0);
+}
+
+void features(Connection connection) throws Exception {
+  TableName name = TableName.valueOf("hbase");
+  Admin admin = connection.getAdmin();
+  var threeVersions = ColumnFamilyDescriptorBuilder.newBuilder(F).setMaxVersions(3).build();
+  admin.createTable(
+      TableDescriptorBuilder.newBuilder(name).setColumnFamily(threeVersions).build(),
+      new byte[][] {toBytes("m")});
+  admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.newBuilder(G).setTimeToLive(3600).setMaxVersions(1).build());
+  expect(3, admin.getDescriptor(name).getColumnFamily(F).getMaxVersions());
+  expect(3600, admin.getDescriptor(name).getColumnFamily(G).getTimeToLive());
+  expect(true, List.of(admin.listTableNames()).contains(name));
+  expect(2, connection.getRegionLocator(name).getStartKeys().length);
+
+  try (BufferedMutator mutator = connection.getBufferedMutator(name)) {
+    for (String key : List.of("a", "b", "c", "x1", "x2")) {
+      mutator.mutate(new Put(toBytes(key)).addColumn(F, Q, toBytes("of " + key)));
+    }
+  }
+  Table table = connection.getTable(name);
+  scans(table);
+  versions(table);
+  atomicChanges(table);
+
+  admin.deleteColumnFamily(name, G);
+  admin.disableTable(name);
+  admin.deleteTable(name);
+  expect(false, admin.tableExists(name));
+}
+
+void scans(Table table) throws Exception {
+  expect("[a, b, c, x1, x2]", keys(table, new Scan()));
+  expect("[b, c]", keys(table, new Scan().withStartRow(toBytes("a"), false).withStopRow(toBytes("x1"))));
+  expect("[x1]", keys(table, new Scan().setRowPrefixFilter(toBytes("x")).setLimit(1)));
+  var notB = new SingleColumnValueFilter(F, Q, CompareOperator.NOT_EQUAL, toBytes("of b"));
+  expect("[a, c, x1, x2]", keys(table, new Scan().setFilter(notB)));
+  var ending = new RowFilter(CompareOperator.EQUAL, new RegexStringComparator(".2"));
+  expect("[x2]", keys(table, new Scan().setFilter(new FilterList(ending, new KeyOnlyFilter()))));
+  Result[] got = table.get(List.of(new Get(toBytes("x2")), new Get(toBytes("absent"))));
+  expect("[of x2][]", values(got[0]) + values(got[1]));
+}
+
+void versions(Table table) throws Exception {
+  byte[] row = toBytes("versions");
+  for (long millis = 1; millis <= 3; millis++) {
+    table.put(new Put(row).addColumn(F, Q, millis, toBytes("v" + millis)));
+  }
+  expect("[v3]", values(table.get(new Get(row))));
+  expect("[v2, v1]", values(table.get(new Get(row).readAllVersions().setTimeRange(1, 3))));
+  table.delete(new Delete(row).addColumn(F, Q, 2));
+  expect("[v3, v1]", values(table.get(new Get(row).readAllVersions())));
+  table.delete(new Delete(row).addColumns(F, Q, 2));
+  expect("[v3]", values(table.get(new Get(row).readAllVersions())));
+  table.delete(new Delete(row));
+  expect(false, table.exists(new Get(row)));
+}
+
+void atomicChanges(Table table) throws Exception {
+  byte[] row = toBytes("a");
+  expect(2L, table.incrementColumnValue(row, G, Q, 2));
+  expect(5L, table.incrementColumnValue(row, G, Q, 3));
+  expect("[of a!]", values(table.append(new Append(row).addColumn(F, Q, toBytes("!")))));
+  Put put = new Put(row).addColumn(G, toBytes("found"), toBytes("yes"));
+  expect(false, table.checkAndMutate(row, F).qualifier(Q).ifEquals(toBytes("of a")).thenPut(put));
+  expect(false, table.checkAndMutate(row, F).qualifier(Q).ifNotExists().thenPut(put));
+  expect(true, table.checkAndMutate(row, F).qualifier(Q).ifEquals(toBytes("of a!")).thenPut(put));
+  table.mutateRow(RowMutations.of(List.of(new Delete(row).addColumns(G, Q))));
+  expect("[of a!, yes]", values(table.get(new Get(row))));
+}
+
+/** The keys and values are those that RackLossTest describes. */
+String keyOf(int number) {
+  return "%d-%06d".formatted(number % 10, number);
+}
+
+void rackLoss(Connection connection, int rowCount) throws Exception {
+  var writing = new FutureTask<>(() -> write(connection.getTable(TableName.valueOf("writes"))));
+  new Thread(writing).start();
+  int seen = 0;
+  for (Result row : connection.getTable(TableName.valueOf("scanned")).getScanner(new Scan())) {
+    String key = keyOf(seen % (rowCount / 10) * 10 + seen / (rowCount / 10));
+    expect(key, Bytes.toString(row.getRow()));
+    expect("[" + key.repeat(250) + "]", values(row));
+    if (++seen == 10) {
+      IO.println("scanning");
+      IO.readln();
+      struck = true;
+    }
+  }
+  expect(rowCount, seen);
+  IO.println("wrote " + writing.get());
+}
+
+int write(Table table) throws Exception {
+  int written = 0;
+  for (int afterwards = 0; afterwards < 30; written++, afterwards += struck ? 1 : 0) {
+    table.put(new Put(toBytes(keyOf(written) + "-hbase")).addColumn(F, Q, toBytes(keyOf(written))));
+    byte[] counter = toBytes(written % 10 + "-hbase");
+    expect(written / 10 + 1L, table.incrementColumnValue(counter, F, toBytes("n"), 1));
+  }
+  return written;
+}
+
+String keys(Table table, Scan scan) throws Exception {
+  var keys = new ArrayList<String>();
+  table.getScanner(scan).forEach(row -> keys.add(Bytes.toString(row.getRow())));
+  return keys.toString();
+}
+
+String values(Result row) {
+  var cells = row.isEmpty() ? Stream.<org.apache.hadoop.hbase.Cell>of() : row.listCells().stream();
+  return cells.map(cell -> Bytes.toString(CellUtil.cloneValue(cell))).toList().toString();
+}
+
+void expect(Object expected, Object actual) {
+  if (!expected.equals(actual)) {
+    throw new AssertionError("expected " + expected + ", but got " + actual);
+  }
+}

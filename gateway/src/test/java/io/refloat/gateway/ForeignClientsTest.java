@@ -1,0 +1,20 @@
+package io.refloat.gateway;
+
+import org.junit.jupiter.api.Test;
+
+/** The checks are in the programs, under src/test/node and src/test/hbase. */
+class ForeignClientsTest {
+  @Test
+  void googlesNodeClientWorks() throws Exception {
+    try (var client = ForeignClient.node(GatewayCluster.shared().address(), "features")) {
+      client.awaitSuccess();
+    }
+  }
+
+  @Test
+  void theHBaseApiWorks() throws Exception {
+    try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "features")) {
+      client.awaitSuccess();
+    }
+  }
+}

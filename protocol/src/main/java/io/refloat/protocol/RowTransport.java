@@ -1,0 +1,22 @@
+package io.refloat.protocol;
+
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Carries a client's requests for rows to whoever answers them: the shards' servers or, in a drill,
+ * a gateway. The futures fail with the client's {@code RequestFailure}, and never hold a refusal.
+ */
+public interface RowTransport {
+  List<CompletableFuture<Outcome>> write(String table, List<Change> changes);
+
+  CompletableFuture<Got> get(String table, Get get);
+
+  CompletableFuture<ScanReply> scan(String table, ScanRequest scan);
+}
