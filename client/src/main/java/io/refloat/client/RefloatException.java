@@ -33,7 +33,10 @@ public class RefloatException extends RuntimeException {
     ROW_TOO_LARGE,
     /** An operation was undone, and the message says why. */
     ROLLED_BACK,
-    /** The client was closed, or the waiting thread interrupted. */
+    /**
+     * The client was closed, the waiting thread was interrupted, or a change had to follow one
+     * whose outcome is unknown.
+     */
     ABORTED,
     /** The role in this client's certificate does not allow it. */
     PERMISSION_DENIED,

@@ -80,7 +80,8 @@ public final class Table {
 
   /**
    * Sends many changes, each of which succeeds or fails alone. Changes to the same row take effect
-   * in the order given: each waits for the one before, and is not sent if that one timed out.
+   * in the order given: each waits for the one before. If that one fails, the rest of the row's are
+   * not sent, unless it was invalid and is certain to have had no effect.
    */
   public List<CompletableFuture<WriteResult>> writeAllAsync(List<RowChange> changes) {
     List<Change> messages = changes.stream().map(RowChange::toMessage).toList();
@@ -160,10 +161,14 @@ public final class Table {
         .handle((result, failure) -> Optional.ofNullable(failure))
         .thenCompose(
             failure -> {
-              Code code = failure.map(f -> RefloatException.from(f, true).code()).orElse(null);
-              if (code == null || code == Code.INVALID) {
+              RefloatException earlier =
+                  failure.map(f -> RefloatException.from(f, true)).orElse(null);
+              if (earlier == null
+                  || (earlier.code() == Code.INVALID && earlier.effect() == Effect.NONE)) {
                 return send(change);
               }
+              // This change is not at fault, and the one after it must not take it to be.
+              Code code = earlier.code() == Code.INVALID ? Code.ABORTED : earlier.code();
               throw new RefloatException(
                   code, Effect.NONE, "not sent, because an earlier change to its row failed");
             });

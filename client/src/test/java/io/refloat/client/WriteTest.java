@@ -219,6 +219,29 @@ class WriteTest {
   }
 
   @Test
+  void aBatchGoesOnWithARowAfterAnInvalidChangeOnlyIfThatCannotLandLater() {
+    for (boolean inDoubt : List.of(false, true)) {
+      run(
+          (_, cluster, server) -> {
+            server.onChange =
+                it ->
+                    it.getNumber() > 1
+                        ? APPLIED
+                        : refusal(
+                            inDoubt && server.requests.size() == 1
+                                ? Reason.UNCERTAIN
+                                : Reason.INVALID,
+                            0);
+            var failure =
+                failureOf(() -> cluster.table().writeAll(List.of(put("a"), put("a"), put("a"))));
+            assertThat(((BatchException) failure).failures()).hasSize(inDoubt ? 3 : 1);
+            assertThat(server.changes().stream().filter(it -> it.getNumber() > 1))
+                .hasSize(inDoubt ? 0 : 2);
+          });
+    }
+  }
+
+  @Test
   void aBatchSaysWhichOfItsChangesFailed() {
     run(
         (_, cluster, server) -> {
