@@ -215,6 +215,7 @@ public final class GrpcNetwork implements Network {
     }
     return builder
         .directExecutor()
+        // A second delivery could be applied although the first was refused.
         .disableRetry()
         .intercept(guard.callsTo(peer))
         .disableServiceConfigLookUp()

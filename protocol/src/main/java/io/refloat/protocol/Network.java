@@ -9,9 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries requests and their replies. Any request may be lost, delayed past its timeout, delivered
- * twice or overtaken, so every handler is idempotent. Following a change is a call that the other
- * side holds until it has news. Only the file service's appends use a {@link #stream}.
+ * Carries requests and their replies. Any request may be lost, delayed past its timeout or
+ * overtaken, and its caller may send it again, so every handler is idempotent. But a network never
+ * repeats a call that it then answers: a reply, or a failure that was {@link #neverSent}, speaks
+ * for all that became of that call. Only so can a refusal prove that a write changed nothing.
+ *
+ * <p>Following a change is a call that the other side holds until it has news. Only the file
+ * service's appends use a {@link #stream}.
  */
 public interface Network extends AutoCloseable {
   /**

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,6 +28,7 @@ class CallStreamsTest {
   private static final int REFUSED = 2;
 
   private final CompletableFuture<ScanReply> held = new CompletableFuture<>();
+  private final Multiset<Integer> delivered = ConcurrentHashMultiset.create();
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
   @AutoClose private Network.Listener server = listen(new Address("127.0.0.1", 0));
 
@@ -62,12 +66,12 @@ class CallStreamsTest {
 
   @Test
   void onlyACallThatNeverLeftIsSaidToHaveReachedNobodyAndARestartedServerIsFound() {
-    CompletableFuture<ScanReply> delivered = send(HELD, 0, LONG);
+    CompletableFuture<ScanReply> arrived = send(HELD, 0, LONG);
     send(ANSWERED, 0, LONG).join();
     Address address = server.address();
     server.close();
 
-    assertThat(Network.neverSent(failureOf(delivered))).isFalse();
+    assertThat(Network.neverSent(failureOf(arrived))).isFalse();
     await()
         .atMost(LONG)
         .until(() -> Network.neverSent(failureOf(send(ANSWERED, 0, LONG, address))));
@@ -76,11 +80,38 @@ class CallStreamsTest {
     await().atMost(LONG).ignoreExceptions().until(() -> send(ANSWERED, 0, LONG).join() != null);
   }
 
+  /** A refusal proves that a write changed nothing only because of this. */
+  @Test
+  void noCallIsDeliveredTwiceThoughConnectionsKeepBreaking() {
+    Address address = server.address();
+    var replies = new ArrayList<CompletableFuture<ScanReply>>();
+    for (int restarts = 0; restarts < 5; restarts++) {
+      await().atMost(LONG).ignoreExceptions().until(() -> send(ANSWERED, 0, LONG).join() != null);
+      for (int i = 0; i < 200; i++) {
+        if (i == 100) {
+          send(ANSWERED, 0, LONG).join();
+          server.close();
+          server = listen(address);
+        }
+        replies.add(send(HELD, replies.size() + 1, LONG));
+      }
+    }
+    held.complete(ScanReply.getDefaultInstance());
+
+    for (int i = 0; i < replies.size(); i++) {
+      Throwable failure = failureOf(replies.get(i));
+      int least = failure == null ? 1 : 0;
+      int most = failure != null && Network.neverSent(failure) ? 0 : 1;
+      assertThat(delivered.count(i + 1)).as("call %d: %s", i, failure).isBetween(least, most);
+    }
+  }
+
   private Network.Listener listen(Address address) {
     return network.listen(address, new Routes().add(DataGrpc.getScanMethod(), this::answer));
   }
 
   private CompletableFuture<ScanReply> answer(ScanRequest request) {
+    delivered.add(request.getMaxRows());
     if (request.getShardId() == REFUSED) {
       throw new IllegalArgumentException("no");
     }
