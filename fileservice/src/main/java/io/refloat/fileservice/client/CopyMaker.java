@@ -52,19 +52,19 @@ final class CopyMaker {
 
   /**
    * Has other nodes fetch a segment from {@code holders} until three have it, or two for a seal,
-   * and returns them all. Settles for two rather than wait for a suspect; fewer is {@code
-   * UNAVAILABLE}.
+   * and returns them all. Settles for two rather than wait for a suspect; what is not {@linkplain
+   * Placement#isDurable durable} is {@code UNAVAILABLE}.
    */
   List<Node> spread(SegmentId segment, long length, List<Node> holders, boolean forSeal) {
     int wanted = forSeal ? Placement.MIN_COPIES : Placement.COPIES;
     var all = new ArrayList<>(holders);
     var tried = new HashSet<Node>();
-    while (all.size() < wanted) {
-      boolean desperate = all.size() < Placement.MIN_COPIES;
+    while (all.size() < wanted || !isDurable(all)) {
+      boolean desperate = !isDurable(all);
       Optional<Node> target =
           placement.next(
               all, node -> !tried.contains(node) && (desperate || !placement.isSuspect(node)));
-      if (target.isEmpty()) {
+      if (target.isEmpty() || (desperate && !helps(target.get(), all))) {
         break;
       }
       tried.add(target.get());
@@ -72,11 +72,20 @@ final class CopyMaker {
         all.add(target.get());
       }
     }
-    if (all.size() < Placement.MIN_COPIES) {
+    if (!isDurable(all)) {
       throw new StorageException(
-          Reason.UNAVAILABLE, "cannot get segment " + segment + " onto two file nodes");
+          Reason.UNAVAILABLE,
+          "cannot get segment " + segment + " onto two file nodes in two racks");
     }
     return all;
+  }
+
+  boolean isDurable(List<Node> holders) {
+    return placement.isDurable(holders);
+  }
+
+  private boolean helps(Node target, List<Node> holders) {
+    return isDurable(Stream.concat(holders.stream(), Stream.of(target)).toList());
   }
 
   /** Frees the room of a segment that will never be registered. What this misses expires. */
@@ -150,18 +159,22 @@ final class CopyMaker {
         throw new StorageException(
             Reason.UNAVAILABLE, "fewer than two file nodes are alive and have room");
       }
-      if (isNeedlesslyInOneRack()) {
+      if (needsAnotherRack()) {
         discard(segment);
         throw new StorageException(Reason.UNAVAILABLE, "only one rack's file nodes answered");
       }
       return segment;
     }
 
-    /** Such a segment would go with its rack, and then its log could never be fenced. */
-    private boolean isNeedlesslyInOneRack() {
+    /**
+     * Such a segment would go with its rack, and then its log could never be fenced. Even a cluster
+     * that may write in one rack does not while it hears from the other.
+     */
+    private boolean needsAnotherRack() {
+      List<Node> granted = grants.stream().map(Grant::node).toList();
       Stream<Node> heard = placement.candidates(allowed.and(node -> !nodes.isSilent(node)));
-      return Placement.Spread.of(grants.stream().map(Grant::node)).racks() == 1
-          && Placement.Spread.of(heard).racks() > 1;
+      return Placement.Spread.of(granted).racks() == 1
+          && (!isDurable(granted) || Placement.Spread.of(heard).racks() > 1);
     }
 
     private void gather() {
@@ -170,7 +183,7 @@ final class CopyMaker {
         if (answer.isPresent()) {
           take(answer.get());
         } else if (countedOn.isEmpty()
-            && ((grants.size() >= Placement.MIN_COPIES && !isNeedlesslyInOneRack())
+            && ((grants.size() >= Placement.MIN_COPIES && !needsAnotherRack())
                 || purpose == Purpose.REFUGE)) {
           return;
         } else {

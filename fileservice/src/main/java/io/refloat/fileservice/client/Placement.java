@@ -66,12 +66,12 @@ record Placement(NodeDirectory nodes) {
 
   /**
    * The same among full nodes too, for a log's segment that would otherwise lack a copy. If it
-   * would not even have two, a disk that has lately failed is worth trying: making the copy tests
+   * would not even be durable, a disk that has lately failed is worth trying: making the copy tests
    * it.
    */
   Optional<Node> lastResort(List<Node> chosen, Predicate<Node> allowed) {
     FreeSpace space = nodes.freeSpace();
-    boolean desperate = chosen.size() < MIN_COPIES;
+    boolean desperate = !isDurable(chosen);
     Predicate<Node> worthTrying =
         node -> space.takesLastCopy(node) || (desperate && node.alive() && !space.isFull(node));
     return bestOf(nodes.all().stream().filter(allowed.and(worthTrying)), chosen);
@@ -88,6 +88,17 @@ record Placement(NodeDirectory nodes) {
         .min(Map.Entry.comparingByKey(Rank.ORDER))
         .map(
             best -> Draw.leaningToRoom(best.getValue(), Node::tight, nodes.environment().random()));
+  }
+
+  /**
+   * Whether what is on these nodes may be acknowledged: it must outlive a disk, and a rack. Only a
+   * cluster of one or two racks writes in one, since it could not otherwise go on after a loss.
+   * Racks that are silent or dead count, or the rule would lapse just when it is needed.
+   */
+  boolean isDurable(List<Node> holders) {
+    Spread spread = Spread.of(holders);
+    return spread.copies() >= MIN_COPIES
+        && (spread.racks() > 1 || Spread.of(nodes.all()).racks() < COPIES);
   }
 
   /** The best spread that allowed nodes in good standing could give. */

@@ -5,6 +5,7 @@ import io.refloat.protocol.files.RevokeReply.Standing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -43,8 +44,8 @@ record SealChoice(FrameRange frames, List<Node> holders, boolean witnessed) {
   }
 
   /** Whether the chosen bytes must be copied before the choice is recorded. */
-  boolean needsCopying() {
-    return !frames.isEmpty() && holders.size() < Placement.MIN_COPIES;
+  boolean needsCopying(Predicate<List<Node>> isDurable) {
+    return !frames.isEmpty() && !isDurable.test(holders);
   }
 
   private static Stream<FrameRange> withStanding(List<Testimony> heard, Standing standing) {

@@ -79,10 +79,14 @@ final class Sealer {
     SegmentId id = SegmentId.of(segment.getId());
     SealChoice choice = hearCopies(segment);
     List<Node> holders =
-        choice.needsCopying()
+        needsCopying(choice)
             ? maker.spread(id, choice.frames().length(), choice.holders(), true)
             : choice.holders();
     return OpenSegment.sealed(id, choice.frames(), holders);
+  }
+
+  private boolean needsCopying(SealChoice choice) {
+    return choice.needsCopying(maker::isDurable);
   }
 
   private SealChoice hearCopies(Segment segment) {
@@ -108,7 +112,7 @@ final class Sealer {
         limit = limitFor(choice.get(), answers.awaited(), nodes.environment().since(start));
       }
     }
-    if (choice.isPresent() && choice.get().needsCopying()) {
+    if (choice.isPresent() && needsCopying(choice.get())) {
       answers.awaited().forEach(nodes.health()::suspect);
     }
     String name = "segment " + SegmentId.of(segment.getId());
@@ -146,7 +150,7 @@ final class Sealer {
     if (choice.witnessed() && unheard.stream().allMatch(nodes::isSilent)) {
       return Duration.ZERO;
     }
-    if (!choice.witnessed() || choice.needsCopying()) {
+    if (!choice.witnessed() || needsCopying(choice)) {
       // One more answer spares the fence a copy, or is slack beyond the fault model.
       return nodes.health().limit(soFar, Cost.EXTRA_CALL);
     }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SealChoiceTest {
+
   private int nodes;
 
   @Test
@@ -41,9 +42,22 @@ class SealChoiceTest {
 
   @Test
   void bytesThatOnlyOneNodeHasMustBeCopied() {
-    assertThat(choose(says(FOUND, 2), says(FOUND, 5)).orElseThrow().needsCopying()).isTrue();
-    assertThat(choose(says(WITNESS, 2), says(FOUND, 5)).orElseThrow().needsCopying()).isFalse();
-    assertThat(choose(says(WITNESS, 0)).orElseThrow().needsCopying()).isFalse();
+    assertThat(
+            choose(says(FOUND, 2), says(FOUND, 5))
+                .orElseThrow()
+                .needsCopying(SealChoiceTest::areTwo))
+        .isTrue();
+    assertThat(
+            choose(says(WITNESS, 2), says(FOUND, 5))
+                .orElseThrow()
+                .needsCopying(SealChoiceTest::areTwo))
+        .isFalse();
+    assertThat(choose(says(WITNESS, 0)).orElseThrow().needsCopying(SealChoiceTest::areTwo))
+        .isFalse();
+  }
+
+  private static boolean areTwo(List<Node> holders) {
+    return holders.size() >= 2;
   }
 
   private static Optional<SealChoice> choose(Testimony... heard) {
