@@ -17,16 +17,31 @@ import java.util.function.Function;
 public record Invocation(int exitCode, String out, String err) {
   /** Runs the command in this JVM. The nodes that it starts are real processes all the same. */
   public static Invocation inProcess(String... arguments) {
-    return capture(Main::commands, arguments);
+    return capture(Main::commands, () -> {}, arguments);
+  }
+
+  /** The same, but the command is held at its first output until {@code meanwhile} has run. */
+  public static Invocation interruptedBy(Runnable meanwhile, String... arguments) {
+    return capture(Main::commands, meanwhile, arguments);
   }
 
   /** The same for a command that is no part of refloat. */
   public static Invocation of(Object rootCommand, String... arguments) {
-    return capture(output -> new Commands(rootCommand, List.of(), output), arguments);
+    return capture(output -> new Commands(rootCommand, List.of(), output), () -> {}, arguments);
   }
 
-  private static Invocation capture(Function<Output, Commands> commands, String... arguments) {
-    var out = new ByteArrayOutputStream();
+  private static Invocation capture(
+      Function<Output, Commands> commands, Runnable atFirstOutput, String... arguments) {
+    var out =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            if (size() == 0) {
+              atFirstOutput.run();
+            }
+            super.write(bytes, offset, length);
+          }
+        };
     var err = new ByteArrayOutputStream();
     var output =
         new Output(new PrintStream(out, true, UTF_8), new PrintStream(err, true, UTF_8), false);

@@ -101,6 +101,27 @@ class FloodTest {
         .containsOnly(VERSIONS);
   }
 
+  /** Each value is a hundredth of the heap, and each row over a tenth. */
+  @Test
+  void scansOfRowsThatAreLargeThoughNoValueIs() {
+    int versions = 12;
+    List<Family> families = List.of(Family.named("f").withMaxVersions(versions));
+    clients.getFirst().admin().run(OperationRequest.createTable("deep", families, List.of()));
+    for (int i = 0; i < versions; i++) {
+      ByteString value = LARGEST.substring(0, 5_000_000);
+      clients.getFirst().table("deep").write(RowChange.of("doc").put("f", BODY, value));
+    }
+    Scan scan = Scan.all().select(Cells.NEWEST.versions(versions));
+
+    assertThat(
+            flood(
+                "deep",
+                16,
+                (table, _) ->
+                    table.scan(scan).nextPageAsync().thenApply(it -> it.get(0).cells().size())))
+        .containsOnly(versions);
+  }
+
   @Test
   void largePutsThatAreReadFlushedAndCompactedMeanwhile() {
     create("written");

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.refloat.cli.Invocation;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.client.RowChange;
 import io.refloat.localcluster.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,6 +16,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -89,6 +93,31 @@ class StoreCommandsTest {
     assertThat(importInto("wide", cells).exitCode()).isZero();
     assertThat(succeed("scan wide --tsv").out().equals(cells)).isTrue();
     assertThat(succeed("get wide row --column m:00054321").out()).hasLineCount(1);
+  }
+
+  @Test
+  void aWideRowThatChangesWhileItIsPrintedIsOfOneInstant() {
+    succeed("table create torn --family m");
+    var coordinators = LocalCluster.open(folder).layout().coordinators();
+    try (var client = RefloatClient.connect(coordinators, ClientOptions.DEFAULT)) {
+      Consumer<String> setBoth =
+          letter ->
+              client
+                  .table("torn")
+                  .write(
+                      RowChange.of("row")
+                          .put("m", "1", letter.repeat(1_100_000))
+                          .put("m", "2", letter));
+      setBoth.accept("A");
+
+      var get =
+          Invocation.interruptedBy(
+              () -> setBoth.accept("B"), "get", "torn", "row", "--tsv", "--cluster=" + folder);
+
+      assertThat(get.exitCode()).isZero();
+      assertThat(get.out().lines().map(line -> line.charAt(line.length() - 1)))
+          .containsExactly('A', 'A');
+    }
   }
 
   @Test
