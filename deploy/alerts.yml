@@ -61,7 +61,7 @@ groups:
       - alert: RefloatShardsQuarantined
         expr: max(refloat_shards_quarantined) > 0
         labels: {severity: ticket}
-        annotations: {summary: "Servers keep dying while they open {{ $value }} shards"}
+        annotations: {summary: "Servers keep crashing under {{ $value }} shards"}
       - alert: RefloatOperationStuck
         expr: max(refloat_operations_stuck) > 0
         for: 10m

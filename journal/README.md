@@ -18,6 +18,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [What an append and a read cost](storage-costs.md)
 - [Reading and fencing beside a rack that has just gone silent](storage-silent-rack.md)
 - [Full disks](storage-full-disks.md)
+- [Nothing is acknowledged from one rack](storage-two-racks.md)
 - [Strangers, and logs that are missing or short](storage-cluster-identity.md)
 - [A catalog member whose disk has gone back in time](catalog-old-disks.md)
 - [How the catalog uses Apache Ratis](catalog-ratis.md)

@@ -18,7 +18,7 @@ the time needs a better source.
 | Use the coordinator's clock | It is a single machine too, and its mistake would reach every server. |
 | Stop a server whose clock differs from its peers', as CockroachDB does | It turns a wrong clock into a recovery, and a rack with a bad time server into a rack loss. There is also a gap before it is noticed. |
 | Delete only in full compactions, or long after expiry | A jump of 400 days beats any margin, and reads and timestamps are still wrong. |
-| Record the time in the procedure log | It works across a cold start, but says only that the time is *at least* something. It cannot tell a clock that is ahead from a cluster that was off for a week. |
+| Record the time in the procedure log | We later did this as well, but alone it is not enough. It works across a cold start, but says only that the time is *at least* something. It cannot tell a clock that is ahead from a cluster that was off for a week. |
 | **Run the time on monotonic clocks, and let wall clocks steer it by majority** | Chosen. |
 
 ## How it works
@@ -29,15 +29,35 @@ the time needs a better source.
   It follows a large one only after most machines have kept to it for a minute. So even a cluster on one machine, where all clocks jump together, rides out a short jump.
 - The answer to a heartbeat carries that time. The server (`ServerClock`) knows that it was read somewhere between sending and receiving, and moves its own
   copy only as far as it must to fit that interval. A slow answer or a paused process therefore needs no special case. Without a coordinator, the copy just runs on.
-- A new coordinator takes the time over from the servers, and ignores its own wall clock. Nothing is stored.
+- A new coordinator takes the time over from the servers, and ignores its own wall clock.
 - Deleting cannot be undone, so it goes by a second time, which lags by one to two minutes. It is a time on which most machines (and at least two, if there are two) agreed,
   and still agreed a minute later. Reads hide expired cells at once; only the bytes stay a little longer.
 - A server whose wall clock is over 2 s off says so in its log, and in `refloat_clock_skew_seconds`.
 
+## A majority of whom?
+
+At first "most machines" meant most of those that the coordinator could hear. [A review](independent-hunt-answers.md) showed what is wrong with that. After a restart the first two machines to be heard were a majority,
+even of fifty. And if no two agreed for 10 s, each server went by its own clock. Either way a clock that was two hours ahead reset counters, in tests that now pass.
+
+The coordinator now records how many machines vote, with the time, in the procedure log (`TimeRecord`). It does so once a minute, and at once when there are more. A time that comes from wall clocks needs more than half of *that* number.
+The number falls only while those that are left agree with the cluster's time, so wrong clocks cannot become a majority by waiting. It is a count and not a list, so any new machine can take the place of a lost one.
+
+That leaves the question of what to do while there is no such majority, and no server that remembers the time. Nothing can then tell a cluster that was off for two hours from a clock that is two hours ahead.
+
+| option | verdict |
+|---|---|
+| Believe the machines that are there, after a wait | The fault above |
+| Go on from the recorded time | It is never ahead. But after a week without power, new cells would be stamped a week ago, and would expire the moment that the time was put right |
+| Believe a minority whose clocks are within minutes of the record | It helps only after a short outage, and a clock that is wrong by a minute still destroys cells that live for a minute |
+| Serve nothing | Safe, but most tables do not depend on the time at all |
+| **Serve every table that has no limit on age, and let the others wait** | Chosen |
+
+After 10 s the coordinator gives out a *provisional* time, which is the earliest clock that it hears and that is not before the record. Servers pick timestamps by it, but do not pass it on, and take no schema that has a limit on age.
+So such a table stays offline, and an alteration that sets such a limit waits, until enough machines are up. If most are gone for good, the operator starts new ones, or vouches for the rest with `--trust-clocks`. The coordinator's log says so.
+
 ## What it cannot do
 
-If every coordinator and every server starts afresh while most wall clocks are wrong, there is nothing left to say so. With two machines that disagree at such a start,
-the coordinator warns, servers get no shards for 10 s and then use their own clocks, and nothing is deleted. [A later review](independent-hunt-answers.md) added that wait, and closed two ways for a wrong time to spread.
+If every coordinator and every server starts afresh while most wall clocks are wrong alike, there is nothing left to say so. A provisional timestamp can be off, though it is never before the record and never below the shard's last one.
 
 ## Wrong guesses
 

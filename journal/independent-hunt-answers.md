@@ -29,7 +29,7 @@ A server now stays `JOINING` until its heartbeat shows that it has been told the
 |---|---|
 | Wait for ever | Safe, but the one machine that survives a disaster would never serve |
 | Go on at once, as before | The fault above |
-| Wait for `Timeouts.giveUp` (10 s), then leave each server to its own clock | Chosen. The rest is listed below |
+| Wait for `Timeouts.giveUp` (10 s), then leave each server to its own clock | Chosen at the time, and [replaced since](cluster-time.md#a-majority-of-whom) |
 
 ### 3. A get of a wide row could return half of an atomic change
 
@@ -57,9 +57,21 @@ The cause was still there, though the seed no longer met it. Both errors about a
 - An heir goes on applying a limit on age that is being raised until it opens the shard, so what its dead predecessor hid stays hidden.
 - No wall clock decides when a token is forgotten or a recorded file deleted. A client's clock affects only how often it must stamp a change again.
 
-## Still open, by reading
+## Four more, found by reading and closed later
 
-- If every node starts afresh and no two machines agree for 10 s, a server with a wrong clock serves by it. The coordinator warns only if it hears clocks that disagree.
-- Two machines that are wrong alike, and are the first that a new coordinator hears, have their own time until any other server reports. Their servers may be given shards meanwhile.
-- If the network delivers one call *twice*, one copy may be refused (say, for full disks) and the other applied, and the client then calls the change refused. `Network` allows this. The real one cannot do it, since it runs over TCP with gRPC's retries off.
-- `writeAll` goes on to a row's next change after `INVALID`, even if an earlier attempt at the invalid one is in doubt. That attempt could land later, if the table is altered in between.
+- **A minority's wrong clock was still believed in two cases**: when every node started afresh and no two machines agreed for 10 s, and when a new coordinator first heard two machines that were wrong alike.
+  Both repeated in virtual time, where a clock two hours ahead reset counters. [The cure](cluster-time.md#a-majority-of-whom) is to count a majority among the machines that the cluster is known to have.
+- **`writeAll` went on to a row's next change after `INVALID`**, even if an earlier attempt at the invalid one was in doubt. That attempt could land later, over the newer change, if the table was altered in between.
+  It now goes on only if the invalid change is certain to have had no effect. The rest of the row's changes fail as `ABORTED`, and are not sent. The client's `WriteTest` failed before.
+- **A call that the network delivered twice could be refused once and applied once**, and the client would call the change refused. This fault was in the contract of `Network` and not in the running system.
+
+For the last we weighed two cures.
+
+| option | verdict |
+|---|---|
+| Make every refusal final: number the calls, and let each server remember which numbers it has seen from each client | It would have to cover every call, since the copy that is applied may come first. It would also need an address for each process, since the second copy may reach the server's successor. That is TCP's own work, done again on the hottest path |
+| Promise in `Network` what both of its implementations already do, and test it | Chosen |
+
+The contract now says that a network never repeats a call which it then answers. Packets may be doubled, and TCP drops the copy. A client may send a change again, and then counts each attempt for itself.
+The simulated network does double writes, but then breaks the connection, so that neither answer is heard. `CallStreamsTest.noCallIsDeliveredTwiceThoughConnectionsKeepBreaking` holds the real one to it.
+That test passed from the start, since there was nothing to cure in the code.

@@ -17,7 +17,18 @@ in the middle of a recovery. Nearly every shard that was being opened at a death
 
 The limit is three. Two deaths inside one open are something that chaos aims for, and that should cost no time.
 
-A shard that opens well and kills its server later, in a flush or a read, is not noticed by this count. That is left to the budget of memory.
+Only a *crash* counts: the process is gone, a new one has its name, or it gave up after an internal error. At first every eviction did. But a starved cluster evicts healthy servers by the dozen,
+and their innocent shards were then kept waiting for hosts. A server that only falls silent is not counted either, since it may be paused or cut off, and a JVM that runs out of memory exits, which is seen at once.
+
+## A shard that opens, and kills its server later
+
+A first flush or a read can kill as well as a replay. So there is a second count, of crashes in a row. It is reset once the shard has flushed what it inherited and has then served for 30 s (`Probation`).
+
+That count alone would accuse far too many, since every shard of a crashed server gets a mark, and three power cuts would mark them all. But each recovery scatters a server's shards, so the culprit is soon the *only* one that has been on
+all of the last victims. A shard is therefore singled out when it has seen three crashes, and more than any other shard of the server that has just crashed. Ordinary placement does the bisection, and costs nothing.
+
+A shard that is singled out gets a host like any suspect, and keeps it until it is cleared. The difference is that it never waits for more than 10 s, after which it goes to the emptiest server. From outside it looks exactly like a shard whose
+heirs were killed one after another, which the fault model allows, and that shard is owed its 60 s. The price is that such a culprit goes on using up servers if nothing restarts them. With two servers the shards are never scattered, and none is singled out.
 
 ## What is done about it
 

@@ -19,7 +19,7 @@ paused, so there was no better place at the time. In both, the log still named t
 The loss of that one rack then leaves a log that cannot be fenced. The error is loud, and we did not establish whether either segment held an entry.
 
 Since `317c770` a writer refuses a segment in one rack while it hears from another, and the simulation empties a rack again. A segment that is made while only one rack
-answers can still lie wholly in it. With the fix, seed 986 found a log "created after it had been fenced". That was the workload's fault: a trace showed its auditor deleting the log
+answers could still lie wholly in it, [until later](storage-two-racks.md). With the fix, seed 986 found a log "created after it had been fenced". That was the workload's fault: a trace showed its auditor deleting the log
 just before the late creation. The log is now handed to the auditor after that check, which is otherwise the same.
 
 ## A wrong answer, found on the way
@@ -76,8 +76,8 @@ We copied each to `8b81dd5`, changed only what did not compile there, and ran it
 |---|---|---|
 | A clock that jumps erases writes. | `WrongClockTest.clocksThatAllJumpForAWhileEraseNothing` | The row has gone. |
 | Raising a limit brings old values back. | `VersionsTest.raisingALimitBringsNothingBackAndAppliesFromThenOn` | The overwritten value is back. |
-| Large scans kill servers. | `FloodTest.scansOfManyLargeVersions` | It fails, but **for another reason**: the old server, with 512 MB, refuses the value. With values of 5 MB all four floods pass there. With a heap of 1 GB the scans get no answer in 70 s, so the workload does bite. |
+| Large scans kill servers. | `FloodTest.scansOfManyLargeVersions` | It fails, but **for another reason**: the old server, with 512 MB, refuses the value. With values of 5 MB all four floods pass there. With a heap of 1 GB the scans get no answer in 70 s, so the workload does bite. `FloodTest.scansOfRowsThatAreLargeThoughNoValueIs` was added for this. It has twelve versions of 5 MB, which the old server takes, and the scans then kill it. |
 | A log kills its heirs. | `ReplayMemoryTest.aReplayFitsInAHeapOfFiveTimesItsMemory` | Both shapes run out of memory. |
-| Full disks stop everything. | `FullStorageTest`, `FullDisksTest` | **Not run**: they need a storage that reports its space, and a refusal that did not exist. The planted bug `writes-into-the-reserve` stands in. |
+| Full disks stop everything. | `FullStorageTest`, `FullDisksTest` | **Not run**: they need a storage that reports its space, and a refusal that did not exist. The planted bug `writes-into-the-reserve` stands in: with it two cases of `FullStorageTest` fail, because writes are taken until the reserve is used up. |
 | A stranger joins, or a lost log passes for an empty one. | `StrangersTest.aServerOnAnotherClustersStorageCannotJoin`, `LostLogTest` | The stranger joins, and the read gives no error. The case of a lost end could not be carried over. |
-| Wide rows | `CutRowTest`, its first three cases | A tombstone cuts the row, a family is skipped, and the pieces are of two instants. No test runs `refloat get` itself on a row that is changing. |
+| Wide rows | `CutRowTest`, its first three cases | A tombstone cuts the row, a family is skipped, and the pieces are of two instants. `StoreCommandsTest.aWideRowThatChangesWhileItIsPrintedIsOfOneInstant` runs `refloat get` itself, which there prints one cell of each change and exits 0. |

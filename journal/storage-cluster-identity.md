@@ -62,4 +62,10 @@ Every heir then fails to read it, with the error that it already had for a stret
 of an idle server's empty probes should not take shards offline.
 
 This second line of defence does not see the last quarter of a second, and sees nothing if the active coordinator dies together with the server.
-Both need storage to have lost acknowledged bytes first, which takes two bad disks among three copies.
+Both need storage to have lost acknowledged bytes first, which takes two bad disks among a segment's copies.
+
+We looked again at whether that gap can be closed. **Within the fault model there is no gap.** An entry is acknowledged only when every copy has synced it. A fence then believes a node that has run ever since it made its copy,
+or else takes the longer of two copies, and one bad disk cannot shorten both. The Spin models and the simulation's `OLD_DISK_RETURNS_FIRST` check just that, with no help from heartbeats.
+
+Beyond the fault model it cannot be closed for less than another copy. Take two histories, one in which the server died just before an append, and one in which it acknowledged the append, died, and all copies then lost it. To tell them apart, something
+that survives must have heard of the append *before* it was acknowledged. That is one more synchronous replica, if only of a number, and one more bad disk would defeat it in the same way. Clients do know what they were told, but they may be gone too.

@@ -60,4 +60,4 @@ the mean and deviation, where it was three times the mean.
 
 An independent review emptied a whole rack's disks in the simulation, and in 2 seeds of 900 a log could then never be fenced. One of its segments had only two copies, both in that rack: a writer that
 had waited long enough for a third copy settled for two without looking at racks. It now refuses such a segment while another rack's nodes are heard from. With that, 720 seeds showed no such log.
-A segment that is made while only one rack is heard from still lies in that rack.
+A segment that is made while only one rack is heard from still lay in that rack, [until later](storage-two-racks.md).

@@ -13,6 +13,7 @@ import io.refloat.protocol.Address;
  *     from its start
  * @param shortTailBytes each heir reads this much of a dead log itself; survivors split a longer
  *     one for them
+ * @param trustClocks takes the time from the machines that are up, however few they are
  */
 public record CoordinatorSettings(
     String name,
@@ -22,7 +23,7 @@ public record CoordinatorSettings(
     Timeouts timeouts,
     long snapshotEvery,
     long shortTailBytes,
-    BalancerSettings balancer) {
+    BalancerSettings balancer, boolean trustClocks) {
 
   /** About one segment of a log. */
   public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
@@ -43,32 +44,36 @@ public record CoordinatorSettings(
         Timeouts.DEFAULT,
         RunnerSettings.USUAL_SNAPSHOT_EVERY,
         USUAL_SHORT_TAIL_BYTES,
-        BalancerSettings.DEFAULT);
+        BalancerSettings.DEFAULT, false);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
     return new CoordinatorSettings(
-        name, rack, listen, address, timeouts, snapshotEvery, shortTailBytes, balancer);
+        name, rack, listen, address, timeouts, snapshotEvery, shortTailBytes, balancer, trustClocks);
   }
 
   public CoordinatorSettings withTimeouts(Timeouts limits) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, limits, snapshotEvery, shortTailBytes, balancer);
+        name, rack, listen, advertised, limits, snapshotEvery, shortTailBytes, balancer, trustClocks);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, records, shortTailBytes, balancer);
+        name, rack, listen, advertised, timeouts, records, shortTailBytes, balancer, trustClocks);
   }
 
   public CoordinatorSettings withShortTailBytes(long bytes) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, snapshotEvery, bytes, balancer);
+        name, rack, listen, advertised, timeouts, snapshotEvery, bytes, balancer, trustClocks);
   }
 
   public CoordinatorSettings withBalancer(BalancerSettings other) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, other);
+        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, other, trustClocks);
+  }
+
+  public CoordinatorSettings withTrustClocks(boolean trust) {
+    return new CoordinatorSettings(name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, balancer, trust);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

@@ -44,6 +44,8 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final Runnable onEnd;
   private final Loads loads = new Loads();
   private final OfflineHistory offlineHistory = new OfflineHistory();
+  private final ClusterClock clock;
+  private final boolean trustClocks;
   private final Vigil vigil;
   private final Assignments assignments;
   private final Balancer balancer;
@@ -63,16 +65,17 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     this.onEnd = onEnd;
     metrics = new ClusterMetrics(term.metrics(), term.storage(), loads);
     operationLog = new OperationLog(term.environment().metrics());
+    clock = new ClusterClock(term.environment(), term.timeouts(), settings.advertised().host());
+    trustClocks = settings.trustClocks();
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     var evictions = new Evictions(term.environment().metrics());
     var muster = new Muster(detector, term.timeouts());
     var leases = new Leases(term.environment());
     vigil = new Vigil(term, detector, evictions);
     var tails = new TailPlans(detector, settings.shortTailBytes());
-    assignments = new Assignments(term, detector, muster, loads, leases, tails);
+    assignments = new Assignments(term, detector, muster, loads, leases, tails, clock);
     balancer = new Balancer(term, settings.balancer(), loads, assignments::isFit);
     deadLogs = new DeadLogs(term, leases, loads);
-    var clock = new ClusterClock(term.environment(), term.timeouts(), settings.advertised().host());
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
     admin = new AdminService(term.engine(), term.storage(), loads, balancer);
     checks = new CheckService(term);
@@ -84,9 +87,12 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   @Override
   public void begin(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
+    clock.resume(state.time(), trustClocks);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
-    state.shards().stream().filter(shard -> !shard.isSettled()).forEach(it -> touched(it.id()));
+    state.shards().stream()
+        .filter(shard -> !shard.isSettled() || shard.isOnProbation())
+        .forEach(it -> touched(it.id()));
     react(transaction, List.of());
     tick(transaction);
     new Collector(term).collect(transaction);
@@ -155,6 +161,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private void tick(Transaction<ClusterState, Change, Effect> transaction) {
     metrics.update(transaction);
     offlineHistory.sample(transaction);
+    clock.takeRecord().map(Change.TimeRecorded::new).ifPresent(transaction::change);
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Shard;
+import io.refloat.protocol.admin.FlushTable;
+import io.refloat.protocol.admin.SubmitRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
@@ -145,6 +147,82 @@ class QuarantineTest {
 
           cluster.world.stalling = _ -> false;
           assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(10));
+        });
+  }
+
+  @Test
+  void evictionsOfServersThatDidNotDieMakeNoSuspect() {
+    SimulatedCluster.run(
+        1,
+        1,
+        7,
+        cluster -> {
+          long id = poison(cluster);
+          for (int evictions = 0; evictions < 5; evictions++) {
+            var heir = cluster.servers.get(awaitHeir(cluster, id));
+            if (evictions % 2 == 0) {
+              heir.node.pause();
+            } else {
+              heir.logStalled = Duration.ofMinutes(1);
+            }
+            cluster.await(
+                "it is evicted",
+                () -> shard(cluster.image(), id).server().value() != heir.standIn().incarnation);
+            heir.logStalled = Duration.ZERO;
+            assertThat(cluster.status().getQuarantinedShards()).isZero();
+          }
+
+          cluster.world.stalling = _ -> false;
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(10));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardThatKillsItsServersAfterItHasOpenedSoonKillsThemAlone(boolean coordinatorsDie) {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          var othersLost = new ArrayList<Long>();
+          for (int deaths = 1; deaths <= 10; deaths++) {
+            var victim = cluster.ownerOf("m");
+            othersLost.add(victim.standIn().shardsServed() - 1);
+            cluster.restartServer(cluster.servers.indexOf(victim));
+            assertThat(cluster.awaitRecovered(deaths)).isLessThan(Duration.ofSeconds(5));
+            if (coordinatorsDie) {
+              cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.active()));
+            }
+            cluster.sleep(Duration.ofSeconds(5));
+          }
+
+          assertThat(othersLost.subList(5, 10)).containsOnly(0L);
+          assertThat(cluster.status().getQuarantinedList())
+              .singleElement()
+              .matches(it -> it.getStart().toStringUtf8().equals("m") && it.getDeaths() == 10);
+
+          cluster.sleep(Duration.ofMinutes(1));
+          assertThat(cluster.status().getQuarantinedShards()).as("before its first flush").isOne();
+          cluster.complete(
+              SubmitRequest.newBuilder()
+                  .setTable("t")
+                  .setFlushTable(FlushTable.getDefaultInstance()));
+          cluster.await("it is cleared", () -> cluster.status().getQuarantinedShards() == 0);
+        });
+  }
+
+  @Test
+  void aShardThatOpensIsKeptOfflineOnlyForSecondsThoughServersDieUnderItUntilOneIsLeft() {
+    SimulatedCluster.run(
+        1,
+        1,
+        8,
+        cluster -> {
+          for (int deaths = 1; deaths < 8; deaths++) {
+            cluster.ownerOf("m").node.kill();
+            assertThat(cluster.awaitRecovered(deaths)).isLessThan(Duration.ofSeconds(15));
+          }
         });
   }
 

@@ -93,11 +93,17 @@ final class HostingService {
 
   private CompletableFuture<AttendReply> attend(AttendRequest request) {
 
+    long number = request.getTo().getIncarnation();
     CompletableFuture<Boolean> resigned =
-        incarnations.hasResigned(request.getTo().getIncarnation())
+        incarnations.hasResigned(number)
             ? CompletableFuture.completedFuture(true)
             : addressed(request.getTo()).lifetime().endsWithin(bounded(request.getWaitMillis()));
-    return resigned.thenApply(over -> AttendReply.newBuilder().setResigned(over).build());
+    return resigned.thenApply(
+        over ->
+            AttendReply.newBuilder()
+                .setResigned(over)
+                .setInternalError(incarnations.hasEndedByBug(number))
+                .build());
   }
 
   private InspectReply inspect() {

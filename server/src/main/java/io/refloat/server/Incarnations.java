@@ -31,6 +31,7 @@ final class Incarnations {
   private final String name;
   private volatile @Nullable Incarnation current;
   private volatile long lastEnded;
+  private volatile long lastEndedByBug;
   private volatile boolean stopped;
 
   Incarnations(Surroundings process) {
@@ -51,6 +52,13 @@ final class Incarnations {
     Incarnation latest = current;
     return (latest != null && latest.number() == number && latest.lifetime().isOver())
         || (number != 0 && number == lastEnded);
+  }
+
+  /** Whether an incarnation that {@link #hasResigned} did so because of an internal error. */
+  boolean hasEndedByBug(long number) {
+    Incarnation latest = current;
+    return (latest != null && latest.number() == number && latest.lifetime().hasEndedByBug())
+        || (number != 0 && number == lastEndedByBug);
   }
 
   /** Runs until it has been stopped and its thread interrupted. */
@@ -103,6 +111,7 @@ final class Incarnations {
             .setToken(environment.random().nextLong())
             .setLeaseMillis(Math.toIntExact(settings.lease().toMillis()))
             .setAfterIncarnation(lastEnded)
+            .setAfterInternalError(hasEndedByBug(lastEnded))
             .build();
     for (int failures = 1; ; failures++) {
       long sentNanos = environment.nanos();
@@ -137,6 +146,9 @@ final class Incarnations {
       current = incarnation;
       log.info("{} has joined as incarnation {}", name, number);
       incarnation.live();
+      if (incarnation.lifetime().hasEndedByBug()) {
+        lastEndedByBug = number;
+      }
     } catch (StorageException e) {
       log.warn("{} could not create the log of incarnation {}: {}", name, number, e.getMessage());
     } finally {

@@ -125,8 +125,8 @@ record StatusReport(
     return """
 
 
-        Quarantined shards: %d. Servers kept dying while they opened these, so each is tried only
-        on a server that has no other shards. Look at the logs of those that died, and start a
+        Quarantined shards: %d. Servers kept crashing under these, so each is given
+        a server that has no other shards. Look at the logs of those that died, and start a
         server, perhaps with a larger heap.
 
         %s\

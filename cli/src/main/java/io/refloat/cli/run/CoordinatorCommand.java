@@ -44,6 +44,13 @@ final class CoordinatorCommand extends NodeCommand {
               + " one for it (${DEFAULT-VALUE}).")
   private int shortTailKib = (int) (CoordinatorSettings.USUAL_SHORT_TAIL_BYTES >> 10);
 
+  @Option(
+      names = "--trust-clocks",
+      description =
+          "Take the time from the machines that are up, though they are not most of the cluster's."
+              + " Only for a start after most have been lost for good.")
+  private boolean trustClocks;
+
   @Override
   void check() {
     shared.check();
@@ -58,6 +65,7 @@ final class CoordinatorCommand extends NodeCommand {
             .withTimeouts(timeouts.get())
             .withBalancer(balancer.get())
             .withShortTailBytes((long) shortTailKib << 10)
+            .withTrustClocks(trustClocks)
             .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
     Logging.inBackground(OperationLog.class);
     SharedStorage storage =

@@ -89,10 +89,14 @@ public final class MembershipService {
             request.getToken(),
             lease);
     var former = new Incarnation(request.getAfterIncarnation());
+    Cause end =
+        former.equals(Incarnation.NONE)
+            ? Cause.REPLACED
+            : Cause.resignation(request.getAfterInternalError());
     return engine.transact(
         transaction ->
             JoinReply.newBuilder()
-                .setIncarnation(join(transaction, joined, former).value())
+                .setIncarnation(join(transaction, joined, former, end).value())
                 .setTime(time(transaction.state(), joined.address(), request.getClock()))
                 .build());
   }
@@ -100,7 +104,8 @@ public final class MembershipService {
   private Incarnation join(
       Transaction<ClusterState, Change, Effect> transaction,
       Change.ServerJoined joined,
-      Incarnation former) {
+      Incarnation former,
+      Cause end) {
     Servers servers = transaction.state().servers();
     Server namesake = servers.named(joined.name()).orElse(null);
     if (namesake != null) {
@@ -115,7 +120,7 @@ public final class MembershipService {
             .withDescription("the name now belongs to the server at " + namesake.address())
             .asRuntimeException();
       }
-      evictions.evict(transaction, namesake.incarnation(), Cause.REPLACED, "it joined again");
+      evictions.evict(transaction, namesake.incarnation(), end, "it joined again");
     }
     // A new process, and not one that was evicted and has joined again.
     if (former.equals(Incarnation.NONE)

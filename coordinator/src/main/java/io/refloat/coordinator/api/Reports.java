@@ -158,7 +158,7 @@ final class Reports {
         .setId(shard.id().value())
         .setTable(state.table(shard.table()).name())
         .setStart(ByteString.copyFrom(shard.range().start().bytes()))
-        .setDeaths(shard.assignment().deathsWhileOpening())
+        .setDeaths(shard.assignment().crashes().inARow())
         .build();
   }
 

@@ -13,6 +13,7 @@ import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
+import io.refloat.coordinator.time.ClusterClock;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
@@ -40,6 +41,7 @@ public final class Assignments {
   private final Commands commands;
   private final OperationAdmission admission;
   private final Quarantine quarantine;
+  private final Probation probation;
   private final PlacementQueue unplaced;
   private final Set<ShardId> resting = new HashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
@@ -50,7 +52,8 @@ public final class Assignments {
       Muster muster,
       Loads loads,
       Leases leases,
-      TailPlans tails) {
+      TailPlans tails,
+      ClusterClock clock) {
     this.term = term;
     this.detector = detector;
     this.leases = leases;
@@ -59,7 +62,8 @@ public final class Assignments {
     this.commands = new Commands(term, book, leases, patience, tails);
     this.admission = new OperationAdmission(term);
     this.quarantine = new Quarantine(term);
-    this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine);
+    this.probation = new Probation(term);
+    this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine, clock);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */
@@ -100,6 +104,7 @@ public final class Assignments {
 
   /** Does what was waiting for a server, or for time to pass. */
   public void tick(Transaction<ClusterState, Change, Effect> transaction) {
+    probation.clearDue(transaction);
     unplaced.place(transaction);
     settle(transaction);
   }
@@ -119,6 +124,7 @@ public final class Assignments {
       book.follow(shard, term.nanos());
     }
     quarantine.follow(shard);
+    probation.follow(shard);
     unplaced.remove(shard.id());
     if (shard.phase() == Phase.OPEN) {
       patience.forget(shard.id());
@@ -194,6 +200,7 @@ public final class Assignments {
     detector.setClosing(shard, Incarnation.NONE);
     admission.forget(shard);
     quarantine.forget(shard);
+    probation.forget(shard);
     patience.forget(shard);
     leases.forget(shard);
     resting.remove(shard);

@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.Change.Advance;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.CrashCount;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
@@ -15,6 +16,7 @@ import io.refloat.environment.Environment;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,12 +31,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds servers for the shards that seem to kill whoever opens them. Such a shard is tried only on
- * a <em>host</em>: a server that has been set aside, and emptied of other shards if need be.
+ * Finds servers for the shards that seem to kill whoever has them. Such a shard is tried only on a
+ * <em>host</em>: a server that has been set aside, and emptied of other shards if need be.
  *
  * <p>Most suspects are innocent, and were only being opened beside the culprit, or through three
  * power cuts. So they get their share of the servers and are tried many at a time. Each further
  * death makes the groups smaller, until the culprit is alone, and then its tries ever rarer.
+ *
+ * <p>A suspect that does open, and whose servers crash later, looks just like a shard whose heirs
+ * were unlucky. So it is kept apart where that is possible, but never offline for long.
  */
 final class Quarantine {
   private static final Logger log = LoggerFactory.getLogger(Quarantine.class);
@@ -47,6 +52,7 @@ final class Quarantine {
       new Backoff(Duration.ofMillis(50), Duration.ofMinutes(10));
 
   private final Environment environment;
+  private final long patienceNanos;
   private final Map<ShardId, Suspect> waiting = new HashMap<>();
   private final NavigableSet<Suspect> inTurn =
       new TreeSet<>(Comparator.comparingInt(Suspect::deaths).thenComparing(Suspect::shard));
@@ -59,15 +65,16 @@ final class Quarantine {
   private final List<Suspect> unannounced = new ArrayList<>();
   private volatile int count;
 
-  /** {@code deaths} are those since it was quarantined. */
-  private record Suspect(ShardId shard, int deaths, long dueNanos) {}
+  /** {@code deaths} are those while opening it, since it was quarantined for such. */
+  private record Suspect(ShardId shard, int deaths, long dueNanos, boolean opens) {}
 
   Quarantine(Term term) {
     this.environment = term.environment();
+    this.patienceNanos = term.timeouts().giveUp().toNanos();
     term.metrics()
         .gauge(
             "refloat_shards_quarantined",
-            "Shards that are tried apart from others, since servers die while they open them.",
+            "Shards that are kept apart from others, since servers keep crashing under them.",
             () -> count);
   }
 
@@ -79,6 +86,8 @@ final class Quarantine {
     if (shard.phase() == Phase.OPENING && shard.isQuarantined()) {
       onTrial.put(shard.id(), shard.server());
       hosts.add(shard.server());
+    } else if (shard.phase() == Phase.OPEN && shard.isQuarantined()) {
+      hosts.add(shard.server());
     } else if (shard.phase() == Phase.OPENING) {
       release(shard.server()); // no other server was left for it
     }
@@ -86,9 +95,10 @@ final class Quarantine {
 
   /** A quarantined shard is closed, and wants a server. */
   void enqueue(Shard shard) {
-    int deaths = shard.assignment().deathsWhileOpening() - Shard.DEATHS_FOR_QUARANTINE;
+    CrashCount crashes = shard.assignment().crashes();
+    int deaths = Math.max(crashes.whileOpening() - Shard.DEATHS_FOR_QUARANTINE, 0);
     long due = environment.nanos() + BETWEEN_TRIES.after(deaths).toNanos();
-    var suspect = new Suspect(shard.id(), deaths, due);
+    var suspect = new Suspect(shard.id(), deaths, due, !crashes.blocksOpening());
     if (waiting.putIfAbsent(shard.id(), suspect) == null) {
       inTurn.add(suspect);
       unannounced.add(suspect);
@@ -121,10 +131,7 @@ final class Quarantine {
     }
 
     var others = new ArrayList<>(servers.stream().filter(it -> !isHost(it.incarnation())).toList());
-    // Among equals the oldest, so that every empty server gets a turn: one may have a larger heap.
-    others.sort(
-        Comparator.comparingInt((Server server) -> state.shardsOn(server.incarnation()).size())
-            .thenComparing(Server::incarnation));
+    others.sort(emptiestFirst(state));
     long wanted = Math.ceilDiv((long) servers.size() * count, state.shards().size());
     int needed = count < state.shards().size() ? 1 : 0;
     while (hosts.size() < wanted && others.size() > needed && mayHost(state, others.getFirst())) {
@@ -156,6 +163,31 @@ final class Quarantine {
         tryNextGroup(transaction, server);
       }
     }
+    placeOverdue(transaction, servers);
+  }
+
+  /** Those that do open, and have waited long enough for a host, go where they can harm fewest. */
+  private void placeOverdue(
+      Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {
+    long now = environment.nanos();
+    List<ShardId> overdue =
+        inTurn.stream()
+            .takeWhile(suspect -> suspect.deaths() == 0)
+            .filter(suspect -> suspect.opens() && now - suspect.dueNanos() >= patienceNanos)
+            .map(Suspect::shard)
+            .toList();
+    if (!overdue.isEmpty() && !servers.isEmpty()) {
+      Server emptiest = Collections.min(servers, emptiestFirst(transaction.state()));
+      tryOn(transaction, emptiest, overdue);
+    }
+  }
+
+  /**
+   * Among equals the oldest, so that every empty server gets a turn: one may have a larger heap.
+   */
+  private static Comparator<Server> emptiestFirst(ClusterState state) {
+    return Comparator.comparingInt((Server server) -> state.shardsOn(server.incarnation()).size())
+        .thenComparing(Server::incarnation);
   }
 
   /**
@@ -198,6 +230,11 @@ final class Quarantine {
             .limit(Math.min(size, Math.ceilDiv(count, Math.max(hosts.size(), 1))))
             .map(Suspect::shard)
             .toList();
+    tryOn(transaction, host, group);
+  }
+
+  private void tryOn(
+      Transaction<ClusterState, Change, Effect> transaction, Server host, List<ShardId> group) {
     group.forEach(this::forget);
     transaction.change(new Change.ShardsAssigned(host.incarnation(), group));
     transaction.send(
@@ -210,13 +247,13 @@ final class Quarantine {
     if (!unannounced.isEmpty()) {
       Shard first = transaction.state().shard(unannounced.getFirst().shard());
       String line =
-          "Quarantined %s of table %s at %s, and %d more: %d servers have died while they opened it"
+          "Quarantined %s of table %s at %s, and %d more: %d servers in a row have crashed under it"
               .formatted(
                   first.id(),
                   transaction.state().table(first.table()).name(),
                   first.range().start(),
                   unannounced.size() - 1,
-                  first.assignment().deathsWhileOpening());
+                  first.assignment().crashes().inARow());
       transaction.send(new Effect.Start(() -> log.warn("{}", line)));
       unannounced.clear();
     }

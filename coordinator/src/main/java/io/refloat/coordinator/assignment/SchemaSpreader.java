@@ -68,7 +68,7 @@ public final class SchemaSpreader {
 
   private void answered(
       Transaction<ClusterState, Change, Effect> transaction, Answer<CommandReply> answer) {
-    if (answer instanceof Answer.Replied(CommandReply reply)) {
+    if (answer instanceof Answer.Replied(CommandReply reply) && !reply.getAwaitsTime()) {
       latestMicros = Math.max(latestMicros, reply.getNowMicros());
     } else {
       counts = false;

@@ -76,7 +76,9 @@ final class Attendance {
   private Optional<Cause> deathShownBy(Answer<AttendReply> answer) {
     return switch (answer) {
       case Answer.Replied(AttendReply reply) ->
-          reply.getResigned() ? Optional.of(Cause.RESIGNED) : Optional.empty();
+          reply.getResigned()
+              ? Optional.of(Cause.resignation(reply.getInternalError()))
+              : Optional.empty();
       // The other meaning, that we have been deposed, is harmless: the verdict cannot be recorded.
       case Answer.Failed(Throwable cause)
           when Status.fromThrowable(cause).getCode() == Status.Code.FAILED_PRECONDITION ->

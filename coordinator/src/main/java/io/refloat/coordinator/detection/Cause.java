@@ -3,11 +3,12 @@ package io.refloat.coordinator.detection;
 import java.util.Locale;
 
 /**
- * Why a server is declared dead. The first three are proofs, and count at once. The others could
+ * Why a server is declared dead. The first four are proofs, and count at once. The others could
  * have an innocent explanation, so each is judged as a {@link Symptom}.
  */
 public enum Cause {
   PROCESS_GONE("its process is gone"),
+  INTERNAL_ERROR("gave up after an internal error"),
   RESIGNED("resigned"),
   REPLACED("another incarnation has taken its place"),
   SILENT("fell silent"),
@@ -23,6 +24,16 @@ public enum Cause {
 
   Cause(String text) {
     this.text = text;
+  }
+
+  /** Otherwise the server may be well, or ail for reasons that are none of its shards'. */
+  boolean provesCrash() {
+    return this == PROCESS_GONE || this == REPLACED || this == INTERNAL_ERROR;
+  }
+
+  /** The cause for an incarnation that its own process says is over. */
+  public static Cause resignation(boolean byInternalError) {
+    return byInternalError ? INTERNAL_ERROR : RESIGNED;
   }
 
   String label() {

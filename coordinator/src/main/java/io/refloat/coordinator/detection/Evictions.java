@@ -40,7 +40,7 @@ public final class Evictions {
       return;
     }
     Server dead = transaction.state().servers().get(server);
-    RecoverServer.declareDead(transaction, server, cause.text);
+    RecoverServer.declareDead(transaction, server, cause.text, cause.provesCrash());
     // Not before it is durable: a deposed coordinator's verdicts come to nothing.
     transaction.send(
         new Effect.Start(

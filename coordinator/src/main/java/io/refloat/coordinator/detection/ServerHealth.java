@@ -118,7 +118,7 @@ final class ServerHealth {
               ? NEVER
               : Math.max(closingSince.firstEntry().getValue(), lastClosedInOrder) + late;
       case NOT_JOINED -> joining ? lastHeartbeat : NEVER;
-      case PROCESS_GONE, RESIGNED, REPLACED -> NEVER;
+      case PROCESS_GONE, INTERNAL_ERROR, RESIGNED, REPLACED -> NEVER;
     };
   }
 }

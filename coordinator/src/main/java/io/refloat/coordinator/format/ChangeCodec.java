@@ -12,7 +12,12 @@ import java.util.List;
 final class ChangeCodec implements Codec<Change> {
   private static final List<Advance> ADVANCES =
       List.of(
-          Advance.OPENED, Advance.FLUSHED, Advance.CLOSING, Advance.CLOSED, Advance.LEASE_ENDED);
+          Advance.OPENED,
+          Advance.FLUSHED,
+          Advance.CLOSING,
+          Advance.CLOSED,
+          Advance.LEASE_ENDED,
+          Advance.CLEARED);
 
   @Override
   public byte[] encode(Change change) {
@@ -21,6 +26,7 @@ final class ChangeCodec implements Codec<Change> {
           switch (change) {
             case Change.GarbageFound(var paths) -> out.number(1).list(paths, Encoder::text);
             case Change.GarbageDeleted(var paths) -> out.number(2).list(paths, Encoder::text);
+            case Change.TimeRecorded(var time) -> out.number(3).time(time);
             case Change.OfServer ofServer -> write(ofServer, out);
             case Change.OfTable ofTable -> write(ofTable, out);
             case Change.OfShards ofShards -> write(ofShards, out);
@@ -36,11 +42,12 @@ final class ChangeCodec implements Codec<Change> {
     return switch (tag) {
       case 1 -> new Change.GarbageFound(in.list(Decoder::text));
       case 2 -> new Change.GarbageDeleted(in.list(Decoder::text));
+      case 3 -> new Change.TimeRecorded(in.time());
       case 20 ->
           new Change.ServerJoined(
               in.text(), in.text(), Address.parse(in.text()), in.number(), in.millis());
       case 21 -> new Change.ServerReady(in.server());
-      case 22 -> new Change.ServerDied(in.server(), in.text(), in.number());
+      case 22, 31 -> new Change.ServerDied(in.server(), in.text(), in.number(), tag == 31);
       case 26 -> new Change.RecoveryEnded(in.server(), in.number());
       case 27 ->
           new Change.LogBequeathed(
@@ -76,8 +83,8 @@ final class ChangeCodec implements Codec<Change> {
       case Change.ServerReady(var server) -> out.number(21).server(server);
       case Change.ManifestRecorded(var server, var place, var dropped) ->
           out.number(30).server(server).place(place).list(dropped, Encoder::number);
-      case Change.ServerDied(var server, var cause, long micros) ->
-          out.number(22).server(server).text(cause).number(micros);
+      case Change.ServerDied(var server, var cause, long micros, boolean crashed) ->
+          out.number(crashed ? 31 : 22).server(server).text(cause).number(micros);
       case Change.RecoveryEnded(var server, long micros) ->
           out.number(26).server(server).number(micros);
       case Change.LogBequeathed(var server, var spans, var weights, long micros) ->

@@ -12,6 +12,7 @@ import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.io.IOException;
@@ -154,6 +155,10 @@ final class Decoder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  TimeRecord time() {
+    return new TimeRecord(number(), integer());
   }
 
   Span span() {

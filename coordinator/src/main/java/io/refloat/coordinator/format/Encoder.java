@@ -11,6 +11,7 @@ import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
+import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.storage.FencedLog.Span;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -128,6 +129,10 @@ final class Encoder {
           number(compact ? 21 : 20).number(request);
       case Goal.Maintained(long request) -> number(22).number(request);
     };
+  }
+
+  Encoder time(TimeRecord time) {
+    return number(time.micros()).number(time.machines());
   }
 
   Encoder span(Span span) {

@@ -5,6 +5,7 @@ import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.Contents;
 import io.refloat.coordinator.state.Counters;
+import io.refloat.coordinator.state.CrashCount;
 import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Directives;
 import io.refloat.coordinator.state.Drain;
@@ -48,6 +49,7 @@ final class SnapshotFormat {
         .number(last.shard())
         .number(last.epoch())
         .number(last.incarnation())
+        .time(image.time())
         .list(image.servers(), SnapshotFormat::writeServer)
         .list(image.recoveries(), SnapshotFormat::writeRecovery)
         .list(image.tables(), SnapshotFormat::writeTable)
@@ -71,6 +73,7 @@ final class SnapshotFormat {
 
     return new Image(
         new Counters(in.number(), in.number(), in.number(), in.number()),
+        in.time(),
         in.list(SnapshotFormat::readServer),
         in.list(SnapshotFormat::readRecovery),
         in.list(SnapshotFormat::readTable),
@@ -179,7 +182,9 @@ final class SnapshotFormat {
         .number(assignment.changesRecorded())
         .number(assignment.flushedThrough())
         .millis(assignment.formerLease())
-        .number(assignment.deathsWhileOpening())
+        .number(assignment.crashes().inARow())
+        .number(assignment.crashes().whileOpening())
+        .flag(assignment.crashes().singledOut())
         .goal(shard.goal())
         .number(shard.version());
   }
@@ -199,7 +204,7 @@ final class SnapshotFormat {
             in.number(),
             in.number(),
             in.millis(),
-            in.integer());
+            new CrashCount(in.integer(), in.integer(), in.flag()));
     return new Shard(
         id, table, range, new Contents(files, bequests), assignment, in.goal(), in.number());
   }

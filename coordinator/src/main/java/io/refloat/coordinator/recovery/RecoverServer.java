@@ -27,15 +27,24 @@ public record RecoverServer(Incarnation server, String name)
     implements Procedure<ClusterState, Change, Effect> {
   public static final String KIND = "recover_server";
 
+  /** Declares dead a server that is not known to have crashed. */
+  public static void declareDead(
+      Transaction<ClusterState, Change, Effect> transaction, Incarnation server, String cause) {
+    declareDead(transaction, server, cause, false);
+  }
+
   /**
    * The only way for a server to die. The death and its recovery are one record, and a death that
    * is noticed twice counts once.
    */
   public static void declareDead(
-      Transaction<ClusterState, Change, Effect> transaction, Incarnation server, String cause) {
+      Transaction<ClusterState, Change, Effect> transaction,
+      Incarnation server,
+      String cause,
+      boolean crashed) {
     if (transaction.state().servers().isLiving(server)) {
       Server dead = transaction.state().servers().get(server);
-      transaction.change(new Change.ServerDied(server, cause, transaction.wallMicros()));
+      transaction.change(new Change.ServerDied(server, cause, transaction.wallMicros(), crashed));
       transaction.submit(new RecoverServer(server, dead.name()));
     }
   }

@@ -19,7 +19,6 @@ import java.time.Duration;
  * @param flushedThrough the files hold every edit of this epoch up to this counter
  * @param formerLease how long after its fence a dead owner may have gone on answering reads; zero
  *     once that time is known to be over
- * @param deathsWhileOpening how many servers have died while they opened it, since it last served
  */
 public record Assignment(
     Phase phase,
@@ -28,9 +27,10 @@ public record Assignment(
     long changesRecorded,
     long flushedThrough,
     Duration formerLease,
-    int deathsWhileOpening) {
+    CrashCount crashes) {
   static final Assignment NEW =
-      new Assignment(Phase.CLOSED, Incarnation.NONE, Epoch.NONE, 0, 0, Duration.ZERO, 0);
+      new Assignment(
+          Phase.CLOSED, Incarnation.NONE, Epoch.NONE, 0, 0, Duration.ZERO, CrashCount.NONE);
 
   /** Where the machine stands. */
   public enum Phase {
@@ -46,15 +46,20 @@ public record Assignment(
     return phase != Phase.CLOSED && phase != Phase.RECOVERING;
   }
 
+  /** How many servers have crashed while they opened it, since it last served. */
+  public int deathsWhileOpening() {
+    return crashes.whileOpening();
+  }
+
   Assignment opening(Incarnation owner, Epoch next) {
     require(phase == Phase.CLOSED, "be opened");
-    return new Assignment(Phase.OPENING, owner, next, 0, 0, formerLease, deathsWhileOpening);
+    return new Assignment(Phase.OPENING, owner, next, 0, 0, formerLease, crashes);
   }
 
   /** The server has waited out the former lease, or it would not have said that it serves. */
   Assignment opened() {
     require(phase == Phase.OPENING, "have opened");
-    return in(Phase.OPEN, Duration.ZERO, 0);
+    return in(Phase.OPEN, Duration.ZERO, crashes.opened());
   }
 
   Assignment closing() {
@@ -69,8 +74,11 @@ public record Assignment(
 
   Assignment orphaned(Duration lease) {
     require(hasLivingOwner(), "lose its owner");
-    int deaths = deathsWhileOpening + (phase == Phase.OPENING ? 1 : 0);
-    return in(Phase.RECOVERING, lease.compareTo(formerLease) > 0 ? lease : formerLease, deaths);
+    return in(Phase.RECOVERING, lease.compareTo(formerLease) > 0 ? lease : formerLease);
+  }
+
+  Assignment with(CrashCount count) {
+    return in(phase, formerLease, count);
   }
 
   Assignment recovered() {
@@ -86,16 +94,15 @@ public record Assignment(
   Assignment recorded(long flushedCounter) {
     require(hasLivingOwner(), "change its files");
     long flushed = Math.max(flushedThrough, flushedCounter);
-    return new Assignment(
-        phase, server, epoch, changesRecorded + 1, flushed, formerLease, deathsWhileOpening);
+    return new Assignment(phase, server, epoch, changesRecorded + 1, flushed, formerLease, crashes);
   }
 
   private Assignment in(Phase next, Duration lease) {
-    return in(next, lease, deathsWhileOpening);
+    return in(next, lease, crashes);
   }
 
-  private Assignment in(Phase next, Duration lease, int deaths) {
-    return new Assignment(next, server, epoch, changesRecorded, flushedThrough, lease, deaths);
+  private Assignment in(Phase next, Duration lease, CrashCount count) {
+    return new Assignment(next, server, epoch, changesRecorded, flushedThrough, lease, count);
   }
 
   private void require(boolean allowed, String what) {

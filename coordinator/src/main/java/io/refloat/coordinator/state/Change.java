@@ -32,8 +32,17 @@ public sealed interface Change {
   record ManifestRecorded(Incarnation server, Manifest.Place place, List<Long> dropped)
       implements OfServer {}
 
-  /** Orphans all of its shards, and ends their epochs. */
-  record ServerDied(Incarnation server, String cause, long micros) implements OfServer {}
+  /**
+   * Orphans all of its shards, and ends their epochs.
+   *
+   * @param crashed whether it is known to have crashed, which one of its shards may have caused
+   */
+  record ServerDied(Incarnation server, String cause, long micros, boolean crashed)
+      implements OfServer {
+    public ServerDied(Incarnation server, String cause, long micros) {
+      this(server, cause, micros, false);
+    }
+  }
 
   /**
    * The log has been fenced, and is left as it is: closes each orphan with a {@link Bequest}.
@@ -99,12 +108,16 @@ public sealed interface Change {
 
   record GarbageDeleted(List<String> paths) implements Change {}
 
+  record TimeRecorded(TimeRecord time) implements Change {}
+
   /** The steps of an assignment that need no further data. */
   enum Advance {
     OPENED,
     FLUSHED,
     CLOSING,
     CLOSED,
-    LEASE_ENDED
+    LEASE_ENDED,
+    /** It has served for so long that it is not held to have crashed its earlier servers. */
+    CLEARED
   }
 }

@@ -33,6 +33,7 @@ public final class ClusterState {
   private final Map<Incarnation, DeadLog> deadLogs = new TreeMap<>();
 
   private Directives directives = Directives.NONE;
+  private TimeRecord time = TimeRecord.NONE;
   private long lastTable;
   private long lastShard;
   private long lastEpoch;
@@ -50,6 +51,7 @@ public final class ClusterState {
     lastEpoch = image.counters().epoch();
     lastIncarnation = image.counters().incarnation();
     directives = image.directives();
+    time = image.time();
     image.recoveries().forEach(servers::put);
     image.servers().forEach(servers::put);
     image.deadLogs().forEach(log -> deadLogs.put(log.server(), log));
@@ -85,6 +87,7 @@ public final class ClusterState {
       case Change.OfTable ofTable -> new TableChanges(this).apply(ofTable);
       case Change.OfShards ofShards -> new ShardChanges(this).apply(ofShards);
       case Change.OfDirectives ofDirectives -> new DirectiveChanges(this).apply(ofDirectives);
+      case Change.TimeRecorded recorded -> time = recorded.time();
       case Change.GarbageFound found -> found.paths().forEach(files::condemn);
       case Change.GarbageDeleted deleted -> deleted.paths().forEach(files::deleted);
     }
@@ -99,6 +102,7 @@ public final class ClusterState {
   public Image image() {
     return new Image(
         counters(),
+        time,
         servers.all(),
         servers.recoveries(),
         tables().stream().map(Table::head).toList(),
@@ -112,6 +116,10 @@ public final class ClusterState {
 
   public Counters counters() {
     return new Counters(lastTable, lastShard, lastEpoch, lastIncarnation);
+  }
+
+  public TimeRecord time() {
+    return time;
   }
 
   public Servers servers() {

@@ -15,6 +15,7 @@ import java.util.Set;
  */
 public record Image(
     Counters counters,
+    TimeRecord time,
     List<Server> servers,
     List<Recovery> recoveries,
     List<Table.Head> tables,

@@ -47,4 +47,9 @@ public record Schema(
     List<Family> ended = families.stream().map(it -> it.withLimitsEndedAt(micros)).toList();
     return new Schema(table, name, version + 1, ended, lastFamilyId);
   }
+
+  /** Whether what its shards return depends on the time. */
+  public boolean limitsAge() {
+    return families.stream().anyMatch(family -> family.maxAgeMicros() != 0);
+  }
 }

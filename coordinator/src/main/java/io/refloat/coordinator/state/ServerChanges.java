@@ -7,6 +7,8 @@ import io.refloat.coordinator.state.Change.ServerDied;
 import io.refloat.coordinator.state.Change.ServerJoined;
 import io.refloat.coordinator.state.Change.ServerReady;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
 
 /** What the changes of a server's life do to the state. */
 record ServerChanges(ClusterState state) {
@@ -42,10 +44,29 @@ record ServerChanges(ClusterState state) {
     List<ShardId> orphans = state.shardsOn(died.server()).stream().sorted().toList();
     put(Recovery.begun(server, died.cause(), orphans, died.micros()));
     put(server.in(Server.Stage.DEAD));
+    Optional<ShardId> foremost = died.crashed() ? aloneInMostCrashes(orphans) : Optional.empty();
     for (ShardId id : orphans) {
       Shard shard = state.shard(id);
-      state.update(shard.with(shard.assignment().orphaned(server.lease())));
+      Assignment assignment = shard.assignment();
+      if (died.crashed()) {
+        boolean opening = shard.phase() == Assignment.Phase.OPENING;
+        assignment =
+            assignment.with(
+                assignment.crashes().plusOne(opening, foremost.equals(Optional.of(id))));
+      }
+      state.update(shard.with(assignment.orphaned(server.lease())));
     }
+  }
+
+  /**
+   * Each recovery scatters a server's shards, so a culprit is soon the only one that has been on
+   * all of its victims. Power cuts strike all alike, and single out none.
+   */
+  private Optional<ShardId> aloneInMostCrashes(List<ShardId> shards) {
+    ToIntFunction<ShardId> crashes = id -> state.shard(id).assignment().crashes().inARow();
+    int most = shards.stream().mapToInt(crashes).max().orElse(0);
+    List<ShardId> foremost = shards.stream().filter(id -> crashes.applyAsInt(id) == most).toList();
+    return foremost.size() == 1 ? Optional.of(foremost.getFirst()) : Optional.empty();
   }
 
   private void bequeath(Recovery recovery, LogBequeathed change) {

@@ -46,9 +46,15 @@ public record Shard(
     return goal.isServing() && phase() != Phase.OPEN;
   }
 
-  /** Whether it seems to kill the servers that open it, and so must be tried apart from others. */
+  /** Whether it seems to kill its servers, and so must be kept apart from others. */
   public boolean isQuarantined() {
-    return assignment.deathsWhileOpening() >= DEATHS_FOR_QUARANTINE && goal.isServing();
+    CrashCount crashes = assignment.crashes();
+    return (crashes.blocksOpening() || crashes.singledOut()) && goal.isServing();
+  }
+
+  /** Whether a server has crashed under it, and it has yet to serve long enough to be cleared. */
+  public boolean isOnProbation() {
+    return assignment.crashes().inARow() > 0;
   }
 
   /** Whether its contents are complete and no server, even a dead one, still answers for it. */

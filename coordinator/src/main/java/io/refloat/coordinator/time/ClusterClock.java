@@ -1,5 +1,6 @@
 package io.refloat.coordinator.time;
 
+import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
@@ -22,9 +23,10 @@ import org.slf4j.LoggerFactory;
  * The cluster's time, as one active coordinator keeps it. Used on the core's thread only.
  *
  * <p>The time runs on the monotonic clock, and wall clocks only steer it. Each machine has one
- * vote, however many nodes it runs. A new coordinator takes the time over from the servers, so
- * nothing about it is durable. Deleting expired cells cannot be undone, and so goes by a second
- * time, which lags: one that most machines agreed on, and still agreed on a while later.
+ * vote, however many nodes it runs, and a majority is one of the machines that were last recorded,
+ * not of those that happen to be heard. A new coordinator takes the time over from the servers.
+ * Deleting expired cells cannot be undone, and so goes by a second time, which lags: one that most
+ * machines agreed on, and still agreed on a while later.
  */
 public final class ClusterClock {
   private static final Logger log = LoggerFactory.getLogger(ClusterClock.class);
@@ -49,6 +51,14 @@ public final class ClusterClock {
   /** Told a time that came from votes, which says nothing about an earlier coordinator's. */
   private final Set<Address> toldByVotes = new HashSet<>();
 
+  private TimeRecord recorded = TimeRecord.NONE;
+  private long recordedMicros;
+
+  /** The most machines that were heard at once since then, while the time was upheld. */
+  private int machinesHeard;
+
+  private boolean trustsAnyMachines;
+  private boolean saidToBeInDoubt;
   private Source source = Source.GUESS;
   private long offsetMicros;
 
@@ -81,8 +91,35 @@ public final class ClusterClock {
     patienceMicros = micros(timeouts.giveUp());
     startedMicros = monotonicMicros();
     countedMicros = startedMicros;
+    recordedMicros = startedMicros;
     outvotedSinceMicros = countedMicros;
     offsetMicros = environment.wallMicros() - countedMicros;
+  }
+
+  /**
+   * Takes up what earlier coordinators recorded.
+   *
+   * @param trustAnyMachines an operator vouches for the clocks of those that are up
+   */
+  public void resume(TimeRecord record, boolean trustAnyMachines) {
+    recorded = record;
+    trustsAnyMachines = trustAnyMachines;
+  }
+
+  /**
+   * What is due to be recorded. More machines count at once, and fewer only after a while, and only
+   * if those that are left agree with the time.
+   */
+  public Optional<TimeRecord> takeRecord() {
+    long now = monotonicMicros();
+    if (machinesHeard == 0
+        || (machinesHeard <= recorded.machines() && now - recordedMicros < settlingMicros)) {
+      return Optional.empty();
+    }
+    recorded = new TimeRecord(now + offsetMicros, machinesHeard);
+    recordedMicros = now;
+    machinesHeard = 0;
+    return Optional.of(recorded);
   }
 
   /**
@@ -111,19 +148,47 @@ public final class ClusterClock {
     return ClusterTime.newBuilder()
         .setNowMicros(source == Source.GUESS ? 0 : now + offsetMicros)
         .setAgreedMicros(agreedMicros)
+        .setProvisionalMicros(isInDoubt() ? provisionalMicros(now) : 0)
         .build();
   }
 
   /**
    * Whether a server that has joined must be told the time before it is given shards. If the
-   * machines do not come to agree, it is in the end left to its own clock.
+   * machines do not come to agree, it is in the end given those that need no more than a
+   * provisional one.
    */
   public boolean isAwaitedBy(ClockReport report) {
-    return report.getWallMicros() != 0
-        && report.getClusterMicros() == 0
-        && (source != Source.GUESS
-            || heardFrom.isEmpty()
-            || monotonicMicros() - firstHeardMicros < patienceMicros);
+    return report.getWallMicros() != 0 && report.getClusterMicros() == 0 && !isInDoubt();
+  }
+
+  /**
+   * Whether the wait for a majority has run out. Until there is one, nothing can be said to expire.
+   */
+  public boolean isInDoubt() {
+    return source == Source.GUESS
+        && !heardFrom.isEmpty()
+        && monotonicMicros() - firstHeardMicros >= patienceMicros;
+  }
+
+  /**
+   * The earliest clock that is not known to be behind. A shard's timestamps never go back, so one
+   * that was ahead would stay with it.
+   */
+  private long provisionalMicros(long now) {
+    if (!saidToBeInDoubt) {
+      saidToBeInDoubt = true;
+      log.warn(
+          "Too few of the cluster's {} machines agree on the time, so tables with a limit on age"
+              + " stay offline. Start more servers, mend wrong clocks, or restart the coordinators"
+              + " with --trust-clocks",
+          Math.max(recorded.machines(), 2));
+    }
+    return Stream.concat(
+            Stream.of(environment.wallMicros()),
+            votes.values().stream().map(vote -> now + vote.offsetMicros()))
+        .filter(time -> time >= recorded.micros())
+        .min(Long::compare)
+        .orElse(recorded.micros() + now - startedMicros);
   }
 
   /** Not for ever, or the server with the fastest monotonic clock would drag the time along. */
@@ -184,7 +249,8 @@ public final class ClusterClock {
       return forMicros >= settlingMicros && isEnough(most, known);
     }
     // Clocks seem to be behind for as long as their reports are late.
-    return most.offsetMicros() >= offsetMicros - toleranceMicros || forMicros >= toleranceMicros;
+    return isEnough(most, known)
+        && (most.offsetMicros() >= offsetMicros - toleranceMicros || forMicros >= toleranceMicros);
   }
 
   private Optional<Consensus> consensus(long now) {
@@ -205,6 +271,7 @@ public final class ClusterClock {
   private void uphold(long now, Consensus most, Supplier<Stream<Address>> known) {
     outvotedSinceMicros = now;
     disputed = false;
+    machinesHeard = Math.max(machinesHeard, most.voters());
     long time = now + offsetMicros;
     if (time - candidateMicros >= settlingMicros && isEnough(most, known)) {
       agreedMicros = Math.max(agreedMicros, candidateMicros);
@@ -212,9 +279,11 @@ public final class ClusterClock {
     }
   }
 
-  /** One machine is believed only if the cluster has no other. */
+  /** One machine is believed only if the cluster has no other, even a dead one. */
   private boolean isEnough(Consensus most, Supplier<Stream<Address>> known) {
-    return most.backers() > 1 || known.get().allMatch(server -> server.host().equals(ownHost));
+    return trustsAnyMachines
+        || (2 * most.backers() > recorded.machines()
+            && (most.backers() > 1 || known.get().allMatch(it -> it.host().equals(ownHost))));
   }
 
   private void correct(long now, Consensus most) {
@@ -223,6 +292,7 @@ public final class ClusterClock {
       log.warn("The cluster's time moves by {} s, to follow most of its wall clocks", seconds);
     }
     source = Source.VOTES;
+    machinesHeard = Math.max(machinesHeard, most.voters());
     offsetMicros = most.offsetMicros();
     backers = most.backers();
     outvotedSinceMicros = now;

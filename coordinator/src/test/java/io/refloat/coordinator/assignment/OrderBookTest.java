@@ -6,6 +6,7 @@ import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Contents;
+import io.refloat.coordinator.state.CrashCount;
 import io.refloat.coordinator.state.Epoch;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
@@ -34,7 +35,13 @@ class OrderBookTest {
     var contents = new Contents(Collections.nCopies(60, new SortedFile("f", 1, range)), List.of());
     var opening =
         new Assignment(
-            Assignment.Phase.OPENING, new Incarnation(1), new Epoch(1), 0, 0, Duration.ZERO, 0);
+            Assignment.Phase.OPENING,
+            new Incarnation(1),
+            new Epoch(1),
+            0,
+            0,
+            Duration.ZERO,
+            CrashCount.NONE);
     LongFunction<Shard> shard =
         id ->
             new Shard(

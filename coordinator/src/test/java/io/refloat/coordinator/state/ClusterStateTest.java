@@ -107,6 +107,7 @@ class ClusterStateTest {
     var damaged =
         new Image(
             image.counters(),
+            image.time(),
             image.servers(),
             image.recoveries(),
             image.tables(),

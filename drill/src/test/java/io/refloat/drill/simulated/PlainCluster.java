@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** Three servers and a coordinator with the shipped settings, for a script in virtual time. */
 final class PlainCluster {
@@ -77,8 +78,12 @@ final class PlainCluster {
   }
 
   void startCoordinator(MemoryStorage shared) {
+    startCoordinator(shared, settings -> settings);
+  }
+
+  void startCoordinator(MemoryStorage shared, UnaryOperator<CoordinatorSettings> adjust) {
     SimulatedNode node = simulation.node(COORDINATOR.host());
-    var settings = CoordinatorSettings.of(node.host(), "rack", COORDINATOR).withBalancer(balancer);
+    var settings = adjust.apply(CoordinatorSettings.of(node.host(), "rack", COORDINATOR).withBalancer(balancer));
     nodes.put(node.host(), node);
     node.start(
         "main", () -> Coordinator.start(settings, node, node.network(), shared.connect(node)));

@@ -9,9 +9,12 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.client.WriteResult;
+import io.refloat.protocol.admin.Operation;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +121,119 @@ class WrongClockTest {
             assertThat(result.get().counters()).containsExactly(2L);
           }
         });
+  }
+
+  @Test
+  void twoMachinesThatAreWrongAlikeAreNotBelievedHoweverLongTheOthersStayAway() {
+    PlainCluster.run(
+        cluster -> {
+          var counters = new Counters(cluster);
+          List<String> others = List.of("server-2", "server-3");
+          others.forEach(name -> cluster.node(name).pause());
+          restartAhead(cluster, "coordinator", "server-1");
+          cluster.sleep(Duration.ofMinutes(3));
+
+          var again = counters.increment();
+          cluster.sleep(Duration.ofSeconds(2));
+          others.forEach(name -> cluster.node(name).resume());
+          Counters.assertAllAre(2, again);
+        });
+  }
+
+  @Test
+  void withMostMachinesAwayAfterAPowerCutOnlyTablesWithALimitOnAgeWait() {
+    PlainCluster.run(
+        cluster -> {
+          Table ageless = cluster.create("ageless", 2);
+          var counters = new Counters(cluster);
+          List.of("coordinator", "server-2", "server-3").forEach(cluster::kill);
+          restartAhead(cluster, "server-1");
+          cluster.startCoordinator(cluster.storage);
+
+          ageless.write(RowChange.of("r").put("f", "q", "v"));
+          assertThat(ageless.get("r").orElseThrow().cells().getFirst().timestampMicros())
+              .isLessThanOrEqualTo(cluster.simulation.driver().wallMicros());
+          var again = counters.increment();
+          cluster.sleep(Duration.ofSeconds(5));
+          cluster.startServer("server-2", cluster.storage);
+          cluster.startServer("server-3", cluster.storage);
+          Counters.assertAllAre(2, again);
+        });
+  }
+
+  @Test
+  void aLimitOnAgeThatIsSetWhileTheTimeIsInDoubtTakesEffectOnceItIsKnown() {
+    PlainCluster.run(
+        cluster -> {
+          Table table = cluster.create("t", 1);
+          table.write(RowChange.of("r").put("f", "q", "v"));
+          cluster.sleep(Duration.ofSeconds(1));
+          List.of("server-2", "server-3").forEach(cluster::kill);
+          restartAhead(cluster, "coordinator", "server-1");
+          assertThat(table.get("r")).isPresent();
+
+          var admin = cluster.client.admin();
+          long id = admin.submit(OperationRequest.alterTable("t", List.of(FAMILY), List.of()));
+          cluster.sleep(Duration.ofSeconds(5));
+          assertThat(table.get("r")).isPresent();
+          assertThat(admin.operation(id).getState()).isEqualTo(Operation.State.RUNNING);
+
+          List.of("server-2", "server-3", "server-4")
+              .forEach(name -> cluster.startServer(name, cluster.storage));
+          cluster.await(
+              "it ends", () -> admin.operation(id).getState() == Operation.State.COMPLETED);
+          assertThat(table.get("r")).isPresent();
+        });
+  }
+
+  @Test
+  void anOperatorCanVouchForTheClocksOfTheMachinesThatAreLeft() {
+    PlainCluster.run(
+        cluster -> {
+          var counters = new Counters(cluster);
+          List.of("coordinator", "server-1", "server-2", "server-3").forEach(cluster::kill);
+          cluster.startCoordinator(cluster.storage, it -> it.withTrustClocks(true));
+          cluster.startServer("server-1", cluster.storage);
+          Counters.assertAllAre(2, counters.increment());
+        });
+  }
+
+  private static void restartAhead(PlainCluster cluster, String... names) {
+    for (String name : names) {
+      cluster.kill(name);
+      if (name.equals("coordinator")) {
+        cluster.startCoordinator(cluster.storage);
+      } else {
+        cluster.startServer(name, cluster.storage);
+      }
+      cluster.node(name).jumpClock(Duration.ofHours(2));
+    }
+  }
+
+  /** Counters at 1, on every server, which a clock that is ahead would take for expired. */
+  private static final class Counters {
+    private final Table table;
+    private final List<RowChange> increments;
+
+    Counters(PlainCluster cluster) throws InterruptedException {
+      var splits = OperationRequest.evenHexSplits(6);
+      cluster.client.admin().run(OperationRequest.createTable("t", List.of(FAMILY), splits));
+      table = cluster.client.table("t");
+      increments =
+          splits.stream()
+              .map(row -> RowChange.of(row).increment("f", copyFromUtf8("n"), 1))
+              .toList();
+      table.writeAll(increments);
+      cluster.sleep(Duration.ofSeconds(1));
+    }
+
+    List<CompletableFuture<WriteResult>> increment() {
+      return table.writeAllAsync(increments);
+    }
+
+    static void assertAllAre(long count, List<CompletableFuture<WriteResult>> results) {
+      results.forEach(result -> assertThat(result.join().counters()).containsExactly(count));
+    }
   }
 
   private static final class Cluster {

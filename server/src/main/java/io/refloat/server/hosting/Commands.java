@@ -7,15 +7,18 @@ import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.inheritance.DeadLog;
 import io.refloat.server.inheritance.InheritanceWire;
 import io.refloat.shard.model.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -52,7 +55,8 @@ public final class Commands {
    */
   public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
       throws InterruptedException, ExecutionException {
-    List<CompletableFuture<Result>> results = begin(request);
+    Set<Long> awaitingTime = schemas.awaitingTime(request.getSchemasList());
+    List<CompletableFuture<Result>> results = begin(request, awaitingTime);
     CompletableFuture<?>[] ends = results.toArray(CompletableFuture<?>[]::new);
     if (!endsWithin(CompletableFuture.allOf(ends), wait) && idleWait.isPositive()) {
       endsWithin(CompletableFuture.anyOf(ends), idleWait);
@@ -60,6 +64,7 @@ public final class Commands {
     var reply =
         CommandReply.newBuilder()
             .setNowMicros(host.clock().nowMicros())
+            .setAwaitsTime(!awaitingTime.isEmpty())
             .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
       CommandResult result = ControlWire.encode(results.get(i));
@@ -81,15 +86,16 @@ public final class Commands {
     }
   }
 
-  private synchronized List<CompletableFuture<Result>> begin(CommandRequest request) {
-    schemas.adopt(request.getSchemasList(), shards);
+  private synchronized List<CompletableFuture<Result>> begin(
+      CommandRequest request, Set<Long> awaitingTime) {
+    schemas.adopt(request.getSchemasList().stream().filter(it -> !awaitingTime.contains(it.getId())).toList(), shards);
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     var results = new ArrayList<CompletableFuture<Result>>();
     var openings = new Openings(request);
     for (ShardCommand command : request.getCommandsList()) {
       results.add(
           switch (command.getKindCase()) {
-            case OPEN -> open(command, openings);
+            case OPEN -> open(command, openings, awaitingTime);
             case INQUIRY -> inquire(command);
             case FLUSH -> flush(command);
             case COMPACT -> compact(command);
@@ -103,7 +109,8 @@ public final class Commands {
     return results;
   }
 
-  private CompletableFuture<Result> open(ShardCommand command, Openings openings) {
+  private CompletableFuture<Result> open(
+      ShardCommand command, Openings openings, Set<Long> awaitingTime) {
     long epoch = command.getEpoch();
     HostedShard present = shards.find(new ShardId(command.getShardId()));
     if (present != null && present.epoch().value() == epoch) {
@@ -111,6 +118,9 @@ public final class Commands {
     }
     if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
       return failed("the epoch has been closed, or is no longer wanted");
+    }
+    if (awaitingTime.contains(command.getOpen().getTableId())) {
+      return failed("its table has a limit on age, and the cluster's time is not known here yet");
     }
     Supplier<Schema> schema = schemas.follow(command.getOpen().getTableId());
     if (schema == null) {

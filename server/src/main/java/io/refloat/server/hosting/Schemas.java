@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,22 @@ final class Schemas {
       tables.keySet().retainAll(needed);
     }
     told.forEach(this::adopt);
+  }
+
+  /** The tables whose schemas must not be adopted yet, for want of the cluster's time. */
+  Set<Long> awaitingTime(List<TableSchema> told) {
+    return clock.isConfirmed()
+        ? Set.of()
+        : told.stream().filter(Schemas::limitsAge).map(TableSchema::getId).collect(Collectors.toSet());
+  }
+
+  private static boolean limitsAge(TableSchema table) {
+    return table.getFamiliesList().stream()
+        .anyMatch(
+            family ->
+                family.getMaxAgeMicros() != 0
+                    || family.getFormerList().stream()
+                        .anyMatch(it -> it.getMaxAgeMicros() != 0 && it.getEndedMicros() == 0));
   }
 
   private void adopt(TableSchema table) {

@@ -24,6 +24,8 @@ public final class Lifetime {
   private final CountDownLatch ended = new CountDownLatch(1);
   private final Set<Runnable> atEnd = new LinkedHashSet<>(); // guarded by this
 
+  private volatile boolean endedByBug;
+
   public Lifetime(String name, Environment environment) {
     this.name = name;
     this.environment = environment;
@@ -35,6 +37,10 @@ public final class Lifetime {
 
   public boolean isOver() {
     return ended.getCount() == 0;
+  }
+
+  public boolean hasEndedByBug() {
+    return endedByBug;
   }
 
   public void awaitEnd() throws InterruptedException {
@@ -59,6 +65,9 @@ public final class Lifetime {
   /** Ends the lifetime because of a failure that may have left its memory in any state. */
   public void endByBug(Throwable bug) {
     boolean first = !isOver();
+    if (first) {
+      endedByBug = true;
+    }
     end("an internal error: " + bug);
     if (first) {
       log.error("{} gave up after an internal error", name, bug);

@@ -51,6 +51,11 @@ public final class ServerClock {
     return Math.min(agreedMicros, nowMicros());
   }
 
+  /** Whether the time is the cluster's. Until then it is fit for timestamps, but not for expiry. */
+  public boolean isConfirmed() {
+    return setting.told();
+  }
+
   public ClockReport report() {
     return ClockReport.newBuilder()
         .setClusterMicros(setting.told() ? nowMicros() : 0)
@@ -64,22 +69,22 @@ public final class ServerClock {
    * answer therefore does no harm.
    */
   public synchronized void adjust(long sentNanos, ClusterTime time) {
-    if (time.getNowMicros() == 0 || sentNanos - lastSentNanos < 0) {
+    boolean told = time.getNowMicros() != 0;
+    long given = told || setting.told() ? time.getNowMicros() : time.getProvisionalMicros();
+    if (given == 0 || sentNanos - lastSentNanos < 0) {
       return;
     }
     lastSentNanos = sentNanos;
     long before = nowMicros();
     long received = micros(environment.nanos());
-    long offset =
-        Math.clamp(
-            setting.offsetMicros(),
-            time.getNowMicros() - received,
-            time.getNowMicros() - micros(sentNanos));
+    long offset = Math.clamp(setting.offsetMicros(), given - received, given - micros(sentNanos));
     boolean wasFarAhead = before - (received + offset) > toleranceMicros;
-    setting = new Setting(offset, wasFarAhead ? 0 : before, true);
+    setting = new Setting(offset, wasFarAhead ? 0 : before, told);
     // A new coordinator knows of no agreed time at first, but what had passed has passed.
     agreedMicros = Math.max(wasFarAhead ? 0 : agreedMicros, time.getAgreedMicros());
-    sayIfWallIsOff();
+    if (told) {
+      sayIfWallIsOff();
+    }
   }
 
   private void sayIfWallIsOff() {
