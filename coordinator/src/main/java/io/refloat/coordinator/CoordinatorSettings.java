@@ -23,7 +23,8 @@ public record CoordinatorSettings(
     Timeouts timeouts,
     long snapshotEvery,
     long shortTailBytes,
-    BalancerSettings balancer, boolean trustClocks) {
+    BalancerSettings balancer,
+    boolean trustClocks) {
 
   /** About one segment of a log. */
   public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
@@ -44,17 +45,34 @@ public record CoordinatorSettings(
         Timeouts.DEFAULT,
         RunnerSettings.USUAL_SNAPSHOT_EVERY,
         USUAL_SHORT_TAIL_BYTES,
-        BalancerSettings.DEFAULT, false);
+        BalancerSettings.DEFAULT,
+        false);
   }
 
   public CoordinatorSettings withAdvertised(Address address) {
     return new CoordinatorSettings(
-        name, rack, listen, address, timeouts, snapshotEvery, shortTailBytes, balancer, trustClocks);
+        name,
+        rack,
+        listen,
+        address,
+        timeouts,
+        snapshotEvery,
+        shortTailBytes,
+        balancer,
+        trustClocks);
   }
 
   public CoordinatorSettings withTimeouts(Timeouts limits) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, limits, snapshotEvery, shortTailBytes, balancer, trustClocks);
+        name,
+        rack,
+        listen,
+        advertised,
+        limits,
+        snapshotEvery,
+        shortTailBytes,
+        balancer,
+        trustClocks);
   }
 
   public CoordinatorSettings withSnapshotEvery(long records) {
@@ -69,11 +87,20 @@ public record CoordinatorSettings(
 
   public CoordinatorSettings withBalancer(BalancerSettings other) {
     return new CoordinatorSettings(
-        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, other, trustClocks);
+        name,
+        rack,
+        listen,
+        advertised,
+        timeouts,
+        snapshotEvery,
+        shortTailBytes,
+        other,
+        trustClocks);
   }
 
   public CoordinatorSettings withTrustClocks(boolean trust) {
-    return new CoordinatorSettings(name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, balancer, trust);
+    return new CoordinatorSettings(
+        name, rack, listen, advertised, timeouts, snapshotEvery, shortTailBytes, balancer, trust);
   }
 
   /** The settings of the procedure log, for the process at {@code address}. */

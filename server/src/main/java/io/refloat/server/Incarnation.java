@@ -8,6 +8,7 @@ import io.refloat.server.hosting.FileReports;
 import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
+import io.refloat.server.hosting.LocatorRefresher;
 import io.refloat.server.hosting.MemoryGauge;
 import io.refloat.server.hosting.Opener;
 import io.refloat.server.hosting.ShardId;
@@ -105,6 +106,7 @@ final class Incarnation {
             counters);
     commands = new Commands(shards, host, new Opener(context, memory, heir));
 
+    LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
     var lease = new ReadLease(log, settings.lease(), lifetime);
     desk =
         new DataService.Desk(

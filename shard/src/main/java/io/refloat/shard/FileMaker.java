@@ -106,8 +106,8 @@ final class FileMaker {
               },
               layout);
       sift(inputs, meter, reach, writer, cancelled);
-      var ref = new FileRef(path, writer.finish(checkpoint), range);
-      FileReader stored = context.storage().openFile(path, file.commit());
+      var ref = new FileRef(path, writer.finish(checkpoint), range, file.commit());
+      FileReader stored = context.storage().openFile(path, ref.locator());
       return SortedFile.writtenBy(writer, stored, context.cache(), ref);
     } catch (RuntimeException e) {
       // A commit that failed may yet take effect, so the name is never used again.

@@ -6,6 +6,7 @@ import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Outcome;
@@ -15,6 +16,9 @@ import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
+import io.refloat.storage.Locator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -233,5 +237,12 @@ public final class Shard {
         flushed.through(),
         flushed.inheritance(),
         sources.allFiles().size());
+  }
+
+  /** Has the reader of each file find out where it lies now. Never blocks. */
+  public Map<FileRef, CompletableFuture<Locator>> relocateFiles() {
+    var locators = new LinkedHashMap<FileRef, CompletableFuture<Locator>>();
+    contents.current().files().forEach(file -> locators.put(file.ref(), file.relocate()));
+    return locators;
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Reads ranges of an immutable file. Safe to share between threads; holds nothing to release. */
@@ -10,6 +11,15 @@ public interface FileReader {
 
   /** For {@link SharedStorage#openFile(StoragePath, Locator)}. Asks nobody. */
   Locator locator();
+
+  /**
+   * Finds out where the bytes lie now, for later reads and for {@link #locator}. Storage may move
+   * them, and a read that has to find that out for itself is slower. Never blocks, and many calls
+   * at once cost little more than one. If storage does not answer, nothing changes.
+   */
+  default CompletableFuture<Locator> relocate() {
+    return CompletableFuture.completedFuture(locator());
+  }
 
   /**
    * Exactly {@code length} verified bytes from {@code offset}, in an array-backed buffer that now

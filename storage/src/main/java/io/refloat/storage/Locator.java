@@ -26,7 +26,7 @@ public final class Locator {
 
   /** The inverse of {@link #toBytes}. */
   public static Locator fromBytes(byte[] bytes) {
-    return new Locator(bytes.clone());
+    return bytes.length == 0 ? NONE : new Locator(bytes.clone());
   }
 
   /** For a storage: binds what it wants to remember to a name. */
@@ -42,6 +42,10 @@ public final class Locator {
     }
     return Optional.of(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length))
         .filter(content -> checksum(path, content) == ByteBuffer.wrap(bytes).getInt());
+  }
+
+  public int size() {
+    return bytes.length;
   }
 
   public byte[] toBytes() {

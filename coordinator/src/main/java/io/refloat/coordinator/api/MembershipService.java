@@ -2,6 +2,7 @@ package io.refloat.coordinator.api;
 
 import io.grpc.Status;
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.detection.Cause;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
@@ -23,11 +24,13 @@ import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.JoinReply;
 import io.refloat.protocol.control.JoinRequest;
+import io.refloat.protocol.control.MovedFile;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestReply;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardLoad;
+import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -224,7 +227,26 @@ public final class MembershipService {
           FileReport.checkAll(reports, server, transaction.state());
           var reply = RecordFilesReply.newBuilder();
           reports.forEach(report -> reply.addRecorded(report.record(transaction, server)));
+          request.getMovedList().forEach(moved -> recordMove(transaction, server, moved));
           return reply.build();
         });
+  }
+
+  /** Servers repeat themselves, so most of what they say here is known. */
+  private static void recordMove(
+      Transaction<ClusterState, Change, Effect> transaction, Incarnation server, MovedFile moved) {
+    Locator locator = Wire.locator(moved.getLocator());
+    transaction
+        .state()
+        .findShard(new ShardId(moved.getShardId()))
+        .filter(shard -> shard.assignment().hasLivingOwner() && shard.server().equals(server))
+        .filter(
+            shard ->
+                shard.contents().files().stream()
+                    .anyMatch(
+                        it -> it.path().equals(moved.getPath()) && !it.locator().equals(locator)))
+        .ifPresent(
+            shard ->
+                transaction.change(new Change.FileMoved(shard.id(), moved.getPath(), locator)));
   }
 }

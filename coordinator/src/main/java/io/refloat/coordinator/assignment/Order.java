@@ -102,7 +102,7 @@ final class Order {
   private static long bytesOfOpen(Shard shard) {
     long bytes = bytesOfReference(shard.range()) * (1 + shard.contents().bequests().size());
     for (SortedFile file : shard.contents().files()) {
-      bytes += bytesOfReference(file.range());
+      bytes += bytesOfReference(file.range()) + file.locator().size();
     }
     return bytes;
   }

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.refloat.coordinator.state.Bequest;
 import io.refloat.coordinator.state.DeadLog;
 import io.refloat.coordinator.state.Family;
@@ -16,11 +17,14 @@ import io.refloat.protocol.control.ManifestPlace;
 import io.refloat.protocol.control.Open;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.List;
 
 /** Turns the state's values into the protocol's messages, and back. */
 public final class Wire {
+  private static final int MAX_LOCATOR_BYTES = 1 << 10;
+
   private Wire() {}
 
   public static RowKey key(ByteString bytes) {
@@ -39,7 +43,13 @@ public final class Wire {
   }
 
   public static SortedFile file(io.refloat.protocol.control.SortedFile file) {
-    return new SortedFile(file.getPath(), file.getBytes(), range(file.getRange()));
+    return new SortedFile(
+        file.getPath(), file.getBytes(), range(file.getRange()), locator(file.getLocator()));
+  }
+
+  /** One of absurd size is not kept, which costs only a lookup. */
+  public static Locator locator(ByteString bytes) {
+    return bytes.size() > MAX_LOCATOR_BYTES ? Locator.NONE : Locator.fromBytes(bytes.toByteArray());
   }
 
   public static TableSchema schema(Schema schema) {
@@ -110,6 +120,7 @@ public final class Wire {
       open.addFilesBuilder()
           .setPath(file.path())
           .setBytes(file.bytes())
+          .setLocator(UnsafeByteOperations.unsafeWrap(file.locator().toBytes()))
           .setRange(file.range().equals(shard.range()) ? whole : range(file.range()));
     }
     shard.contents().bequests().forEach(bequest -> addBequest(open, bequest, shard));

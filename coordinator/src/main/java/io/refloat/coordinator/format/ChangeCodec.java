@@ -66,7 +66,8 @@ final class ChangeCodec implements Codec<Change> {
       case 62 -> new Change.ShardsAdvanced(in.choice(ADVANCES), in.list(Decoder::shardId));
       case 63 -> new Change.ShardSplit(in.shardId(), in.key());
       case 64 -> new Change.ShardsMerged(in.shardId(), in.shardId());
-      case 65 ->
+      case 67 -> new Change.FileMoved(in.shardId(), in.text(), in.locator());
+      case 66 ->
           new Change.FilesChanged(in.shardId(), files(in), files(in), in.number(), in.flag());
       case 110 -> new Change.AutomationSwitched(in.automation(), in.flag());
       case 111 -> new Change.DrainBegun(in.text(), in.number());
@@ -119,8 +120,10 @@ final class ChangeCodec implements Codec<Change> {
       case Change.ShardSplit(var parent, var key) -> out.number(63).shardId(parent).key(key);
       case Change.ShardsMerged(var lower, var upper) ->
           out.number(64).shardId(lower).shardId(upper);
+      case Change.FileMoved(var shard, var path, var locator) ->
+          out.number(67).shardId(shard).text(path).locator(locator);
       case Change.FilesChanged files ->
-          out.number(65)
+          out.number(66)
               .shardId(files.shard())
               .list(files.added(), ChangeCodec::write)
               .list(files.removed(), ChangeCodec::write)
@@ -141,10 +144,10 @@ final class ChangeCodec implements Codec<Change> {
   }
 
   private static void write(Encoder out, SortedFile file) {
-    out.text(file.path()).number(file.bytes()).range(file.range());
+    out.text(file.path()).number(file.bytes()).range(file.range()).locator(file.locator());
   }
 
   private static List<SortedFile> files(Decoder in) {
-    return in.list(_ -> new SortedFile(in.text(), in.number(), in.range()));
+    return in.list(_ -> new SortedFile(in.text(), in.number(), in.range(), in.locator()));
   }
 }

@@ -162,6 +162,10 @@ final class Decoder {
   }
 
   Span span() {
-    return new Span(number(), number(), number(), Locator.fromBytes(bytes()));
+    return new Span(number(), number(), number(), locator());
+  }
+
+  Locator locator() {
+    return Locator.fromBytes(bytes());
   }
 }

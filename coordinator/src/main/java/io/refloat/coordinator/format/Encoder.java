@@ -13,6 +13,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.Locator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -136,10 +137,11 @@ final class Encoder {
   }
 
   Encoder span(Span span) {
-    return number(span.first())
-        .number(span.end())
-        .number(span.bytes())
-        .bytes(span.locator().toBytes());
+    return number(span.first()).number(span.end()).number(span.bytes()).locator(span.locator());
+  }
+
+  Encoder locator(Locator locator) {
+    return bytes(locator.toBytes());
   }
 
   Encoder place(Manifest.Place place) {

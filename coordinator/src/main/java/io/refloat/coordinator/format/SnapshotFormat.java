@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private static final List<Phase> PHASES =
       List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
@@ -167,7 +167,10 @@ final class SnapshotFormat {
     out.shardId(shard.id()).table(shard.table()).range(shard.range());
     out.list(
         shard.contents().files(),
-        (_, file) -> writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard));
+        (_, file) -> {
+          writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard);
+          out.locator(file.locator());
+        });
     out.list(
         shard.contents().bequests(),
         (_, bequest) -> {
@@ -194,7 +197,7 @@ final class SnapshotFormat {
     TableId table = in.table();
     KeyRange range = in.range();
     List<SortedFile> files =
-        in.list(_ -> new SortedFile(in.text(), in.number(), readRange(in, range)));
+        in.list(_ -> new SortedFile(in.text(), in.number(), readRange(in, range), in.locator()));
     List<Bequest> bequests = in.list(_ -> readBequest(in, range));
     var assignment =
         new Assignment(

@@ -2,6 +2,7 @@ package io.refloat.coordinator.state;
 
 import io.refloat.protocol.Address;
 import io.refloat.storage.FencedLog.Span;
+import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.List;
 
@@ -102,6 +103,9 @@ public sealed interface Change {
   record DrainReversed(String server) implements OfDirectives {}
 
   record DrainEnded(String server) implements OfDirectives {}
+
+  /** Storage has moved the copies of a file that the shard has. */
+  record FileMoved(ShardId shard, String path, Locator locator) implements OfShards {}
 
   /** Files that no record names, and that nobody can report any more. */
   record GarbageFound(List<String> paths) implements Change {}

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import io.refloat.storage.Locator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +42,11 @@ public record Contents(List<SortedFile> files, List<Bequest> bequests) {
 
   Contents withFiles(List<SortedFile> others) {
     return new Contents(others, bequests);
+  }
+
+  Contents withLocator(String path, Locator locator) {
+    return withFiles(
+        files.stream().map(it -> it.path().equals(path) ? it.withLocator(locator) : it).toList());
   }
 
   Contents with(Bequest latest) {

@@ -20,6 +20,10 @@ record ShardChanges(ClusterState state) {
           ids.forEach(id -> state.update(advanced(state.shard(id), advance)));
       case ShardSplit(var parent, var key) -> split(atRest(parent), key);
       case ShardsMerged(var lower, var upper) -> merge(atRest(lower), atRest(upper));
+      case Change.FileMoved(var id, var path, var locator) -> {
+        Shard shard = state.shard(id);
+        state.update(shard.with(shard.contents().withLocator(path, locator)));
+      }
       case FilesChanged changed -> changeFiles(state.shard(changed.shard()), changed);
     }
   }

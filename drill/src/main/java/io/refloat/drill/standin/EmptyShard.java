@@ -1,5 +1,6 @@
 package io.refloat.drill.standin;
 
+import com.google.protobuf.ByteString;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.ShardCommand;
@@ -12,6 +13,9 @@ import java.util.Optional;
 
 /** One epoch of a shard on a stand-in, whose files are only names. Its holder guards it. */
 final class EmptyShard {
+  /** As long as the file service's, with three copies on nodes named like "file-node-123". */
+  private static final ByteString LOCATOR = ByteString.copyFrom(new byte[84]);
+
   private static final int MOST_FILES = 8;
 
   private final long id;
@@ -67,6 +71,7 @@ final class EmptyShard {
               .setPath(StorageLayout.sortedFile(epoch, ++written))
               .setRange(range)
               .setBytes(StandIns.FILE_BYTES)
+              .setLocator(LOCATOR)
               .build());
       change.addAdded(files.getLast());
     }

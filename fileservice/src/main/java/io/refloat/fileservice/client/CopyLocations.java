@@ -33,8 +33,11 @@ final class CopyLocations {
     return known;
   }
 
-  void set(Segment now) {
-    known = now;
+  /** Ignores a later file of the same name. */
+  void update(Segment now) {
+    if (now.getId().equals(known.getId())) {
+      known = now;
+    }
   }
 
   /** Never blocks, and asks only so often however many reads are in trouble. */
@@ -49,7 +52,7 @@ final class CopyLocations {
 
   private void ask() {
     try {
-      lookUp.get().filter(now -> now.getId().equals(known.getId())).ifPresent(this::set);
+      lookUp.get().ifPresent(this::update);
     } catch (StorageException e) {
       log.debug("Cannot find out where copies have gone: {}", e.getMessage());
     } finally {

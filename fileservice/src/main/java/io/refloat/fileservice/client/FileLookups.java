@@ -1,6 +1,7 @@
 package io.refloat.fileservice.client;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
@@ -15,15 +16,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Finds files by name, with one call to the catalog at a time for all who are waiting. After the
- * loss of a rack its one leader is asked for every file of every orphan at once. Nobody joins a
- * call that has begun, so each answer is as fresh as that of a call of its own. Thread-safe.
+ * Finds files by name, with one call to the catalog at a time for all who are waiting. Nobody joins
+ * a call that has begun, so each answer is as fresh as that of a call of its own. Thread-safe.
  */
 final class FileLookups {
   private static final int NAMES_PER_CALL = 1_000;
 
   private final Environment environment;
   private final Names names;
+  private final Metrics.Counter lookedUp;
 
   // Guarded by this.
   private final Queue<Lookup> waiting = new ArrayDeque<>();
@@ -34,15 +35,15 @@ final class FileLookups {
   FileLookups(Environment environment, Names names) {
     this.environment = environment;
     this.names = names;
+    this.lookedUp =
+        environment
+            .metrics()
+            .counter("refloat_file_lookups_total", "Files that were looked up in the catalog.");
   }
 
   Segment file(StoragePath path) {
-    var lookup = new Lookup(path, new CompletableFuture<>());
-    if (enqueue(lookup)) {
-      environment.start("look-up-files", this::askUntilNobodyWaits);
-    }
     try {
-      return Names.fileIn(environment.await(lookup.entry(), names.patience()), path);
+      return Names.fileIn(environment.await(begin(path), names.patience()), path);
     } catch (ExecutionException e) {
       throw unavailable(path, String.valueOf(e.getCause()), e);
     } catch (TimeoutException e) {
@@ -51,6 +52,16 @@ final class FileLookups {
       Thread.currentThread().interrupt();
       throw unavailable(path, "interrupted while calling the catalog", e);
     }
+  }
+
+  /** Never blocks. */
+  CompletableFuture<EntryReply> begin(StoragePath path) {
+    var lookup = new Lookup(path, new CompletableFuture<>());
+    lookedUp.increment();
+    if (enqueue(lookup)) {
+      environment.start("look-up-files", this::askUntilNobodyWaits);
+    }
+    return lookup.entry();
   }
 
   /** Returns whether nobody is asking yet. */

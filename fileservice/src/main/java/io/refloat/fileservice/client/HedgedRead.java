@@ -97,9 +97,13 @@ final class HedgedRead {
         "cannot read segment " + segment + " at " + part.offset + ": " + failures);
   }
 
-  /** Repair has had no reason to move copies that are all just slow, so those cost no lookup. */
+  /**
+   * Copies that are just slow cost no lookup while there are two of them. That is what a rack's
+   * loss makes of many reads, at the moment when the catalog is needed for fences.
+   */
   private void lookFurther() {
-    if (!failures.isEmpty() || answers.awaited().stream().anyMatch(nodes::isSilent)) {
+    if (answers.awaited().stream().filter(node -> !nodes.isSilent(node)).count()
+        < Placement.MIN_COPIES) {
       locations.refresh();
     }
     Segment now = locations.known();

@@ -12,10 +12,13 @@ import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads ranges of a file. It goes back to the catalog only when a copy that it knows fails. */
+/**
+ * Reads ranges of a file. It goes back to the catalog only when it is told to, or its copies fail.
+ */
 final class ReplicatedFileReader implements FileReader {
   private static final int FRAME_BYTES = Frames.HEADER_BYTES + BLOCK_BYTES;
 
@@ -44,6 +47,19 @@ final class ReplicatedFileReader implements FileReader {
   @Override
   public Locator locator() {
     return Locators.ofFile(path, locations.known());
+  }
+
+  @Override
+  public CompletableFuture<Locator> relocate() {
+    return lookups
+        .begin(path)
+        .handle(
+            (entry, _) -> {
+              if (entry != null && entry.hasFile()) {
+                locations.update(entry.getFile());
+              }
+              return locator();
+            });
   }
 
   @Override
@@ -108,7 +124,7 @@ final class ReplicatedFileReader implements FileReader {
       if (!now.getId().equals(known.getId())) {
         throw new StorageException(Reason.NOT_FOUND, "file " + path + " has been deleted");
       }
-      locations.set(now);
+      locations.update(now);
       Reason reason = now.equals(known) ? e.reason() : Reason.UNAVAILABLE;
       throw new StorageException(reason, "file " + path + ": " + e.getMessage(), e);
     }

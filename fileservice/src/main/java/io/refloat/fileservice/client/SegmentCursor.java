@@ -40,7 +40,7 @@ final class SegmentCursor {
   /** Takes in that the same segment has grown, been sealed or been repaired. */
   void update(Segment now, FrameRange safeNow) {
     segment = now;
-    locations.set(now);
+    locations.update(now);
     safe = safeNow;
   }
 

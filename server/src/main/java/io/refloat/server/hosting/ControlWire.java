@@ -19,6 +19,7 @@ import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Schema;
+import io.refloat.storage.Locator;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,11 +74,17 @@ public final class ControlWire {
         .setShardId(shard.value())
         .setEpoch(epoch.value())
         .setNumber(number)
-        .addAllAdded(change.added().stream().map(ControlWire::encodeFile).toList())
+        .addAllAdded(change.added().stream().map(ControlWire::encodeLocatedFile).toList())
         .addAllRemoved(change.removed().stream().map(ControlWire::encodeFile).toList())
         .setFlushedThrough(change.flushedThrough())
         .setInheritanceFlushed(change.inheritanceFlushed())
         .addAllAbandoned(change.abandoned().stream().map(StoragePath::name).toList())
+        .build();
+  }
+
+  private static SortedFile encodeLocatedFile(FileRef file) {
+    return encodeFile(file).toBuilder()
+        .setLocator(ByteString.copyFrom(file.locator().toBytes()))
         .build();
   }
 
@@ -91,7 +98,11 @@ public final class ControlWire {
   }
 
   private static FileRef decodeFile(SortedFile file) {
-    return new FileRef(new StoragePath(file.getPath()), file.getBytes(), decode(file.getRange()));
+    return new FileRef(
+        new StoragePath(file.getPath()),
+        file.getBytes(),
+        decode(file.getRange()),
+        Locator.fromBytes(file.getLocator().toByteArray()));
   }
 
   private static Bequest decodeBequest(

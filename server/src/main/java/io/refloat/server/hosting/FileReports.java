@@ -8,6 +8,7 @@ import io.refloat.environment.Signal;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.control.FileChange;
 import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.MovedFile;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
@@ -65,6 +66,12 @@ public final class FileReports {
   /** Blocks until a manifest is recorded; false if the incarnation has been declared dead. */
   public boolean record(RecordManifestRequest manifest) throws InterruptedException {
     return sendUntilAnswered(MembershipGrpc.getRecordManifestMethod(), manifest).getRecorded();
+  }
+
+  /** Never blocks, and tries only once: whatever has moved is reported in each round. */
+  void reportMoves(List<MovedFile> moved) {
+    var request = RecordFilesRequest.newBuilder().setIncarnation(incarnation).addAllMoved(moved);
+    coordinator.call(MembershipGrpc.getRecordFilesMethod(), request.build(), callTimeout);
   }
 
   private void reportUntilOver() throws InterruptedException {

@@ -7,10 +7,12 @@ import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.FileRef;
 import io.refloat.storage.FileReader;
+import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,8 @@ public final class SortedFile {
 
   /** Makes one read, of the end of the file. */
   public static SortedFile open(SharedStorage storage, BlockCache cache, FileRef ref) {
-    FileBytes reader = new CachedEnd(storage.openFile(ref.path()), ref.path(), cache);
+    FileBytes reader =
+        new CachedEnd(storage.openFile(ref.path(), ref.locator()), ref.path(), cache);
     try {
       if (reader.length() != ref.bytes() || reader.length() < Footer.BYTES) {
         throw new CorruptDataException(
@@ -104,6 +107,13 @@ public final class SortedFile {
       bytes += one.block.length;
     }
     return bytes;
+  }
+
+  /** Gives the file's {@linkplain FileReader#relocate present locator}, if it is a stored one. */
+  public CompletableFuture<Locator> relocate() {
+    return reader instanceof CachedEnd stored
+        ? stored.file().relocate()
+        : CompletableFuture.completedFuture(ref.locator());
   }
 
   public FileRef ref() {

@@ -75,9 +75,7 @@ final class SimulatedFileService {
   FileService connect() {
     SimulatedNode process = simulation.node("client-" + (clients.size() + 1));
     clients.add(process);
-    var client =
-        FileService.connect(
-            members, timeouts.storageOutage(), timeouts, process.network(), process);
+    FileService client = connect(process);
     client.closed().thenRun(process::kill);
     return client;
   }
