@@ -2,12 +2,12 @@ package io.refloat.cli.machine;
 
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.PassedOptions;
+import io.refloat.cli.frame.StorageOption;
 import io.refloat.localcluster.DeployedMachine;
 import io.refloat.localcluster.MachinePlan;
 import io.refloat.localcluster.MachinePlan.Crew;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -51,18 +51,7 @@ final class MachineUpCommand extends MachineSubcommand {
       description = "The address to listen on. Default: all that the machine has.")
   private String listen = "0.0.0.0";
 
-  @Option(
-      names = "--catalog",
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "Every member of the file service's catalog.")
-  private List<Address> catalog = List.of();
-
-  @Option(
-      names = "--storage",
-      paramLabel = "URI",
-      description = "A folder in HDFS instead, such as hdfs://namenode:8020/refloat.")
-  private @Nullable URI hdfs;
+  @Mixin private StorageOption shared;
 
   @Option(
       names = "--coordinators",
@@ -143,7 +132,7 @@ final class MachineUpCommand extends MachineSubcommand {
   }
 
   private MachinePlan plan() {
-    if (host.isEmpty() || rack.isEmpty() || (catalog.isEmpty() && hdfs == null)) {
+    if (host.isEmpty() || rack.isEmpty() || (shared.catalog().isEmpty() && shared.hdfs() == null)) {
       throw new CommandFailure(
           "give --host, --rack and --catalog (or --storage), or else nothing but --dir");
     }
@@ -151,7 +140,8 @@ final class MachineUpCommand extends MachineSubcommand {
     for (Role role : Role.values()) {
       crews.put(role, crew(role));
     }
-    return new MachinePlan(host, listen, rack, catalog, coordinators, crews, hdfs);
+    return new MachinePlan(
+        host, listen, rack, shared.catalog(), coordinators, crews, shared.hdfs());
   }
 
   private Crew crew(Role role) {

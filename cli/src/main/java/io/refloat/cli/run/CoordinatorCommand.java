@@ -1,6 +1,7 @@
 package io.refloat.cli.run;
 
 import io.refloat.cli.frame.Logging;
+import io.refloat.cli.frame.StorageOption;
 import io.refloat.console.Console;
 import io.refloat.console.ConsoleSettings;
 import io.refloat.coordinator.Coordinator;

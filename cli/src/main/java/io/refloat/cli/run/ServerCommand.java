@@ -3,6 +3,7 @@ package io.refloat.cli.run;
 import static java.util.Objects.requireNonNullElse;
 
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.frame.StorageOption;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Pace;

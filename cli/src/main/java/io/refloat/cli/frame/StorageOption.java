@@ -1,6 +1,5 @@
-package io.refloat.cli.run;
+package io.refloat.cli.frame;
 
-import io.refloat.cli.frame.CommandFailure;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
@@ -13,13 +12,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How a server or a coordinator finds shared storage. */
-final class StorageOption {
+/** How a node finds shared storage. */
+public final class StorageOption {
   @Option(
       names = "--catalog",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "The members of the file service's catalog.")
+      description = "Every member of the file service's catalog.")
   private List<Address> catalog = List.of();
 
   @Option(
@@ -28,19 +27,24 @@ final class StorageOption {
       description = "A folder in HDFS instead, such as hdfs://namenode:8020/refloat.")
   private @Nullable URI hdfs;
 
-  void check() {
+  public void check() {
     if (catalog.isEmpty() == (hdfs == null)) {
       throw new CommandFailure("give either --catalog or --storage");
     }
   }
 
   /** Empty on HDFS. */
-  List<Address> catalog() {
+  public List<Address> catalog() {
     return catalog;
   }
 
+  /** Null on our own file service. */
+  public @Nullable URI hdfs() {
+    return hdfs;
+  }
+
   /** Only after {@link #check}. With the node's one network, any peer can relay to any other. */
-  SharedStorage connect(Timeouts timeouts, Network network, Environment environment) {
+  public SharedStorage connect(Timeouts timeouts, Network network, Environment environment) {
     return hdfs == null
         ? FileService.connect(catalog, timeouts, network, environment)
         : HdfsPlugin.load().connect(hdfs, environment);
