@@ -3,20 +3,18 @@ package io.refloat.drill.simulated;
 import io.grpc.MethodDescriptor;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
-import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.data.WriteReply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The clients' network, which counts the replies that only many clients or a long map bring. */
-final class ReplyTap implements Network {
-  private final Network network;
+final class ReplyTap extends ForwardingNetwork {
   long laterMapPages;
   long gatheredWrites;
 
   ReplyTap(Network network) {
-    this.network = network;
+    super(network);
   }
 
   @Override
@@ -25,21 +23,6 @@ final class ReplyTap implements Network {
     CompletableFuture<R> reply = network.call(to, method, request, timeout);
     reply.thenAccept(this::count);
     return reply;
-  }
-
-  @Override
-  public Listener listen(Address address, Routes routes) {
-    return network.listen(address, routes);
-  }
-
-  @Override
-  public void bindTo(long clusterId) {
-    network.bindTo(clusterId);
-  }
-
-  @Override
-  public void close() {
-    network.close();
   }
 
   private void count(Object reply) {

@@ -4,7 +4,6 @@ import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
-import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FetchEditsReply;
@@ -80,8 +79,7 @@ final class Wiretap {
   }
 
   Network on(SimulatedNode node) {
-    Network network = node.network();
-    return new Network() {
+    return new ForwardingNetwork(node.network()) {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
@@ -92,21 +90,6 @@ final class Wiretap {
         CompletableFuture<R> reply = network.call(to, method, request, timeout);
         noteSent(node.host(), to, meant, reply);
         return reply;
-      }
-
-      @Override
-      public Listener listen(Address address, Routes routes) {
-        return network.listen(address, routes);
-      }
-
-      @Override
-      public void bindTo(long clusterId) {
-        network.bindTo(clusterId);
-      }
-
-      @Override
-      public void close() {
-        network.close();
       }
     };
   }

@@ -1,0 +1,29 @@
+package io.refloat.drill.simulated;
+
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Routes;
+
+/** Leaves all but calls to another network, for those that want to overhear the calls. */
+abstract class ForwardingNetwork implements Network {
+  final Network network;
+
+  ForwardingNetwork(Network network) {
+    this.network = network;
+  }
+
+  @Override
+  public final Listener listen(Address address, Routes routes) {
+    return network.listen(address, routes);
+  }
+
+  @Override
+  public final void bindTo(long clusterId) {
+    network.bindTo(clusterId);
+  }
+
+  @Override
+  public final void close() {
+    network.close();
+  }
+}
