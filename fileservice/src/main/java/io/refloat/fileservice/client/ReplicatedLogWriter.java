@@ -62,6 +62,7 @@ final class ReplicatedLogWriter implements LogWriter {
   private List<Node> culprits = List.of();
   private long progressAtNanos;
   private boolean wasBusy;
+  private boolean wasLate;
 
   /** Starts writing a log that has just been created. */
   ReplicatedLogWriter(NodeDirectory nodes, Names names, LogRef self, Duration stallLimit) {
@@ -231,12 +232,15 @@ final class ReplicatedLogWriter implements LogWriter {
 
   private void blame(List<Node> atFault) {
     if (!atFault.equals(culprits)) {
-      log.info(
-          "The writer of {} is held up by {}", self, atFault.stream().map(Node::name).toList());
+      log.debug("The writer of {} turns from {}", self, namesOf(atFault));
       culprits = atFault;
       atFault.forEach(nodes.health()::suspect);
       keeper.wake();
     }
+  }
+
+  private static List<String> namesOf(List<Node> nodes) {
+    return nodes.stream().map(Node::name).toList();
   }
 
   private void moveTo(OpenSegment spare) {
@@ -276,6 +280,14 @@ final class ReplicatedLogWriter implements LogWriter {
       progressAtNanos = environment.nanos();
     }
     wasBusy = busy;
+    // Leaving a copy that lags is routine under load. It is news only if it does not help.
+    boolean late =
+        busy && environment.since(progressAtNanos).compareTo(nodes.timeouts().late()) > 0;
+    if (late && !wasLate) {
+      List<Node> awaited = culprits.isEmpty() && current != null ? current.nodes() : culprits;
+      log.info("The writer of {} is held up by {}", self, namesOf(awaited));
+    }
+    wasLate = late;
     if (busy && environment.nanos() - progressAtNanos > stallLimit.toNanos()) {
       fail(
           new StorageException(
