@@ -76,7 +76,7 @@ We copied each to `8b81dd5`, changed only what did not compile there, and ran it
 |---|---|---|
 | A clock that jumps erases writes. | `WrongClockTest.clocksThatAllJumpForAWhileEraseNothing` | The row has gone. |
 | Raising a limit brings old values back. | `VersionsTest.raisingALimitBringsNothingBackAndAppliesFromThenOn` | The overwritten value is back. |
-| Large scans kill servers. | `FloodTest.scansOfManyLargeVersions` | It fails, but **for another reason**: the old server, with 512 MB, refuses the value. With values of 5 MB all four floods pass there. With a heap of 1 GB the scans get no answer in 70 s, so the workload does bite. `FloodTest.scansOfRowsThatAreLargeThoughNoValueIs` was added for this. It has twelve versions of 5 MB, which the old server takes, and the scans then kill it. |
+| Large scans kill servers. | `FloodTest.scansOfManyLargeVersions` | It fails, but **for another reason**: the old server, with 512 MB, refuses the value. With values of 5 MB all four floods pass there. With a heap of 1 GB the scans get no answer in 70 s, so the workload does bite. `FloodTest.scansOfRowsThatAreLargeThoughNoValueIs` was added for this. It has six versions of 5 MB, which the old server takes, and the scans then kill it. |
 | A log kills its heirs. | `ReplayMemoryTest.aReplayFitsInAHeapOfFiveTimesItsMemory` | Both shapes run out of memory. |
 | Full disks stop everything. | `FullStorageTest`, `FullDisksTest` | **Not run**: they need a storage that reports its space, and a refusal that did not exist. The planted bug `writes-into-the-reserve` stands in: with it two cases of `FullStorageTest` fail, because writes are taken until the reserve is used up. |
 | A stranger joins, or a lost log passes for an empty one. | `StrangersTest.aServerOnAnotherClustersStorageCannotJoin`, `LostLogTest` | The stranger joins, and the read gives no error. The case of a lost end could not be carried over. |

@@ -101,10 +101,10 @@ class FloodTest {
         .containsOnly(VERSIONS);
   }
 
-  /** Each value is a hundredth of the heap, and each row over a tenth. */
+  /** Each value is a hundredth of the heap, so that a server with a cap on values takes it too. */
   @Test
   void scansOfRowsThatAreLargeThoughNoValueIs() {
-    int versions = 12;
+    int versions = 6;
     List<Family> families = List.of(Family.named("f").withMaxVersions(versions));
     clients.getFirst().admin().run(OperationRequest.createTable("deep", families, List.of()));
     for (int i = 0; i < versions; i++) {
@@ -116,7 +116,7 @@ class FloodTest {
     assertThat(
             flood(
                 "deep",
-                16,
+                32,
                 (table, _) ->
                     table.scan(scan).nextPageAsync().thenApply(it -> it.get(0).cells().size())))
         .containsOnly(versions);

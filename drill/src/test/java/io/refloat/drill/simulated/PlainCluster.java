@@ -83,7 +83,9 @@ final class PlainCluster {
 
   void startCoordinator(MemoryStorage shared, UnaryOperator<CoordinatorSettings> adjust) {
     SimulatedNode node = simulation.node(COORDINATOR.host());
-    var settings = adjust.apply(CoordinatorSettings.of(node.host(), "rack", COORDINATOR).withBalancer(balancer));
+    var settings =
+        adjust.apply(
+            CoordinatorSettings.of(node.host(), "rack", COORDINATOR).withBalancer(balancer));
     nodes.put(node.host(), node);
     node.start(
         "main", () -> Coordinator.start(settings, node, node.network(), shared.connect(node)));
