@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.Assignment;
 import io.refloat.coordinator.state.Contents;
+import io.refloat.coordinator.state.CrashCount;
 import io.refloat.coordinator.state.Epoch;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
@@ -118,7 +119,8 @@ final class PaperCluster {
   private Shard put(
       ShardId id, TableId table, KeyRange range, Contents contents, Incarnation server) {
     var assignment =
-        new Assignment(Assignment.Phase.OPEN, server, new Epoch(1), 0, 0, Duration.ZERO, 0);
+        new Assignment(
+            Assignment.Phase.OPEN, server, new Epoch(1), 0, 0, Duration.ZERO, CrashCount.NONE);
     var shard = new Shard(id, table, range, contents, assignment, new Goal.Open(), 0);
     shards.put(id, shard);
     return shard;

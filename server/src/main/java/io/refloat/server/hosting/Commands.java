@@ -7,14 +7,12 @@ import io.refloat.protocol.control.CommandReply;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.ShardCommand;
-import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.inheritance.DeadLog;
 import io.refloat.server.inheritance.InheritanceWire;
 import io.refloat.shard.model.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -88,7 +86,9 @@ public final class Commands {
 
   private synchronized List<CompletableFuture<Result>> begin(
       CommandRequest request, Set<Long> awaitingTime) {
-    schemas.adopt(request.getSchemasList().stream().filter(it -> !awaitingTime.contains(it.getId())).toList(), shards);
+    schemas.adopt(
+        request.getSchemasList().stream().filter(it -> !awaitingTime.contains(it.getId())).toList(),
+        shards);
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     var results = new ArrayList<CompletableFuture<Result>>();
     var openings = new Openings(request);

@@ -8,8 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest schema that this incarnation has been told of, for each table in use here. */
@@ -39,7 +39,10 @@ final class Schemas {
   Set<Long> awaitingTime(List<TableSchema> told) {
     return clock.isConfirmed()
         ? Set.of()
-        : told.stream().filter(Schemas::limitsAge).map(TableSchema::getId).collect(Collectors.toSet());
+        : told.stream()
+            .filter(Schemas::limitsAge)
+            .map(TableSchema::getId)
+            .collect(Collectors.toSet());
   }
 
   private static boolean limitsAge(TableSchema table) {
