@@ -1,6 +1,7 @@
 package io.refloat.cli;
 
 import io.refloat.cli.catalog.CatalogGroupCommand;
+import io.refloat.cli.catalog.FileNodesCommand;
 import io.refloat.cli.catalog.RepairCommand;
 import io.refloat.cli.certs.CertsCommand;
 import io.refloat.cli.cluster.CheckCommand;
@@ -57,6 +58,7 @@ public final class Main {
           OpCommand.class,
           CatalogGroupCommand.class,
           RepairCommand.class,
+          FileNodesCommand.class,
           CertsCommand.class,
           DrillCommand.class,
           BenchCommand.class,

@@ -52,6 +52,17 @@ public final class RepairCommand {
                 + " down to one copy never waits.")
     private @Nullable Duration waitFor;
 
+    @Option(
+        names = "--balance",
+        paramLabel = "on|off",
+        description = "Whether sound copies are moved, to even out the disks and keep to copysets.")
+    private @Nullable Switch balance;
+
+    private enum Switch {
+      ON,
+      OFF
+    }
+
     @Override
     void run(CatalogClient catalog) {
       var settings = RepairReport.Settings.of(catalog.setRepair(change(), PATIENCE));
@@ -68,6 +79,9 @@ public final class RepairCommand {
       }
       if (waitFor != null) {
         change.setWaitMillis(waitFor.toMillis());
+      }
+      if (balance != null) {
+        change.setBalance(balance == Switch.ON);
       }
       if (change.build().equals(RepairSettings.getDefaultInstance())) {
         throw new CommandFailure("give a setting to change; --help lists them");

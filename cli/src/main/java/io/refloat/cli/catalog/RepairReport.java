@@ -17,6 +17,7 @@ public record RepairReport(
     long singleCopy,
     long unreadable,
     long bytesPerSecond,
+    long bytesToMove,
     boolean surveying,
     Settings settings) {
 
@@ -49,13 +50,23 @@ public record RepairReport(
         repair.getSingleCopy(),
         repair.getUnreadable(),
         repair.getBytesPerSecond(),
+        repair.getBytesToMove(),
         status.getSurveying(),
         Settings.of(repair.getSettings()));
   }
 
+  private String balancingText() {
+    return bytesToMove == 0
+        ? ""
+        : " To even out the disks, %s are to be moved, at %s a second."
+            .formatted(ByteSizes.format(bytesToMove), ByteSizes.format(bytesPerSecond));
+  }
+
   public String text() {
     if (copiesMissing == 0) {
-      return "Repair: no copy is " + (surveying ? "known to be missing." : "missing.");
+      return "Repair: no copy is "
+          + (surveying ? "known to be missing." : "missing.")
+          + balancingText();
     }
     return "Repair: %s%d copies (%s) are missing, and %s a second are being made.%s%s"
         .formatted(

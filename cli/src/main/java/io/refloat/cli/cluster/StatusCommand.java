@@ -10,6 +10,7 @@ import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.cli.frame.Subcommand;
+import io.refloat.fileservice.catalog.client.NodeStates;
 import io.refloat.localcluster.CatalogView;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.localcluster.GatewayView;
@@ -27,6 +28,7 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.gateway.DescribeReply;
+import io.refloat.protocol.files.Retirement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +43,7 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show the cluster's nodes, and how many shards, operations and bytes it has.",
-      "A node is live, joining, paused, unreachable or dead; or just running, if those who would know more are down."
+      "A node is live, joining, paused, unreachable or dead; a file node may be retiring or retired; or just running, if those who would know more are down."
     },
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
 public final class StatusCommand extends Subcommand {
@@ -123,13 +125,24 @@ public final class StatusCommand extends Subcommand {
         node.name(),
         node.role().label(),
         node.rack(),
-        process
-            .map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view, catalog, gateways))
+        catalog
+            .flatMap(leader -> retirementOf(node, leader))
+            .or(
+                () ->
+                    process.map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view, catalog, gateways)))
             .orElse("dead"),
         node.address().toString(),
         process.map(OsProcess::pid).orElse(null),
         local.disk(node).path().toString(),
         node.role() == Role.COORDINATOR ? isActive(node.address(), view) : null);
+  }
+
+  private static Optional<String> retirementOf(Node node, CatalogView catalog) {
+    return catalog.status().getFileNodesList().stream()
+        .filter(
+            it -> it.getName().equals(node.name()) && it.getRetirement() != Retirement.IN_SERVICE)
+        .map(NodeStates::of)
+        .findAny();
   }
 
   private static String stateOfRunning(
@@ -173,7 +186,7 @@ public final class StatusCommand extends Subcommand {
           new NodeStatus(address, Role.CATALOG.label(), null, state, address, null, null, null));
     }
     for (NodeInfo node : catalog.getFileNodesList()) {
-      String state = node.getAlive() ? "live" : "dead";
+      String state = NodeStates.of(node);
       String role = Role.FILE_NODE.label();
       nodes.add(
           new NodeStatus(

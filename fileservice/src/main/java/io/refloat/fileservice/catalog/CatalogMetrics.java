@@ -2,8 +2,10 @@ package io.refloat.fileservice.catalog;
 
 import io.grpc.StatusRuntimeException;
 import io.refloat.environment.Metrics;
+import io.refloat.fileservice.catalog.client.NodeStates;
 import io.refloat.fileservice.catalog.group.Member;
 import io.refloat.fileservice.catalog.state.CatalogState;
+import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.fileservice.repair.Repair;
 import java.util.List;
 import java.util.function.DoubleSupplier;
@@ -26,11 +28,15 @@ final class CatalogMetrics {
 
   /** The caller removes these when its term ends. */
   static List<Metrics.Gauge> ofLeader(Metrics metrics, CatalogState state, Repair repair) {
-    String nodes = "File nodes, by state.";
     return List.of(
         metrics.gauge("refloat_catalog_names", "Files and logs.", () -> state.namespace().size()),
-        metrics.gauge("refloat_file_nodes", nodes, () -> count(state, true), "state", "live"),
-        metrics.gauge("refloat_file_nodes", nodes, () -> count(state, false), "state", "dead"),
+        fileNodes(metrics, state, "live"),
+        fileNodes(metrics, state, "dead"),
+        fileNodes(metrics, state, "retiring"),
+        metrics.gauge(
+            "refloat_balance_planned_bytes",
+            "What is waiting to be moved, to even out the disks or to keep to copysets.",
+            () -> (double) repair.bytesToMove()),
         metrics.gauge(
             "refloat_under_replicated_segments",
             "Files and sealed segments of logs with fewer than three good, live copies.",
@@ -53,8 +59,17 @@ final class CatalogMetrics {
             () -> (double) repair.missing().bytes()));
   }
 
-  private static double count(CatalogState state, boolean alive) {
-    return (double) state.nodes().all().stream().filter(node -> node.alive() == alive).count();
+  private static Metrics.Gauge fileNodes(Metrics metrics, CatalogState state, String label) {
+    return metrics.gauge(
+        "refloat_file_nodes",
+        "File nodes, by state. Those that have retired are left out.",
+        () ->
+            (double)
+                state.nodes().all().stream()
+                    .filter(it -> NodeStates.of(Wire.of(it)).equals(label))
+                    .count(),
+        "state",
+        label);
   }
 
   private static double onceJoined(DoubleSupplier value) {

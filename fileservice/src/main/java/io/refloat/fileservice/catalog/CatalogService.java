@@ -26,6 +26,7 @@ import io.refloat.protocol.files.LookupFilesReply;
 import io.refloat.protocol.files.LookupFilesRequest;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.OutcomeReply;
+import io.refloat.protocol.files.RetireReply;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
 import java.util.Optional;
@@ -76,6 +77,8 @@ public final class CatalogService {
     add(routes, CatalogAdminGrpc.getStatusMethod(), (leader, _) -> leader.status());
     add(routes, CatalogAdminGrpc.getReplaceMethod(), Leader::replace);
     add(routes, CatalogAdminGrpc.getSetRepairMethod(), Leader::setRepair);
+    write(
+        routes, CatalogAdminGrpc.getRetireMethod(), Command.Builder::setRetire, RetireReply.class);
     add(routes, CatalogGrpc.getHeartbeatMethod(), Leader::heartbeat);
     add(
         routes,

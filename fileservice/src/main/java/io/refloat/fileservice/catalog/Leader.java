@@ -9,6 +9,7 @@ import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.Usage;
 import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.fileservice.copysets.CopysetPlanner;
 import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -61,7 +62,13 @@ final class Leader implements AutoCloseable {
     this.news = new NodeNews(leadership.state(), liveness, environment);
     this.repair =
         new Repair(
-            leadership, self, settings.replaceAfter(), settings.timeouts(), network, environment);
+            leadership,
+            self,
+            settings.replaceAfter(),
+            CopysetPlanner.USUAL_COPYSETS_PER_NODE,
+            settings.timeouts(),
+            network,
+            environment);
     this.gauges = CatalogMetrics.ofLeader(environment.metrics(), leadership.state(), repair);
     environment.start("catalog-leader", this::tickUntilClosed);
   }

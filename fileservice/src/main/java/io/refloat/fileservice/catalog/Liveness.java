@@ -46,7 +46,7 @@ final class Liveness {
   /** The future completes once the catalog has the node as it describes itself. */
   CompletableFuture<?> heard(NodeRecord node) {
     silentTicks.remove(node.name());
-    NodeRecord alive = node.withAlive(true);
+    NodeRecord alive = leadership.state().nodes().withKnownRetirement(node.withAlive(true));
     return alive.equals(leadership.state().nodes().named(node.name()))
         ? CompletableFuture.completedFuture(null)
         : record(alive);

@@ -5,6 +5,7 @@ import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
 import java.time.Duration;
@@ -61,11 +62,16 @@ final class NodeNews {
             .addAllOverdue(liveness.overdue());
     (changes.isPresent() ? changes.get() : nodes.all())
         .forEach(node -> reply.addNodes(Wire.of(node)));
+    Copysets copysets = state.copysets();
+    if (copysets.version() != request.getKnownCopysets()) {
+      reply.setCopysets(copysets.toProto());
+    }
     return reply.build();
   }
 
   private boolean hasNewsFor(NodesRequest request) {
     return state.nodes().version() != request.getKnownVersion()
+        || state.copysets().version() != request.getKnownCopysets()
         || liveness.overdue().size() != request.getKnownOverdueCount()
         || !liveness.overdue().containsAll(request.getKnownOverdueList());
   }

@@ -3,6 +3,7 @@ package io.refloat.fileservice.client;
 import io.refloat.fileservice.space.NodeSpace;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.protocol.files.Retirement;
 import io.refloat.storage.StorageSpace;
 
 /** A file node, as the catalog last described it. {@code boot} changes when it restarts. */
@@ -35,7 +36,7 @@ record Node(
         Address.parse(info.getAddress()),
         info.getBoot(),
         info.getAlive(),
-        info.getWritable(),
+        info.getWritable() && info.getRetirement() == Retirement.IN_SERVICE,
         info.getTight(),
         NodeSpace.decode(info));
   }

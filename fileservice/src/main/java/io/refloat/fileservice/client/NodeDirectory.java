@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
@@ -91,6 +93,15 @@ final class NodeDirectory implements AutoCloseable {
 
   Collection<Node> all() {
     return view().byName().values();
+  }
+
+  Copysets copysets() {
+    return view().copysets();
+  }
+
+  /** Those of the names that are known. */
+  List<Node> named(List<String> names) {
+    return names.stream().map(view().byName()::get).filter(Objects::nonNull).toList();
   }
 
   /** The nodes that hold {@code copies}. */

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.client;
 
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
 import java.time.Duration;
@@ -9,9 +10,10 @@ import java.util.Map;
 import java.util.Set;
 
 /** The file nodes as the catalog has described them. Immutable. */
-record NodeView(int era, long version, Map<String, Node> byName, Set<String> overdue) {
+record NodeView(
+    int era, long version, Map<String, Node> byName, Set<String> overdue, Copysets copysets) {
   /** Before the catalog has answered. */
-  static final NodeView NONE = new NodeView(0, 0, Map.of(), Set.of());
+  static final NodeView NONE = new NodeView(0, 0, Map.of(), Set.of(), Copysets.NONE);
 
   /** In a large cluster some node is often late, and the recovery of one machine is no load. */
   private static final int NODES_FOR_EACH_OVERDUE_IN_UNREST = 50;
@@ -20,6 +22,7 @@ record NodeView(int era, long version, Map<String, Node> byName, Set<String> ove
   NodesRequest request(Duration wait) {
     return NodesRequest.newBuilder()
         .setKnownVersion(version)
+        .setKnownCopysets(copysets.version())
         .addAllKnownOverdue(overdue)
         .setWaitMillis((int) wait.toMillis())
         .build();
@@ -34,7 +37,11 @@ record NodeView(int era, long version, Map<String, Node> byName, Set<String> ove
       nodes = changed;
     }
     return new NodeView(
-        reply.getEra(), reply.getVersion(), nodes, new LinkedHashSet<>(reply.getOverdueList()));
+        reply.getEra(),
+        reply.getVersion(),
+        nodes,
+        new LinkedHashSet<>(reply.getOverdueList()),
+        reply.hasCopysets() ? new Copysets(reply.getCopysets()) : copysets);
   }
 
   /** Whether so many nodes have gone silent that their servers' recovery will keep all busy. */

@@ -15,8 +15,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Chooses nodes for copies: over as many racks as there are, and otherwise at random, with a
- * leaning towards those that have room.
+ * Chooses nodes for copies: those of a copyset that is in good order, or failing that any, over as
+ * many racks as there are. Among equals it draws at random, with a leaning towards those that have
+ * room.
  */
 record Placement(NodeDirectory nodes) {
   static final int COPIES = 3;
@@ -61,19 +62,56 @@ record Placement(NodeDirectory nodes) {
 
   /** The best node to join {@code chosen}, of those that {@code allowed} accepts. */
   Optional<Node> next(List<Node> chosen, Predicate<Node> allowed) {
-    return bestOf(candidates(allowed), chosen);
+    return inCopyset(chosen, allowed).or(() -> bestOf(candidates(allowed), chosen));
+  }
+
+  /** No writer waits for the sake of a copyset: repair later moves what was placed outside one. */
+  private Optional<Node> inCopyset(List<Node> chosen, Predicate<Node> allowed) {
+    List<String> taken = chosen.stream().map(Node::name).toList();
+    Predicate<Node> fit =
+        node -> taken.contains(node.name()) || (allowed.test(node) && isBest(node));
+    Predicate<List<String>> usable =
+        copyset -> {
+          List<Node> members = nodes.named(copyset);
+          return members.size() == COPIES
+              && members.stream().allMatch(fit)
+              && isSpreadWell(members);
+        };
+    return Draw.leaningToRoom(
+            () ->
+                nodes
+                    .copysets()
+                    .draw(taken, usable, nodes.environment().random())
+                    .map(nodes::named)
+                    .orElse(List.of()),
+            members -> members.stream().anyMatch(Node::tight))
+        .stream()
+        .filter(node -> !taken.contains(node.name()))
+        .findFirst();
+  }
+
+  /** Whether no node could have a better {@link Rank}, racks apart. */
+  private boolean isBest(Node node) {
+    return nodes.freeSpace().takesCopies(node)
+        && !isSuspect(node)
+        && nodes.health().suspectsInRack(node.rack()) == 0;
+  }
+
+  private boolean isSpreadWell(List<Node> members) {
+    Spread spread = Spread.of(members);
+    return spread.racks() == COPIES || !spread.isBelow(best(node -> true));
   }
 
   /**
    * The same among full nodes too, for a log's segment that would otherwise lack a copy. If it
-   * would not even be durable, a disk that has lately failed is worth trying: making the copy tests
-   * it.
+   * would not even be durable, a node that is said to be dead or failing is worth trying: making
+   * the copy tests it.
    */
   Optional<Node> lastResort(List<Node> chosen, Predicate<Node> allowed) {
     FreeSpace space = nodes.freeSpace();
     boolean desperate = !isDurable(chosen);
     Predicate<Node> worthTrying =
-        node -> space.takesLastCopy(node) || (desperate && node.alive() && !space.isFull(node));
+        node -> space.takesLastCopy(node) || (desperate && !space.isFull(node));
     return bestOf(nodes.all().stream().filter(allowed.and(worthTrying)), chosen);
   }
 

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 final class CopyFolder implements AutoCloseable {
   static final int BUCKETS = 64;
 
+  private static final String COPIES = "copies-v1";
   private static final String DRAFT = ".draft";
 
   private final RationedDisk disk;
@@ -37,7 +38,7 @@ final class CopyFolder implements AutoCloseable {
 
   private CopyFolder(Disk disk, Path root, FileChannel lock) {
     this.disk = new RationedDisk(disk, root);
-    this.copies = root.resolve("copies-v1");
+    this.copies = root.resolve(COPIES);
     this.identity = root.resolve("identity");
     this.lock = lock;
   }
@@ -61,6 +62,10 @@ final class CopyFolder implements AutoCloseable {
       folder.close();
       throw e;
     }
+  }
+
+  static Path pathIn(Path root, SegmentId segment) {
+    return root.resolve(COPIES, nameOfBucket(segment.random()), segment.toString());
   }
 
   /** Empty on a new disk, and on a bad one, which must not need a human. */
@@ -193,10 +198,14 @@ final class CopyFolder implements AutoCloseable {
   }
 
   private Path bucketOf(SegmentId segment) {
-    return bucket(Math.floorMod(segment.random(), BUCKETS));
+    return copies.resolve(nameOfBucket(segment.random()));
   }
 
   private Path bucket(int bucket) {
-    return copies.resolve(HexFormat.of().toHexDigits((byte) bucket));
+    return copies.resolve(nameOfBucket(bucket));
+  }
+
+  private static String nameOfBucket(long number) {
+    return HexFormat.of().toHexDigits((byte) Math.floorMod(number, BUCKETS));
   }
 }

@@ -70,7 +70,8 @@ final class Fetcher {
   /** {@code isBusy} says whether other work is on the disk, to which repair yields. */
   void fetch(FetchRequest request, BooleanSupplier isBusy) throws IOException {
     SegmentId segment = SegmentId.of(request.getSegment());
-    IntConsumer pace = request.getUrgent() ? bytes -> {} : repairPace.forFetch(isBusy);
+    IntConsumer pace =
+        request.getUrgent() ? bytes -> {} : repairPace.forFetch(request.getGentle(), isBusy);
     if (!setFetching(segment, true)) {
       throw Refusals.unavailable("segment " + segment + " is being fetched already");
     }

@@ -52,6 +52,7 @@ public final class FileNode implements AutoCloseable {
             .setName(settings.name())
             .setRack(settings.rack())
             .setAddress(new Address(advertised.host(), port).toString())
+            .setDiskBytes(folder.disk().measure().space().totalBytes())
             .setBoot(environment.secureRandom().nextLong())
             .build();
     folder.disk().tendBallast(environment);

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.node;
 
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
 import java.nio.file.Path;
@@ -51,6 +52,11 @@ public record FileNodeSettings(
         catalog,
         DEFAULT_REPAIR_BYTES_PER_SECOND,
         DEFAULT_SCRUB_BYTES_PER_SECOND);
+  }
+
+  /** Where the node keeps its copy of a segment, for those who check on it from outside. */
+  public Path pathOf(SegmentId segment) {
+    return CopyFolder.pathIn(folder, segment);
   }
 
   public FileNodeSettings withAdvertised(Address address) {

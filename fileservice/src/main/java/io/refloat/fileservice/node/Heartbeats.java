@@ -70,7 +70,8 @@ final class Heartbeats {
   }
 
   void reportDamage(SegmentId segment, long validLength) {
-    damaged.increment();
+    // One that is not here at all has mostly been moved, and its reader has yet to learn of that.
+    damaged.add(folder.size(segment) > 0 ? 1 : 0);
     if (unreported.size() < MAX_UNREPORTED) {
       unreported.put(segment, validLength);
     }

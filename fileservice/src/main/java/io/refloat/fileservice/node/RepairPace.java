@@ -1,6 +1,7 @@
 package io.refloat.fileservice.node;
 
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.catalog.state.RepairPolicy;
 import io.refloat.protocol.files.RepairSettings;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -47,14 +48,15 @@ final class RepairPace {
    * For one fetch, which calls the result with the size of each piece. {@code isBusy} says whether
    * other work is on the disk at that moment.
    */
-  IntConsumer forFetch(BooleanSupplier isBusy) {
+  IntConsumer forFetch(boolean gentle, BooleanSupplier isBusy) {
     return new IntConsumer() {
       private long resumedNanos = environment.nanos();
 
       @Override
       public void accept(int bytes) {
         long worked = environment.nanos() - resumedNanos;
-        throttle.pay(costOf(bytes, worked, isBusy.getAsBoolean()));
+        double cost = costOf(bytes, worked, isBusy.getAsBoolean());
+        throttle.pay(gentle ? cost * RepairPolicy.GENTLE_SLOWDOWN : cost);
         resumedNanos = environment.nanos();
       }
     };

@@ -93,7 +93,7 @@ record Copier(
     var reply = (OutcomeReply) leadership.submit(Command.newBuilder().setMoveCopies(move)).get();
     remedy.segment().nodes().stream()
         .filter(node -> !remedy.nodesAfter().contains(node))
-        .forEach(inventories::followUp);
+        .forEach(inventories::hasSurplus);
     return reply.getOutcome() == Outcome.OK;
   }
 }

@@ -14,24 +14,28 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * What is wrong with the copies of one sealed segment, and what to do about it next.
+ * What is wrong with the copies of one sealed segment, and what to do about it next. No step leaves
+ * it with fewer sound copies, and none that is made by choice leaves it in fewer racks.
  *
  * @param suspects nodes whose copy may be missing, short or corrupt
- * @param mendingFails whether those nodes have been asked in vain to mend their copies
+ * @param keepsFailing whether the obvious remedy has been tried in vain, so that another node
+ *     should be
  */
-record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mendingFails) {
+record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keepsFailing) {
   static final int COPIES = 3;
 
-  /** The quick test that nearly every segment passes: empty, or alive on three racks. */
+  /**
+   * The quick test that nearly every segment passes: empty, or alive and staying on three racks.
+   */
   static boolean isPlainlyHealthy(Sealed segment, Fleet fleet) {
     var racks = new ArrayList<String>(COPIES);
     for (String name : segment.nodes()) {
       NodeRecord node = fleet.table().named(name);
-      if (node != null && node.alive() && !racks.contains(node.rack())) {
+      if (node != null && node.alive() && !node.isLeaving() && !racks.contains(node.rack())) {
         racks.add(node.rack());
       }
     }
-    return racks.size() >= COPIES || segment.frames().isEmpty();
+    return racks.size() == Math.max(COPIES, segment.nodes().size()) || segment.frames().isEmpty();
   }
 
   int soundCopies() {
@@ -43,9 +47,35 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
     if (segment.frames().isEmpty() || alive().isEmpty()) {
       return Optional.empty();
     }
-    return mendingFails
-        ? addCopy(random).or(this::mendInPlace)
-        : mendInPlace().or(() -> addCopy(random)).or(() -> spreadOut(random));
+    if (keepsFailing && !suspects.isEmpty()) {
+      return addCopy(random).or(this::mendInPlace);
+    }
+    return mendInPlace()
+        .or(() -> addCopy(random))
+        .or(() -> spreadOut(random))
+        .or(this::unlistExtra);
+  }
+
+  /** The next step towards lying on {@code copyset}, if the segment lacks nothing. */
+  Optional<Remedy> moveTo(List<String> copyset) {
+    if (soundCopies() < Math.max(COPIES, segment.nodes().size())) {
+      return Optional.empty();
+    }
+    Urgency urgency =
+        fleet.copysets().contains(segment.nodes())
+            ? Urgency.UNEVEN_DISKS
+            : Urgency.OUTSIDE_COPYSETS;
+    for (NodeRecord target : fleet.named(copyset)) {
+      if (target.takesCopies() && !segment.nodes().contains(target.name())) {
+        return segment.nodes().stream()
+            .filter(node -> !copyset.contains(node))
+            .map(left -> replacing(left, target.name()))
+            .filter(this::losesNoRack)
+            .findFirst()
+            .map(after -> new Remedy(segment, urgency, target, sourcesFor(target), after));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Changes no list, so a suspicion that was wrong or is out of date costs only a read. */
@@ -61,64 +91,111 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
     if (counted.size() >= COPIES) {
       return Optional.empty();
     }
-    return target(node -> isNewRack(node, counted), random)
-        .or(() -> target(node -> true, random))
-        .map(target -> copyTo(target, counted));
+    return target(counted, node -> isNewRack(node, counted), random)
+        .or(() -> target(counted, node -> true, random))
+        .map(target -> copyTo(target, counted))
+        .filter(remedy -> soundCopies() < COPIES || losesNoRack(remedy.nodesAfter()));
   }
 
   private Optional<Remedy> spreadOut(RandomGenerator random) {
-    List<NodeRecord> sound = sound();
-    var onePerRack = new ArrayList<NodeRecord>();
-    for (NodeRecord node : sound) {
-      if (isNewRack(node, onePerRack)) {
-        onePerRack.add(node);
-      }
-    }
-    if (sound.size() < COPIES || onePerRack.size() >= COPIES) {
+    List<NodeRecord> staying = staying();
+    List<NodeRecord> onePerRack = onePerRack(staying);
+    if (staying.size() < COPIES || onePerRack.size() >= COPIES) {
       return Optional.empty();
     }
-    return target(node -> isNewRack(node, sound), random).map(node -> copyTo(node, onePerRack));
+    return target(onePerRack, node -> isNewRack(node, staying), random)
+        .map(node -> copyTo(node, onePerRack));
+  }
+
+  /** A writer can list a fourth copy. One of the three that stay is verified before it goes. */
+  private Optional<Remedy> unlistExtra() {
+    List<NodeRecord> staying = staying();
+    if (segment.nodes().size() <= COPIES || staying.size() < COPIES) {
+      return Optional.empty();
+    }
+    List<NodeRecord> kept = onePerRack(staying);
+    List<String> after =
+        Stream.concat(kept.stream(), staying.stream())
+            .map(NodeRecord::name)
+            .distinct()
+            .limit(COPIES)
+            .toList();
+    NodeRecord first = kept.getFirst();
+    return Optional.of(new Remedy(segment, urgency(), first, sourcesFor(first), after))
+        .filter(_ -> losesNoRack(after));
   }
 
   /** Others stay listed while there is room, because even a node that is gone may come back. */
   private Remedy copyTo(NodeRecord target, List<NodeRecord> kept) {
+    List<String> sound = names(sound());
     List<String> after =
         Stream.concat(
                 Stream.concat(kept.stream(), Stream.of(target)).map(NodeRecord::name),
-                segment.nodes().stream().sorted(Comparator.comparing(fleet::isGone)))
+                segment.nodes().stream()
+                    .sorted(
+                        Comparator.<String, Boolean>comparing(node -> !sound.contains(node))
+                            .thenComparing(fleet::isGone)))
             .distinct()
             .limit(COPIES)
             .toList();
     return new Remedy(segment, urgency(), target, sourcesFor(target), after);
   }
 
+  private List<String> replacing(String left, String target) {
+    return segment.nodes().stream().map(node -> node.equals(left) ? target : node).toList();
+  }
+
+  private boolean losesNoRack(List<String> after) {
+    return fleet.racksOf(after) >= Math.min(fleet.racksOf(names(sound())), COPIES);
+  }
+
   private Urgency urgency() {
     return switch (soundCopies()) {
       case 0, 1 -> Urgency.LAST_COPY;
       case 2 -> Urgency.MISSING_COPY;
-      default -> Urgency.SHARED_RACK;
+      default -> Urgency.MISPLACED_COPY;
     };
   }
 
-  /** The copies that need no replacing. A node is waited for unless only one copy is left. */
+  /**
+   * The copies that need no replacing. A node is waited for unless only one copy is left. Meanwhile
+   * a retiring node keeps its copy, which it may give up only to three that are alive.
+   */
   private List<NodeRecord> counted() {
     List<NodeRecord> sound = sound();
-    return fleet.named(segment.nodes()).stream()
-        .filter(
-            node ->
-                sound.contains(node)
-                    || (!node.alive() && !fleet.isGone(node.name()) && sound.size() > 1))
-        .toList();
+    List<NodeRecord> listed = fleet.named(segment.nodes());
+    Predicate<NodeRecord> awaited =
+        node -> !node.alive() && !fleet.isGone(node.name()) && sound.size() > 1;
+    return listed.stream().anyMatch(awaited)
+        ? listed.stream().filter(awaited.or(sound::contains)).toList()
+        : staying();
   }
 
-  private Optional<NodeRecord> target(Predicate<NodeRecord> wanted, RandomGenerator random) {
-    List<NodeRecord> candidates =
-        fleet.targets().stream()
-            .filter(wanted.and(node -> !segment.nodes().contains(node.name())))
-            .toList();
-    return candidates.isEmpty()
+  /** One that shares a copyset with as many of {@code kept} as can be, or failing that any. */
+  private Optional<NodeRecord> target(
+      List<NodeRecord> kept, Predicate<NodeRecord> wanted, RandomGenerator random) {
+    Predicate<NodeRecord> fit =
+        wanted.and(node -> node.takesCopies() && !segment.nodes().contains(node.name()));
+    Optional<NodeRecord> partner =
+        draw(
+            fleet
+                .copysets()
+                .nearest(names(kept), it -> !keepsFailing && fleet.named(it).stream().anyMatch(fit))
+                .stream()
+                .flatMap(copyset -> fleet.named(copyset).stream().filter(fit))
+                .toList(),
+            random);
+    if (partner.isPresent() && !partner.get().tight()) {
+      return partner;
+    }
+    return draw(fleet.targets().stream().filter(fit).toList(), random)
+        .map(any -> any.tight() ? partner.orElse(any) : any);
+  }
+
+  private static Optional<NodeRecord> draw(List<NodeRecord> nodes, RandomGenerator random) {
+    return nodes.isEmpty()
         ? Optional.empty()
-        : Optional.of(Draw.leaningToRoom(candidates, NodeRecord::tight, random));
+        : Optional.of(Draw.leaningToRoom(nodes, NodeRecord::tight, random));
   }
 
   /**
@@ -140,6 +217,24 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean mend
 
   private List<NodeRecord> sound() {
     return alive().stream().filter(node -> !suspects.contains(node.name())).toList();
+  }
+
+  private List<NodeRecord> staying() {
+    return sound().stream().filter(node -> !node.isLeaving()).toList();
+  }
+
+  private static List<NodeRecord> onePerRack(List<NodeRecord> nodes) {
+    var found = new ArrayList<NodeRecord>();
+    for (NodeRecord node : nodes) {
+      if (isNewRack(node, found)) {
+        found.add(node);
+      }
+    }
+    return found;
+  }
+
+  private static List<String> names(List<NodeRecord> nodes) {
+    return nodes.stream().map(NodeRecord::name).toList();
   }
 
   private static boolean isNewRack(NodeRecord node, List<NodeRecord> others) {

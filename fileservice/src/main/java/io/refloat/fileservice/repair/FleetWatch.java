@@ -5,6 +5,7 @@ import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +22,7 @@ final class FleetWatch {
   private final Duration replaceAfter;
   private final Environment environment;
   private Fleet fleet;
-  private List<String> dead;
+  private List<NodeRecord> dead;
   private long quietSinceNanos;
 
   FleetWatch(Leadership leadership, Duration replaceAfter, Environment environment) {
@@ -29,15 +30,19 @@ final class FleetWatch {
     this.state = leadership.state();
     this.replaceAfter = replaceAfter;
     this.environment = environment;
-    this.fleet = Fleet.of(state.nodes(), Set.of());
+    this.fleet = Fleet.of(state.nodes(), state.copysets(), Set.of());
     this.dead = deadIn(fleet.table());
     // A death that the last leader saw just before its own may still be being recovered from.
     boolean lately =
-        dead.stream().anyMatch(node -> state.absenceOf(node).compareTo(QUIET_AFTER_A_DEATH) < 0);
+        dead.stream()
+            .anyMatch(
+                node ->
+                    !node.isLeaving()
+                        && state.absenceOf(node.name()).compareTo(QUIET_AFTER_A_DEATH) < 0);
     this.quietSinceNanos = environment.nanos() - (lately ? 0 : 2 * QUIET_AFTER_A_DEATH.toNanos());
   }
 
-  /** How long a dead node is waited for. */
+  /** How long a dead node is waited for, unless it is retiring. */
   Duration waitFor() {
     return state.repairPolicy().waitFor().orElse(replaceAfter);
   }
@@ -47,16 +52,18 @@ final class FleetWatch {
     if (table.version() != fleet.table().version()) {
       noteDeaths(deadIn(table));
     }
-    Set<String> gone = dead.stream().filter(this::isGone).collect(Collectors.toSet());
-    if (table.version() != fleet.table().version() || !gone.equals(fleet.gone())) {
-      fleet = Fleet.of(table, gone);
+    Set<String> gone =
+        dead.stream().filter(this::isGone).map(NodeRecord::name).collect(Collectors.toSet());
+    Copysets copysets = state.copysets();
+    if (!fleet.isSameAs(table, copysets, gone)) {
+      fleet = Fleet.of(table, copysets, gone);
     }
     return fleet;
   }
 
   /** Logs that time has passed, if any node is being waited for. */
   void countAbsence(Duration passed) {
-    if (isWaiting()) {
+    if (current().isWaiting()) {
       leadership.submit(Command.newBuilder().setCountAbsenceMillis((int) passed.toMillis()));
     }
   }
@@ -66,15 +73,11 @@ final class FleetWatch {
     return environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH) < 0;
   }
 
-  private synchronized boolean isWaiting() {
-    return current().gone().size() < dead.size();
+  private boolean isGone(NodeRecord node) {
+    return node.isLeaving() || state.absenceOf(node.name()).compareTo(waitFor()) >= 0;
   }
 
-  private boolean isGone(String node) {
-    return state.absenceOf(node).compareTo(waitFor()) >= 0;
-  }
-
-  private void noteDeaths(List<String> deadNow) {
+  private void noteDeaths(List<NodeRecord> deadNow) {
     if (!Set.copyOf(dead).containsAll(deadNow)
         && environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH.multipliedBy(2)) >= 0) {
       quietSinceNanos = environment.nanos();
@@ -82,7 +85,7 @@ final class FleetWatch {
     dead = deadNow;
   }
 
-  private static List<String> deadIn(NodeTable table) {
-    return table.all().stream().filter(node -> !node.alive()).map(NodeRecord::name).toList();
+  private static List<NodeRecord> deadIn(NodeTable table) {
+    return table.all().stream().filter(node -> !node.alive()).toList();
   }
 }

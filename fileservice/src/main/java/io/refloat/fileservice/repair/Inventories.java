@@ -40,6 +40,17 @@ record Inventories(
     return schedule.knowsEveryLiveNode(leadership.state().nodes());
   }
 
+  void deleteSurplus() throws InterruptedException {
+    for (NodeRecord node : schedule.takeSurplusDue(leadership.state().nodes())) {
+      try {
+        take(node, List.of());
+      } catch (ExecutionException e) {
+        log.debug("No surplus is deleted on file node {}: {}", node.name(), e.getMessage());
+        schedule.hasSurplus(node.name());
+      }
+    }
+  }
+
   void takeDue() throws InterruptedException {
     List<NodeRecord> due = schedule.takeDue(leadership.state().nodes(), NODES_IN_A_PASS);
     if (due.isEmpty()) {
@@ -120,7 +131,7 @@ record Inventories(
           .deleteSurplus(node, surplus, page.getStamp())
           .exceptionally(
               refusal -> {
-                schedule.followUp(node.name());
+                schedule.hasSurplus(node.name());
                 return DeleteCopiesReply.getDefaultInstance();
               })
           .get();

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -24,6 +25,7 @@ final class InventorySchedule {
   private final Duration followUp;
   private final Environment environment;
   private final Map<String, Turn> turns = new HashMap<>();
+  private final Map<String, Long> surplusDueNanos = new LinkedHashMap<>();
 
   /**
    * The next inventory of one run of a node, of which {@code known} says whether it has had one.
@@ -61,7 +63,7 @@ final class InventorySchedule {
   synchronized void done(NodeRecord node) {
     Turn turn = turnOf(node);
     if (!turn.known) {
-      followUp(node.name());
+      turn.dueNanos = environment.nanos() + followUp.toNanos();
     }
     turn.known = true;
     turn.failures = 0;
@@ -72,12 +74,25 @@ final class InventorySchedule {
     turn.dueNanos = environment.nanos() + RETRIES.after(++turn.failures).toNanos();
   }
 
-  synchronized void followUp(String node) {
-    Turn turn = turns.get(node);
-    long soon = environment.nanos() + followUp.toNanos();
-    if (turn != null && turn.dueNanos - soon > 0) {
-      turn.dueNanos = soon;
-    }
+  /** The node holds a copy that is no longer listed there. Readers get a while to learn of that. */
+  synchronized void hasSurplus(String node) {
+    surplusDueNanos.putIfAbsent(node, environment.nanos() + followUp.toNanos());
+  }
+
+  /** The live nodes that are due to be rid of surplus, which takes no pass over the catalog. */
+  synchronized List<NodeRecord> takeSurplusDue(NodeTable table) {
+    List<String> due =
+        surplusDueNanos.entrySet().stream()
+            .filter(node -> environment.nanos() - node.getValue() >= 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    due.forEach(surplusDueNanos::remove);
+    return due.stream().map(table::named).filter(node -> node != null && node.alive()).toList();
+  }
+
+  /** From the time until a follow-up to that between routine inventories. */
+  Backoff betweenRounds() {
+    return new Backoff(Collections.max(List.of(followUp, RETRIES.after(1))), ROUTINE);
   }
 
   synchronized boolean knowsEveryLiveNode(NodeTable table) {

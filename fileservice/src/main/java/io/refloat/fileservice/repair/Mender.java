@@ -26,8 +26,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * looks at the others only when they change, or in one slow pass when the fleet does.
  */
 final class Mender {
-  private static final int AT_ONCE_ON_A_NODE = 3;
-
   /** Each copy ends in a commit, and the catalog can make about 9,000 of those a second. */
   private static final int COPIES_A_SECOND = 2_000;
 
@@ -38,6 +36,8 @@ final class Mender {
   private final Environment environment;
   private final FleetWatch watch;
   private final Copier copier;
+  private final CopysetKeeper copysets;
+  private final DiskBalancer balancer;
   private final Signal wake;
   private final Queue<Runnable> notes = new ConcurrentLinkedQueue<>();
   private final Set<SegmentId> inHand = ConcurrentHashMap.newKeySet();
@@ -46,15 +46,23 @@ final class Mender {
   private final TokenBucket commits;
   private final Map<SegmentId, Set<String>> suspects = new HashMap<>();
   private final Map<SegmentId, Integer> failures = new HashMap<>();
-  private final Map<String, Integer> busyNodes = new HashMap<>();
+  private final RunningFetches running = new RunningFetches();
   private Fleet fleet;
   private Sweep sweep;
   private boolean sweepAgain;
 
-  Mender(Namespace namespace, FleetWatch watch, Copier copier, Signal wake) {
+  Mender(
+      Namespace namespace,
+      FleetWatch watch,
+      CopysetKeeper copysets,
+      DiskBalancer balancer,
+      Copier copier,
+      Signal wake) {
     this.namespace = namespace;
     this.watch = watch;
     this.copier = copier;
+    this.copysets = copysets;
+    this.balancer = balancer;
     this.environment = copier.environment();
     this.wake = wake;
     this.commits = new TokenBucket(environment, COPIES_A_SECOND);
@@ -109,17 +117,21 @@ final class Mender {
         segment -> {
           if (!Diagnosis.isPlainlyHealthy(segment, fleet) || backlog.contains(segment.id())) {
             examine(segment.id());
+          } else {
+            balancer.see(segment, fleet);
           }
         });
-    if (!watch.isQuietTime()) {
+    if (copysets.keepUp(fleet) && !watch.isQuietTime()) {
+      if (!running.hasRepairs()) {
+        balancer.plan(fleet, this::examine);
+      }
       dispatch();
     }
   }
 
   private void noticeFleet() {
     Fleet now = watch.current();
-    sweepAgain |=
-        now.table().version() != fleet.table().version() || !now.gone().equals(fleet.gone());
+    sweepAgain |= !fleet.isSameAs(now.table(), now.copysets(), now.gone());
     fleet = now;
   }
 
@@ -146,6 +158,10 @@ final class Mender {
     } else {
       queue.remove(id);
       failures.remove(id);
+      balancer.forget(id);
+      if (segment instanceof Sealed sealed && !backlog.contains(id)) {
+        balancer.see(sealed, fleet);
+      }
     }
     return remedy;
   }
@@ -153,12 +169,14 @@ final class Mender {
   private Optional<Remedy> diagnose(Sealed segment) {
     SegmentId id = segment.id();
     int failed = failures.getOrDefault(id, 0);
-    boolean mendingFails = suspects.containsKey(id) && failed >= FAILURES_BEFORE_LEAVING_A_NODE;
+    boolean keepsFailing = failed >= FAILURES_BEFORE_LEAVING_A_NODE;
     var diagnosis =
-        new Diagnosis(segment, fleet, suspects.getOrDefault(id, Set.of()), mendingFails);
+        new Diagnosis(segment, fleet, suspects.getOrDefault(id, Set.of()), keepsFailing);
     backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
     // The same draw each time, so that its turn at one node is not a reason to queue at another.
-    return diagnosis.remedy(new SplittableRandom(id.random() + failed));
+    return diagnosis
+        .remedy(new SplittableRandom(id.random() + failed))
+        .or(() -> balancer.moveOf(id).flatMap(move -> diagnosis.moveTo(move.copyset())));
   }
 
   /** Each is examined afresh, which either begins it, or moves it to a line that has no room. */
@@ -175,10 +193,8 @@ final class Mender {
     }
   }
 
-  /** A node keeps one place for a segment that is down to its last copy. */
   private boolean hasRoom(String node, Urgency urgency) {
-    return busyNodes.getOrDefault(node, 0)
-        < AT_ONCE_ON_A_NODE + (urgency == Urgency.LAST_COPY ? 1 : 0);
+    return running.hasRoom(node, urgency) && !(urgency.isGentle() && fleet.isWaiting());
   }
 
   private void begin(Remedy remedy) {
@@ -186,7 +202,7 @@ final class Mender {
     String target = remedy.target().name();
     queue.remove(id);
     inHand.add(id);
-    busyNodes.merge(target, 1, Integer::sum);
+    running.add(remedy);
     // Cleared now rather than on success, lest a report that comes in meanwhile be cleared with it.
     suspects.getOrDefault(id, new HashSet<>()).remove(target);
     copier.apply(
@@ -201,8 +217,11 @@ final class Mender {
   private void end(Remedy remedy, boolean succeeded) {
     SegmentId id = remedy.segment().id();
     inHand.remove(id);
-    busyNodes.merge(remedy.target().name(), -1, Integer::sum);
-    if (succeeded) {
+    running.remove(remedy);
+    if (remedy.urgency().isGentle()) {
+      balancer.stepEnded(id, succeeded);
+    }
+    if (succeeded || remedy.urgency().isGentle()) {
       failures.remove(id);
       examine(id);
       return;

@@ -27,11 +27,13 @@ record NodeCalls(Network network, Duration timeout) {
         FetchRequest.newBuilder()
             .setNode(remedy.target().name())
             .setSegment(remedy.segment().id().toProto())
+            .setGentle(remedy.urgency().isGentle())
             .setLength(remedy.segment().frames().length());
     for (NodeRecord source : remedy.sources()) {
       request.addSourcesBuilder().setNode(source.name()).setAddress(source.address().toString());
     }
-    Duration limit = timeout.plusSeconds(request.getLength() / SLOWEST_FETCH_BYTES_PER_SECOND);
+    long charged = request.getLength() * (request.getGentle() ? RepairPolicy.GENTLE_SLOWDOWN : 1);
+    Duration limit = timeout.plusSeconds(charged / SLOWEST_FETCH_BYTES_PER_SECOND);
     return network.call(
         remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), limit);
   }

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Seals the open segments that nobody else is going to, since only a sealed one can be repaired:
  * those of a fence that was not finished, and those with a copy that is damaged or whose node has
- * restarted or is gone. Sealing is safe at any time; a live writer moves to another segment.
+ * restarted, is gone or is retiring. Sealing is safe at any time; a live writer moves to another
+ * segment.
  */
 final class OpenSegments {
   private static final Logger log = LoggerFactory.getLogger(OpenSegments.class);
@@ -106,6 +107,6 @@ final class OpenSegments {
   private boolean isStuck(Open segment, Fleet fleet) {
     return segment.abandoned()
         || damaged.contains(segment.id())
-        || segment.nodes().stream().anyMatch(fleet::isGone);
+        || segment.nodes().stream().anyMatch(fleet::isOut);
   }
 }

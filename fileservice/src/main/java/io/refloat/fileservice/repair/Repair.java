@@ -6,6 +6,7 @@ import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.Namespace;
+import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
@@ -15,6 +16,8 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.RepairStatus;
+import io.refloat.protocol.files.Retirement;
+import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -31,6 +34,8 @@ public final class Repair implements AutoCloseable {
   private final FleetWatch fleet;
   private final CopyRate rate;
   private final Environment environment;
+  private final Leadership leadership;
+  private final DiskBalancer balancer;
   private final Mender mender;
   private final Inventories inventories;
   private final OpenSegments openSegments;
@@ -57,6 +62,7 @@ public final class Repair implements AutoCloseable {
       Leadership leadership,
       Address catalog,
       Duration replaceAfter,
+      int copysetsPerNode,
       Timeouts timeouts,
       Network network,
       Environment environment) {
@@ -68,10 +74,14 @@ public final class Repair implements AutoCloseable {
     this.fleet = new FleetWatch(leadership, replaceAfter, environment);
     this.rate = new CopyRate(environment);
     this.environment = environment;
+    this.leadership = leadership;
+    this.balancer = new DiskBalancer(state, schedule.betweenRounds(), environment);
     this.mender =
         new Mender(
             namespace,
             fleet,
+            new CopysetKeeper(leadership, copysetsPerNode, environment),
+            balancer,
             new Copier(leadership, nodes, schedule, rate, environment),
             menderHasWork);
     this.inventories = new Inventories(leadership, nodes, schedule, mender, environment);
@@ -80,6 +90,7 @@ public final class Repair implements AutoCloseable {
     namespace.watch(new Changes());
     repeat("repair", Duration.ofMillis(100), menderHasWork, mender::work);
     repeat("inventory", Duration.ofMillis(100), new Signal(environment), inventories::takeDue);
+    repeat("surplus", SECOND, new Signal(environment), inventories::deleteSurplus);
     repeat("open-segments", SECOND, new Signal(environment), openSegments::sealStuck);
     repeat("garbage", Duration.ofMillis(200), new Signal(environment), garbage::deleteSome);
   }
@@ -116,6 +127,18 @@ public final class Repair implements AutoCloseable {
   /** The leader calls this once a second by its own ticks, so its pauses do not count. */
   public void secondHasPassed() {
     fleet.countAbsence(SECOND);
+    for (NodeRecord node : state.nodes().all()) {
+      if (node.retirement() == Retirement.RETIRING
+          && namespace.usageOf(node.name()).copies() == 0) {
+        log.info("File node {} has retired, and can be switched off", node.name());
+        leadership.submit(Command.newBuilder().setFinishRetiring(node.name()));
+      }
+    }
+  }
+
+  /** What balancing has planned, and not yet done. */
+  public long bytesToMove() {
+    return balancer.bytesToMove();
   }
 
   /** Those in force, with the wait filled in. */
@@ -132,6 +155,8 @@ public final class Repair implements AutoCloseable {
         .setSingleCopy(missing.singleCopy())
         .setUnreadable(missing.unreadable())
         .setBytesPerSecond(bytesPerSecond())
+        .setBytesToMove(bytesToMove())
+        .setCopysets(state.copysets().all().size())
         .setSettings(settings())
         .build();
   }

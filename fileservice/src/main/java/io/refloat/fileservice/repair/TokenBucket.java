@@ -3,7 +3,10 @@ package io.refloat.fileservice.repair;
 import io.refloat.environment.Environment;
 import java.util.concurrent.TimeUnit;
 
-/** Allows so many events a second, and saves up at most a quarter of a second's. For one thread. */
+/**
+ * Allows so many events a second, and saves up at most a quarter of a second's, or one. For one
+ * thread.
+ */
 final class TokenBucket {
   private final Environment environment;
   private final long nanosPerToken;
@@ -13,7 +16,7 @@ final class TokenBucket {
   TokenBucket(Environment environment, int perSecond) {
     this.environment = environment;
     this.nanosPerToken = TimeUnit.SECONDS.toNanos(1) / perSecond;
-    this.capacityNanos = nanosPerToken * perSecond / 4;
+    this.capacityNanos = nanosPerToken * Math.ceilDiv(perSecond, 4);
     this.emptyAtNanos = environment.nanos() - capacityNanos;
   }
 

@@ -2,6 +2,7 @@ package io.refloat.fileservice.segment;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** How writers and repair choose among nodes that are equally good for a new copy. */
@@ -14,7 +15,12 @@ public final class Draw {
    * this way none gets over twice its share.
    */
   public static <N> N leaningToRoom(List<N> nodes, Predicate<N> isTight, RandomGenerator random) {
-    N first = nodes.get(random.nextInt(nodes.size()));
-    return isTight.test(first) ? nodes.get(random.nextInt(nodes.size())) : first;
+    return leaningToRoom(() -> nodes.get(random.nextInt(nodes.size())), isTight);
+  }
+
+  /** The same for any way of drawing. */
+  public static <N> N leaningToRoom(Supplier<N> draw, Predicate<N> isTight) {
+    N first = draw.get();
+    return isTight.test(first) ? draw.get() : first;
   }
 }

@@ -36,7 +36,7 @@ class RepairPaceTest {
                   .setMinBytesPerSecond(16 * MIB)
                   .setMaxBytesPerSecond(128 * MIB)
                   .build());
-          IntConsumer fetch = pace.forFetch(() -> busy);
+          IntConsumer fetch = pace.forFetch(false, () -> busy);
           long warm = 0;
           for (int piece = 0; piece < 1_500; piece++) {
             warm = piece == 1_000 ? time.nanos() : warm;

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.files.Retirement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -20,8 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DiagnosisTest {
   /**
-   * A node's first letter is its rack. It may be marked dead (-), gone (x), suspect (?) or full
-   * (!).
+   * A node's first letter is its rack. It may be marked dead (-), gone (x), suspect (?), retiring
+   * (>) or full (!).
    */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -40,6 +42,11 @@ class DiagnosisTest {
           a suspect copy is mended         | a1? b1 c1    | d1    | a1 -> a1 b1 c1
           or moved if its disk is full     | a1?! b1 c1   | d1    | d1 -> b1 c1 d1
           no copy is alive                 | a1x b1x c1x  | d1    |
+          a node is retiring               | a1> b1 c1    | b2 d1 | d1 -> b1 c1 d1
+          but not into fewer racks         | a1> b1 c1    | b2    |
+          nor while another is awaited     | a1> b1- c1   | d1    |
+          and a gone one is replaced first | a1> b1x c1   | d1    | d1 -> c1 d1 a1
+          a fourth copy is given up        | a1> b1 c1 d1 | e1    | b1 -> b1 c1 d1
           """)
   void prescribesTheNextStep(
       String situation, String holders, String others, @Nullable String expected) {
@@ -48,16 +55,18 @@ class DiagnosisTest {
       boolean alive = !word.contains("-") && !word.contains("x");
       var node =
           new NodeRecord(
-              word.substring(0, 2),
-              word.substring(0, 1),
-              new Address("host", 1),
-              1,
-              !word.contains("!"),
-              false,
-              alive);
+                  word.substring(0, 2),
+                  word.substring(0, 1),
+                  new Address("host", 1),
+                  1,
+                  !word.contains("!"),
+                  false,
+                  alive)
+              .with(word.contains(">") ? Retirement.RETIRING : Retirement.IN_SERVICE);
       nodes.put(node.name(), node);
     }
-    Fleet fleet = Fleet.of(new NodeTable(1, nodes), Set.copyOf(marked(holders, "x")));
+    Fleet fleet =
+        Fleet.of(new NodeTable(1, nodes), Copysets.NONE, Set.copyOf(marked(holders, "x")));
     var segment = new Sealed(new SegmentId(1, 1), marked(holders, ""), new FrameRange(100, 0, 1));
 
     Optional<Remedy> remedy =

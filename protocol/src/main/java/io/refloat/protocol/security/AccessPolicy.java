@@ -51,6 +51,8 @@ public final class AccessPolicy {
           entry("refloat.files.CatalogAdmin/StatusRelayed", MONITOR),
           entry("refloat.files.CatalogAdmin/SetRepair", ADMIN),
           entry("refloat.files.CatalogAdmin/SetRepairRelayed", ADMIN),
+          entry("refloat.files.CatalogAdmin/Retire", ADMIN),
+          entry("refloat.files.CatalogAdmin/RetireRelayed", ADMIN),
           entry("refloat.files.CatalogAdmin/Replace", ADMIN),
           entry("refloat.files.CatalogAdmin/ReplaceRelayed", ADMIN));
 

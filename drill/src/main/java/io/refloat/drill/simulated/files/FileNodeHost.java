@@ -1,5 +1,6 @@
 package io.refloat.drill.simulated.files;
 
+import io.refloat.fileservice.catalog.state.StoredSegment;
 import io.refloat.fileservice.node.FileNode;
 import io.refloat.fileservice.node.FileNodeSettings;
 import io.refloat.localcluster.NodeDisk;
@@ -16,6 +17,7 @@ final class FileNodeHost extends StorageHost {
   private final FileServiceKnobs knobs;
   private final SimulatedDisk.Durability durability = new SimulatedDisk.Durability();
   private SimulatedDisk disk;
+  private int tamperings;
 
   FileNodeHost(
       Simulation simulation,
@@ -38,7 +40,17 @@ final class FileNodeHost extends StorageHost {
   /** Its files, to be saved or harmed as a whole. They count as durable from here on. */
   NodeDisk files() throws IOException {
     durability.writeBack();
+    tamperings++;
     return new NodeDisk(settings.folder());
+  }
+
+  /** Changes whenever its files may have been harmed from outside. */
+  int tamperings() {
+    return tamperings;
+  }
+
+  boolean holds(StoredSegment.Sealed segment) {
+    return settings.pathOf(segment.id()).toFile().length() >= segment.frames().length();
   }
 
   @Override

@@ -20,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One seed: the storage drill's workload under some faults; repair, which must end by itself; a
- * loss of all power; and a reading of everything that was acknowledged.
+ * One seed: the storage drill's workload under some faults; a node's retirement and return, under
+ * more; repair, which must end by itself; a loss of all power; and a reading of everything that was
+ * acknowledged.
  */
 final class FileServiceRun {
   private static final Logger log = LoggerFactory.getLogger(FileServiceRun.class);
@@ -72,6 +73,7 @@ final class FileServiceRun {
     log.info("This seed has {}", knobs);
     service = new SimulatedFileService(simulation, knobs, scratch);
     service.start();
+    CopyAudit.start(service);
     var violations = new Violations();
     var waits = new MaskedWaits(simulation.driver(), knobs.timeouts(), appends, fences);
     var injector = new StorageFaultInjector(service);
@@ -79,10 +81,15 @@ final class FileServiceRun {
     var workload =
         new Workload(simulation.driver(), knobs.load(), service::connect, waits, violations);
     workload.start(random.split());
-    for (int round = 0; round < ROUNDS; round++) {
-      simulation.driver().sleep(CALM);
-      strike(injector, waits, draw(random, random.nextInt(knobs.faultsAtOnce()) + 1));
+    Round round =
+        () -> {
+          simulation.driver().sleep(CALM);
+          strike(injector, waits, draw(random, random.nextInt(knobs.faultsAtOnce()) + 1));
+        };
+    for (int i = 0; i < ROUNDS; i++) {
+      round.play();
     }
+    retireAndReturn(service, injector, round);
     workload.finish();
     injector.awaitRepair();
     strike(injector, waits, List.of(StorageFault.TOTAL_POWER_LOSS));
@@ -91,6 +98,29 @@ final class FileServiceRun {
       throw new AssertionError(violations.list().getFirst());
     }
     acknowledgedWrites = workload.acknowledgedWrites();
+  }
+
+  private interface Round {
+    void play() throws IOException, InterruptedException;
+  }
+
+  /**
+   * Half of the time the retirement is seen through, and the disk is emptied as soon as it may be.
+   */
+  private static void retireAndReturn(
+      SimulatedFileService service, StorageFaultInjector injector, Round round)
+      throws IOException, InterruptedException {
+    injector.awaitRepair();
+    FileNodeHost leaving = service.retireAny();
+    round.play();
+    if (service.simulation.random().nextBoolean()) {
+      service.awaitRetired(leaving);
+      leaving.kill();
+      leaving.files().wipe();
+      leaving.start();
+    }
+    service.returnToService(leaving);
+    round.play();
   }
 
   /** Only the outermost of overlapping faults may spoil disks, since it must wait for repair. */

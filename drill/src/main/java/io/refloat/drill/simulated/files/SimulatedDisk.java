@@ -28,7 +28,9 @@ import java.util.random.RandomGenerator;
  * Renaming, truncating and deleting count as durable at once.
  */
 final class SimulatedDisk implements Disk {
-  private static final Space AMPLE = new Space(1L << 40, 1L << 41);
+  /** Small enough that a seed's few megabytes are worth balancing. */
+  private static final Space AMPLE = new Space(1L << 29, 1L << 30);
+
   private static final Duration LOOK_EVERY = Duration.ofMillis(10);
 
   private final Environment process;

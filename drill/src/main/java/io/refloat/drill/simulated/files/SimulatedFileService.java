@@ -7,6 +7,7 @@ import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeInfo;
+import io.refloat.protocol.files.Retirement;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.io.IOException;
@@ -102,18 +103,58 @@ final class SimulatedFileService {
    * Waits until the catalog hears every node, none in one of {@code oldBoots}, and lacks no copy.
    */
   void awaitRepair(List<Long> oldBoots) throws InterruptedException {
+    await(
+        "repair itself",
+        status -> {
+          long back =
+              status.getFileNodesList().stream()
+                  .filter(node -> node.getAlive() && !oldBoots.contains(node.getBoot()))
+                  .count();
+          return back == fileNodes.size()
+              && !status.getSurveying()
+              && status.getUnderReplicated() == 0;
+        });
+  }
+
+  /** Begins to retire one of the nodes that the catalog will let go. */
+  FileNodeHost retireAny() {
+    int first = simulation.random().nextInt(fileNodes.size());
+    for (int i = 0; i < fileNodes.size(); i++) {
+      FileNodeHost node = fileNodes.get((first + i) % fileNodes.size());
+      try {
+        catalog.retire(List.of(node.name), false, RECOVERED_WITHIN);
+        return node;
+      } catch (IllegalArgumentException refused) {
+        // It is the only one in its rack.
+      }
+    }
+    throw new AssertionError("no file node may retire");
+  }
+
+  void awaitRetired(FileNodeHost node) throws InterruptedException {
+    await(
+        "let " + node + " retire",
+        status ->
+            status.getFileNodesList().stream()
+                .anyMatch(
+                    it ->
+                        it.getName().equals(node.name)
+                            && it.getRetirement() == Retirement.RETIRED));
+  }
+
+  void returnToService(FileNodeHost node) {
+    catalog.retire(List.of(node.name), true, RECOVERED_WITHIN);
+  }
+
+  private void await(String what, Predicate<CatalogStatus> done) throws InterruptedException {
     SimulatedNode driver = simulation.driver();
     for (long start = driver.nanos(); ; driver.sleep(LOOK_EVERY)) {
       CatalogStatus status = catalog.status(RECOVERED_WITHIN);
-      long back =
-          status.getFileNodesList().stream()
-              .filter(node -> node.getAlive() && !oldBoots.contains(node.getBoot()))
-              .count();
-      if (back == fileNodes.size() && !status.getSurveying() && status.getUnderReplicated() == 0) {
+      if (done.test(status)) {
         return;
       }
       if (driver.since(start).compareTo(RECOVERED_WITHIN) > 0) {
-        throw new AssertionError("the file service does not repair itself: " + status);
+        throw new AssertionError("the file service does not " + what + ": " + status);
       }
     }
   }

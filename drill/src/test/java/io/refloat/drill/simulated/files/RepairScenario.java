@@ -51,6 +51,7 @@ final class RepairScenario {
         simulation -> {
           var service = new SimulatedFileService(simulation, knobs, scratch);
           service.start();
+          CopyAudit.start(service);
           simulation.driver().sleep(SECOND.multipliedBy(3));
           var scenario = new RepairScenario(service);
           script.play(scenario);

@@ -13,6 +13,7 @@ import io.refloat.protocol.files.CatalogStatusRequest;
 import io.refloat.protocol.files.LocateRequest;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.ReplaceMemberRequest;
+import io.refloat.protocol.files.RetireRequest;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
@@ -108,6 +109,20 @@ public final class CatalogClient {
   /** Changes the settings that are present in {@code change}, and returns them all. */
   public RepairSettings setRepair(RepairSettings change, Duration patience) {
     return call(CatalogAdminGrpc.getSetRepairMethod(), change, patience);
+  }
+
+  /**
+   * Begins to retire file nodes, or with {@code cancel} puts them back in service. {@link #status}
+   * shows how far each has come.
+   *
+   * @throws IllegalArgumentException with the reason, if the catalog refuses
+   */
+  public void retire(List<String> nodes, boolean cancel, Duration patience) {
+    var request = RetireRequest.newBuilder().addAllNodes(nodes).setCancel(cancel).build();
+    String refusal = call(CatalogAdminGrpc.getRetireMethod(), request, patience).getRefusal();
+    if (!refusal.isEmpty()) {
+      throw new IllegalArgumentException(refusal);
+    }
   }
 
   /** Puts {@code newMember}, which must be running, in the place of {@code oldMember}. */

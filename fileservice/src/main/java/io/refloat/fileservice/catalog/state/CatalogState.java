@@ -1,6 +1,8 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.protocol.files.RepairSettings;
+import io.refloat.protocol.files.Retirement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +14,7 @@ public final class CatalogState {
   private final Map<String, Generation> generations = new ConcurrentHashMap<>();
   private final Map<String, Duration> absences = new ConcurrentHashMap<>();
   private volatile NodeTable nodes;
+  private volatile Copysets copysets = Copysets.NONE;
   private volatile RepairPolicy repairPolicy = RepairPolicy.DEFAULT;
 
   /** A catalog that holds nothing. */
@@ -31,6 +34,10 @@ public final class CatalogState {
 
   public NodeTable nodes() {
     return nodes;
+  }
+
+  public Copysets copysets() {
+    return copysets;
   }
 
   public RepairPolicy repairPolicy() {
@@ -67,10 +74,18 @@ public final class CatalogState {
     if (node.alive()) {
       absences.remove(node.name());
     }
-    nodes = nodes.with(node);
+    nodes = nodes.with(nodes.withKnownRetirement(node));
     if (before != null && before.boot() != node.boot()) {
       namespace.abandonOpenSegmentsOn(node.name());
     }
+  }
+
+  void setCopysets(Copysets table) {
+    copysets = table;
+  }
+
+  void setRetirement(NodeRecord node, Retirement stage) {
+    nodes = nodes.with(node.with(stage));
   }
 
   void setRepair(RepairSettings change) {

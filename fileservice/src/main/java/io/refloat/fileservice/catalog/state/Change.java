@@ -5,6 +5,7 @@ import io.refloat.fileservice.catalog.state.Entry.StoredFile;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.AddSegmentsRequest;
 import io.refloat.protocol.files.AdvanceGenerationReply;
@@ -17,6 +18,8 @@ import io.refloat.protocol.files.FenceRequest;
 import io.refloat.protocol.files.Outcome;
 import io.refloat.protocol.files.OutcomeReply;
 import io.refloat.protocol.files.RepairSettings;
+import io.refloat.protocol.files.RetireReply;
+import io.refloat.protocol.files.RetireRequest;
 import io.refloat.protocol.files.SealRequest;
 import io.refloat.protocol.files.TrimRequest;
 import io.refloat.protocol.files.group.BeginEra;
@@ -24,6 +27,7 @@ import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.MoveCopies;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A command that has been checked. All that can be wrong with a command is found by {@link #of},
@@ -53,6 +57,9 @@ public interface Change {
       case SET_REPAIR -> setRepair(command.getSetRepair());
       case COUNT_ABSENCE_MILLIS ->
           countAbsence(Duration.ofMillis(Integer.toUnsignedLong(command.getCountAbsenceMillis())));
+      case SET_COPYSETS -> setCopysets(new Copysets(command.getSetCopysets()));
+      case RETIRE -> retire(command.getRetire());
+      case FINISH_RETIRING -> finishRetiring(command.getFinishRetiring());
       case KIND_NOT_SET -> throw new IllegalArgumentException("a command of an unknown kind");
     };
   }
@@ -60,7 +67,10 @@ public interface Change {
   private static Change commitFile(CommitFileRequest request) {
     String path = Wire.path(request.getPath());
     var file = new StoredFile(Wire.sealed(request.getFile()));
-    return state -> reply(state.namespace().create(path, file));
+    return state -> {
+      new Retirements(state).refuseIfOnRetired(file.content());
+      return reply(state.namespace().create(path, file));
+    };
   }
 
   private static Change createLog(CreateLogRequest request) {
@@ -76,7 +86,10 @@ public interface Change {
     long distinct =
         segments.stream().map(Open::id).filter(id -> !id.equals(log)).distinct().count();
     Wire.require(distinct == segments.size(), "an id is used twice");
-    return state -> reply(state.namespace().addSegments(path, log, segments));
+    return state -> {
+      segments.forEach(new Retirements(state)::refuseIfOnRetired);
+      return reply(state.namespace().addSegments(path, log, segments));
+    };
   }
 
   private static Change fence(FenceRequest request) {
@@ -135,7 +148,12 @@ public interface Change {
     List<String> expected = Wire.nodes(request.getExpectedList());
     List<String> nodes = Wire.nodes(request.getNodesList());
     Wire.require(!nodes.isEmpty(), "a segment cannot be moved to no node");
-    return state -> reply(state.namespace().moveCopies(id, expected, nodes));
+    List<String> added = nodes.stream().filter(node -> !expected.contains(node)).toList();
+    return state ->
+        reply(
+            new Retirements(state).anyIsRetired(added)
+                ? Outcome.EXPIRED
+                : state.namespace().moveCopies(id, expected, nodes));
   }
 
   private static Change setRepair(RepairSettings change) {
@@ -151,6 +169,34 @@ public interface Change {
       state.nodes().all().stream()
           .filter(node -> !node.alive())
           .forEach(node -> state.addAbsence(node.name(), passed));
+      return reply(Outcome.OK);
+    };
+  }
+
+  private static Change setCopysets(Copysets table) {
+    return state -> {
+      if (table.version() == state.copysets().version() + 1) {
+        state.setCopysets(table);
+      }
+      return reply(Outcome.OK);
+    };
+  }
+
+  private static Change retire(RetireRequest request) {
+    List<String> names = request.getNodesList().stream().distinct().toList();
+    Wire.require(!names.isEmpty(), "no file node is named");
+    names.forEach(name -> Wire.name("a file node", name));
+    return state -> {
+      var retirements = new Retirements(state);
+      Optional<String> refusal =
+          request.getCancel() ? retirements.cancel(names) : retirements.begin(names);
+      return RetireReply.newBuilder().setRefusal(refusal.orElse("")).build();
+    };
+  }
+
+  private static Change finishRetiring(String node) {
+    return state -> {
+      new Retirements(state).finish(node);
       return reply(Outcome.OK);
     };
   }

@@ -4,6 +4,7 @@ import io.refloat.fileservice.catalog.state.CatalogState.Generation;
 import io.refloat.fileservice.catalog.state.Entry.StoredFile;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.Log;
@@ -91,6 +92,7 @@ public final class FrozenState implements AutoCloseable {
             .setEra(state.namespace().era())
             .setNames(state.namespace().size())
             .setNodesVersion(state.nodes().version())
+            .setCopysets(state.copysets().toProto())
             .setRepair(state.repairPolicy().toProto());
     for (NodeRecord node : state.nodes().all()) {
       totals.addNodes(Wire.of(node));
@@ -123,6 +125,7 @@ public final class FrozenState implements AutoCloseable {
             new IdRegister(totals.getFirstEra(), totals.getEra(), names),
             new NodeTable(totals.getNodesVersion(), Collections.unmodifiableNavigableMap(nodes)),
             generations);
+    state.setCopysets(new Copysets(totals.getCopysets()));
     state.setRepair(totals.getRepair());
     for (SnapshotBlock.Absence absence : totals.getAbsencesList()) {
       state.addAbsence(absence.getNode(), Duration.ofMillis(absence.getMillis()));

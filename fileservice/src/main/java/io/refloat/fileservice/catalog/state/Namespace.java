@@ -306,7 +306,8 @@ public final class Namespace {
     }
   }
 
-  private void refuse(StoredSegment segment) {
+  /** Makes sure that a segment which is not registered never will be. */
+  synchronized void refuse(StoredSegment segment) {
     if (ids.isUsable(segment.id())) {
       drop(segment);
     }

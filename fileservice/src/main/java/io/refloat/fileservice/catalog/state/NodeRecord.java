@@ -1,6 +1,7 @@
 package io.refloat.fileservice.catalog.state;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.files.Retirement;
 import io.refloat.storage.StorageSpace;
 
 /**
@@ -17,9 +18,11 @@ public record NodeRecord(
     boolean writable,
     boolean tight,
     boolean alive,
-    StorageSpace space) {
+    StorageSpace space,
+    long diskBytes,
+    Retirement retirement) {
 
-  /** One that is far from full. */
+  /** One that is in service and far from full, and does not say how large its disk is. */
   public NodeRecord(
       String name,
       String rack,
@@ -28,15 +31,41 @@ public record NodeRecord(
       boolean writable,
       boolean tight,
       boolean alive) {
-    this(name, rack, address, boot, writable, tight, alive, StorageSpace.AMPLE);
+    this(
+        name,
+        rack,
+        address,
+        boot,
+        writable,
+        tight,
+        alive,
+        StorageSpace.AMPLE,
+        0,
+        Retirement.IN_SERVICE);
   }
 
   /** Whether repair can put new copies on it. */
   public boolean takesCopies() {
-    return alive && writable && !space.isFull();
+    return alive && writable && !space.isFull() && !isLeaving();
+  }
+
+  /** Whether it is retiring, or has retired. */
+  public boolean isLeaving() {
+    return retirement != Retirement.IN_SERVICE;
+  }
+
+  /** Its share of the data is in proportion to this. */
+  public double weight() {
+    return (double) Math.max(diskBytes, 1);
   }
 
   public NodeRecord withAlive(boolean nowAlive) {
-    return new NodeRecord(name, rack, address, boot, writable, tight, nowAlive, space);
+    return new NodeRecord(
+        name, rack, address, boot, writable, tight, nowAlive, space, diskBytes, retirement);
+  }
+
+  public NodeRecord with(Retirement stage) {
+    return new NodeRecord(
+        name, rack, address, boot, writable, tight, alive, space, diskBytes, stage);
   }
 }

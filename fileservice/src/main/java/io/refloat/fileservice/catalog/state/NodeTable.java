@@ -1,5 +1,6 @@
 package io.refloat.fileservice.catalog.state;
 
+import io.refloat.protocol.files.Retirement;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +30,14 @@ public record NodeTable(
 
   public @Nullable NodeRecord named(String name) {
     return byName.get(name);
+  }
+
+  /**
+   * A node does not know whether it is retiring, so what it says of itself must not change that.
+   */
+  public NodeRecord withKnownRetirement(NodeRecord node) {
+    NodeRecord known = named(node.name());
+    return node.with(known == null ? Retirement.IN_SERVICE : known.retirement());
   }
 
   /** The nodes that have changed since an earlier version, if that is still known. */

@@ -16,6 +16,9 @@ public record RepairPolicy(
   /** No rate may be lower, so a fetch that takes longer than this allows has been lost. */
   public static final long LEAST_BYTES_PER_SECOND = 1 << 20;
 
+  /** By how much a copy is made more slowly if its segment lacks none. */
+  public static final int GENTLE_SLOWDOWN = 4;
+
   private static final Duration LONGEST_WAIT = Duration.ofDays(30);
 
   /** Fails with an {@link IllegalArgumentException} unless {@link #with} can take the change. */

@@ -15,6 +15,7 @@ import io.refloat.protocol.files.Extent;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Outcome;
+import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class Wire {
 
   public static NodeRecord from(NodeInfo node) {
     require(node.getAddress().length() <= StoragePath.MAX_LENGTH, "a node's address is too long");
+    require(node.getRetirement() != Retirement.UNRECOGNIZED, "an unknown stage of retirement");
     return new NodeRecord(
         nodeName(node.getName()),
         name("a rack", node.getRack()),
@@ -44,7 +46,9 @@ public final class Wire {
         node.getWritable(),
         node.getTight(),
         node.getAlive(),
-        NodeSpace.decode(node));
+        NodeSpace.decode(node),
+        node.getDiskBytes(),
+        node.getRetirement());
   }
 
   public static NodeInfo of(NodeRecord node) {
@@ -56,6 +60,8 @@ public final class Wire {
         .setWritable(node.writable())
         .setTight(node.tight())
         .setAlive(node.alive())
+        .setDiskBytes(node.diskBytes())
+        .setRetirement(node.retirement())
         .mergeFrom(NodeSpace.encode(node.space()))
         .build();
   }

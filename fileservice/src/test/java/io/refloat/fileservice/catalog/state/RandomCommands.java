@@ -6,6 +6,7 @@ import io.refloat.protocol.files.Id;
 import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.group.Command;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 
 /** Commands about so few names and ids that they often meet, and ways to damage them. */
@@ -15,7 +16,7 @@ public record RandomCommands(Random random, int era) {
     int number = random.nextInt(5_000);
     String path = "name-" + number;
     Id log = Id.newBuilder().setEra(era).setRandom(number).build();
-    switch (random.nextInt(9)) {
+    switch (random.nextInt(13)) {
       case 0, 1 -> command.getCommitFileBuilder().setPath(path).setFile(sealed(number, 0));
       case 2 -> command.getCreateLogBuilder().setPath(path).setLog(log);
       case 3 ->
@@ -24,6 +25,16 @@ public record RandomCommands(Random random, int era) {
       case 5 -> command.getFenceBuilder().setPath(path).setIdIfFree(log);
       case 6 -> command.getDeleteBuilder().setPath(path).setId(log);
       case 7 -> command.getAdvanceGenerationBuilder().setCounter(path).setCaller(random.nextLong());
+      case 8 -> command.getSetRepairBuilder().setWaitMillis(number);
+      case 9 -> command.setCountAbsenceMillis(number);
+      case 10 ->
+          command.getRetireBuilder().addNodes("node-" + number % 500).setCancel(number % 3 == 0);
+      case 11 ->
+          command
+              .getSetCopysetsBuilder()
+              .setVersion(number % 10)
+              .addAllNames(List.of("a", "b", path))
+              .addAllMembers(List.of(0, 1, 2));
       default ->
           command
               .getRecordNodeBuilder()

@@ -1,0 +1,144 @@
+package io.refloat.drill.simulated.files;
+
+import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
+import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CommitFileRequest;
+import io.refloat.protocol.files.NodeUsage;
+import io.refloat.protocol.files.NodesRequest;
+import io.refloat.protocol.files.Outcome;
+import io.refloat.protocol.files.RepairSettings;
+import io.refloat.protocol.files.Retirement;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** File nodes leave and come back, in virtual time. */
+class RetirementTest {
+  private static final int FILE_BYTES = 100 << 10;
+
+  @TempDir Path scratch;
+
+  @Test
+  void aNodeIsEmptiedUnderALiveLogAndANewLeaderAndIsFilledAgainWhenItReturns() {
+    RepairScenario.run(
+        scratch,
+        4,
+        4,
+        it -> {
+          it.write(80, FILE_BYTES);
+          LogWriter log = it.client.createLog(new StoragePath("log"));
+          log.append(new byte[1]).join();
+          it.set(RepairSettings.newBuilder().setMaxBytesPerSecond(1 << 20));
+          FileNodeHost leaving = it.service.fileNodes.getFirst();
+
+          it.service.catalog.retire(List.of(leaving.name), false, WAIT);
+          it.driver.sleep(SECOND);
+          it.restartLeader();
+          assertThat(it.status().getFileNodes(0).getRetirement()).isEqualTo(Retirement.RETIRING);
+          it.service.awaitRetired(leaving);
+          leaving.kill();
+          it.write(10, FILE_BYTES);
+          log.append(new byte[1]).join();
+          it.driver.sleep(WAIT);
+          assertThat(it.status().getUsage(0).getCopies()).isZero();
+          assertThat(it.status().getUnderReplicated()).isZero();
+
+          leaving.start();
+          it.service.returnToService(leaving);
+          it.await(300, status -> areEven(status.getUsageList()));
+        });
+  }
+
+  @Test
+  void aRackThatReturnsAfterRepairGetsItsShareAndNoDiskKeepsASurplusCopy() {
+    RepairScenario.run(
+        scratch,
+        4,
+        8,
+        it -> {
+          it.write(200, FILE_BYTES);
+          List<FileNodeHost> rack =
+              List.of(it.service.fileNodes.get(0), it.service.fileNodes.get(4));
+          for (FileNodeHost node : rack) {
+            node.kill();
+          }
+          it.await(
+              60, status -> status.getUsage(0).getCopies() + status.getUsage(4).getCopies() == 0);
+
+          rack.forEach(FileNodeHost::start);
+
+          it.await(300, status -> areEven(status.getUsageList()));
+          it.driver.sleep(WAIT.multipliedBy(4));
+          assertThat(copiesOnDisks()).isEqualTo(3 * 200);
+        });
+  }
+
+  @Test
+  void aWriterThatIsLateCannotListACopyOnARetiredNode() {
+    RepairScenario.run(
+        scratch,
+        4,
+        4,
+        it -> {
+          FileNodeHost retired = it.service.retireAny();
+          it.service.awaitRetired(retired);
+          int era =
+              it.service
+                  .catalog
+                  .call(CatalogGrpc.getNodesMethod(), NodesRequest.getDefaultInstance(), WAIT)
+                  .getEra();
+          var late = CommitFileRequest.newBuilder().setPath("late");
+          late.getFileBuilder().getIdBuilder().setEra(era).setRandom(1);
+          late.getFileBuilder().getSealedBuilder().setLength(1).setEnd(1);
+          late.getFileBuilder().addCopiesBuilder().setNode(retired.name);
+
+          assertThat(
+                  it.service
+                      .catalog
+                      .call(CatalogGrpc.getCommitFileMethod(), late.build(), WAIT)
+                      .getOutcome())
+              .isEqualTo(Outcome.EXPIRED);
+        });
+  }
+
+  @Test
+  void nodesThatTheDataNeedsCannotRetire() {
+    RepairScenario.run(
+        scratch,
+        3,
+        4,
+        it -> {
+          for (List<String> names :
+              List.of(
+                  List.of("file-node-2"),
+                  List.of("file-node-1", "file-node-4"),
+                  List.of("file-node-1", "nobody"))) {
+            assertThatIllegalArgumentException()
+                .isThrownBy(() -> it.service.catalog.retire(names, false, WAIT));
+          }
+          assertThat(it.status().getFileNodesList())
+              .allMatch(node -> node.getRetirement() == Retirement.IN_SERVICE);
+        });
+  }
+
+  private static boolean areEven(List<NodeUsage> usage) {
+    var bytes = usage.stream().mapToLong(NodeUsage::getBytes).summaryStatistics();
+    return bytes.getMin() > 0.9 * bytes.getAverage() && bytes.getMax() < 1.1 * bytes.getAverage();
+  }
+
+  private long copiesOnDisks() throws IOException {
+    try (Stream<Path> files = Files.walk(scratch)) {
+      return files.filter(file -> file.toFile().length() > FILE_BYTES).count();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.refloat.fileservice.catalog.state;
+
+import io.refloat.fileservice.copysets.Copysets;
+import io.refloat.protocol.files.Retirement;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * The rules for retiring file nodes. They are checked as a command is applied, so two operators
+ * cannot together do what neither may alone.
+ */
+record Retirements(CatalogState state) {
+  /** Writers begin to shun a disk that is fuller. */
+  private static final double FULLEST = 0.8;
+
+  /** Changes nothing if it gives a reason why not. */
+  Optional<String> begin(List<String> names) {
+    Optional<String> refusal = unknownAmong(names).or(() -> tooFewWithout(names));
+    if (refusal.isEmpty()) {
+      named(names).stream()
+          .filter(node -> !node.isLeaving())
+          .forEach(node -> state.setRetirement(node, Retirement.RETIRING));
+    }
+    return refusal;
+  }
+
+  Optional<String> cancel(List<String> names) {
+    Optional<String> refusal = unknownAmong(names);
+    if (refusal.isEmpty()) {
+      named(names).forEach(node -> state.setRetirement(node, Retirement.IN_SERVICE));
+    }
+    return refusal;
+  }
+
+  void finish(String name) {
+    NodeRecord node = state.nodes().named(name);
+    if (node != null
+        && node.retirement() == Retirement.RETIRING
+        && state.namespace().usageOf(name).copies() == 0) {
+      state.setRetirement(node, Retirement.RETIRED);
+    }
+  }
+
+  boolean anyIsRetired(List<String> names) {
+    return named(names).stream().anyMatch(node -> node.retirement() == Retirement.RETIRED);
+  }
+
+  /**
+   * A writer that was slow may have put a new segment on a node that has since been switched off.
+   * This makes its id unusable, so the writer is told to begin again.
+   */
+  void refuseIfOnRetired(StoredSegment segment) {
+    if (anyIsRetired(segment.nodes())) {
+      state.namespace().refuse(segment);
+    }
+  }
+
+  private Optional<String> unknownAmong(List<String> names) {
+    return names.stream()
+        .filter(name -> state.nodes().named(name) == null)
+        .findFirst()
+        .map(name -> "there is no file node '" + name + "'");
+  }
+
+  private Optional<String> tooFewWithout(List<String> names) {
+    List<NodeRecord> serving = state.nodes().all().stream().filter(it -> !it.isLeaving()).toList();
+    List<NodeRecord> left =
+        serving.stream().filter(node -> node.alive() && !names.contains(node.name())).toList();
+    long racks = Math.min(racksOf(serving), Copysets.SIZE);
+    if (left.size() < Copysets.SIZE || racksOf(left) < racks) {
+      return Optional.of(
+          "that would leave %d live file nodes in %d racks, and the data needs %d in %d: add some first"
+              .formatted(left.size(), racksOf(left), Copysets.SIZE, racks));
+    }
+    double room = FULLEST * left.stream().mapToDouble(NodeRecord::weight).sum();
+    long bytes =
+        state.nodes().all().stream()
+            .mapToLong(node -> state.namespace().usageOf(node.name()).bytes())
+            .sum();
+    return bytes > room
+        ? Optional.of("the other disks would be over four fifths full: add file nodes first")
+        : Optional.empty();
+  }
+
+  private List<NodeRecord> named(List<String> names) {
+    return names.stream().map(state.nodes()::named).filter(Objects::nonNull).toList();
+  }
+
+  private static long racksOf(List<NodeRecord> nodes) {
+    return nodes.stream().map(NodeRecord::rack).distinct().count();
+  }
+}
