@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,7 +20,7 @@ import java.util.random.RandomGenerator;
  */
 public final class CopysetPlanner {
   /** How many copysets each node is in. journal/storage-copysets.md has the trade-off. */
-  public static final int USUAL_COPYSETS_PER_NODE = 20;
+  public static final int USUAL_COPYSETS_PER_NODE = 10;
 
   /** With fewer, those that avoid one rack of a small cluster would load the others unevenly. */
   private static final int FEWEST_COPYSETS = 512;
@@ -152,12 +153,13 @@ public final class CopysetPlanner {
         if (taker.loadWithOneMore() >= givers.getFirst().load()) {
           break;
         }
-        changed |= takeOne(taker, givers);
+        // A stand-in's slot first, so that the table is as it was once the owners are back.
+        changed |= takeOne(taker, givers, Slot::isStandIn) || takeOne(taker, givers, _ -> true);
       }
     }
   }
 
-  private boolean takeOne(Holder taker, List<Holder> givers) {
+  private boolean takeOne(Holder taker, List<Holder> givers, Predicate<Slot> wanted) {
     for (Holder giver : givers) {
       if (taker.loadWithOneMore() >= giver.load()) {
         break;
@@ -166,7 +168,8 @@ public final class CopysetPlanner {
       for (int i = 0; i < giver.slots.size(); i++) {
         int slot = giver.slots.get((first + i) % giver.slots.size());
         List<Holder> partners = partnersOf(slot);
-        if (!partners.contains(taker)
+        if (wanted.test(slots.get(slot))
+            && !partners.contains(taker)
             && (!sharesRack(taker, partners) || sharesRack(giver, partners))) {
           handOver(slot, taker);
           return true;
@@ -196,7 +199,7 @@ public final class CopysetPlanner {
 
   /** The node gets the slot on the terms that its holder had. */
   private void handOver(int slot, Holder to) {
-    give(slot, to, slots.get(slot).node().equals(slots.get(slot).owner()));
+    give(slot, to, !slots.get(slot).isStandIn());
   }
 
   private void give(int slot, Holder to, boolean asOwner) {

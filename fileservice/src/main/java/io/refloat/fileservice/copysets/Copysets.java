@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -23,21 +24,33 @@ public final class Copysets {
   private final CopysetTable table;
   private final List<List<String>> all;
   private final Map<String, List<List<String>>> byNode = new HashMap<>();
+  private final Map<List<String>, Set<String>> replaced = new HashMap<>();
 
   /**
    * One place in a copyset.
    *
    * @param owner differs from {@code node} while that only stands in for a node that is away
    */
-  record Slot(String node, String owner) {}
+  record Slot(String node, String owner) {
+    boolean isStandIn() {
+      return !node.equals(owner);
+    }
+  }
 
   /** Fails with an {@link IllegalArgumentException} if the table is malformed. */
   public Copysets(CopysetTable table) {
     this.table = table;
-    this.all = slotsOf(table).stream().map(Slot::node).gather(Gatherers.windowFixed(SIZE)).toList();
+    List<Slot> slots = slotsOf(table);
+    this.all = slots.stream().map(Slot::node).gather(Gatherers.windowFixed(SIZE)).toList();
     for (List<String> copyset : all) {
       require(new HashSet<>(copyset).size() == SIZE);
       copyset.forEach(node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(copyset));
+    }
+    for (int i = 0; i < table.getOwnersCount(); i += 2) {
+      int index = table.getOwners(i);
+      replaced
+          .computeIfAbsent(all.get(index / SIZE), _ -> new HashSet<>())
+          .add(slots.get(index).owner);
     }
   }
 
@@ -46,7 +59,7 @@ public final class Copysets {
     var numbers = new LinkedHashMap<String, Integer>();
     var table = CopysetTable.newBuilder().setVersion(version);
     for (Slot slot : slots) {
-      if (!slot.owner.equals(slot.node)) {
+      if (slot.isStandIn()) {
         numbers.putIfAbsent(slot.owner, numbers.size());
         table.addOwners(table.getMembersCount()).addOwners(numbers.get(slot.owner));
       }
@@ -84,6 +97,12 @@ public final class Copysets {
       }
     }
     return false;
+  }
+
+  /** Whether each of the nodes is in the copyset, or has a stand-in there. */
+  public boolean takesOver(List<String> copyset, List<String> nodes) {
+    Set<String> away = replaced.getOrDefault(copyset, Set.of());
+    return nodes.stream().allMatch(node -> copyset.contains(node) || away.contains(node));
   }
 
   /** A usable one that has all of {@code chosen}, at random, if a few draws find any. */

@@ -2,6 +2,7 @@ package io.refloat.fileservice.repair;
 
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.fileservice.segment.Draw;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -177,19 +178,26 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keep
     Predicate<NodeRecord> fit =
         wanted.and(node -> node.takesCopies() && !segment.nodes().contains(node.name()));
     Optional<NodeRecord> partner =
-        draw(
-            fleet
-                .copysets()
-                .nearest(names(kept), it -> !keepsFailing && fleet.named(it).stream().anyMatch(fit))
-                .stream()
-                .flatMap(copyset -> fleet.named(copyset).stream().filter(fit))
-                .toList(),
-            random);
+        keepsFailing ? Optional.empty() : draw(partners(kept, fit), random);
     if (partner.isPresent() && !partner.get().tight()) {
       return partner;
     }
     return draw(fleet.targets().stream().filter(fit).toList(), random)
         .map(any -> any.tight() ? partner.orElse(any) : any);
+  }
+
+  /**
+   * Two nodes can share several copysets. The segment's own comes first, since its stand-in was
+   * chosen so that all take equal shares of a repair.
+   */
+  private List<NodeRecord> partners(List<NodeRecord> kept, Predicate<NodeRecord> fit) {
+    Copysets table = fleet.copysets();
+    List<List<String>> nearest =
+        table.nearest(names(kept), copyset -> fleet.named(copyset).stream().anyMatch(fit));
+    List<List<String>> own =
+        nearest.stream().filter(copyset -> table.takesOver(copyset, segment.nodes())).toList();
+    return (own.isEmpty() ? nearest : own)
+        .stream().flatMap(copyset -> fleet.named(copyset).stream().filter(fit)).toList();
   }
 
   private static Optional<NodeRecord> draw(List<NodeRecord> nodes, RandomGenerator random) {

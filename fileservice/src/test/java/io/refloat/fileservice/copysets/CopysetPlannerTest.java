@@ -73,7 +73,7 @@ class CopysetPlannerTest {
   }
 
   private Copysets revise() {
-    table = CopysetPlanner.revise(table, nodes, CopysetPlanner.USUAL_COPYSETS_PER_NODE, random);
+    table = CopysetPlanner.revise(table, nodes, 20, random);
     return table;
   }
 

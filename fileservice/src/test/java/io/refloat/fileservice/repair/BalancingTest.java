@@ -1,6 +1,5 @@
 package io.refloat.fileservice.repair;
 
-import static io.refloat.fileservice.copysets.CopysetPlanner.USUAL_COPYSETS_PER_NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -15,6 +14,10 @@ import org.junit.jupiter.api.Test;
 /** What repair and balancing make of changes among 60 nodes in 6 racks. */
 class BalancingTest {
   private static final int NODES = 60;
+
+  /** So many that new nodes bring new copysets, as they do in a large cluster. */
+  private static final int COPYSETS_PER_NODE = 20;
+
   private static final int FILES = 6_000;
   private static final long FILE_BYTES = 50 << 20;
   private static final double ONE_NODE = 3.0 * FILES * FILE_BYTES / NODES;
@@ -55,8 +58,7 @@ class BalancingTest {
 
           assertEven(fleet);
           assertKeepsToCopysets(fleet);
-          assertThat(fleet.state().copysets().all())
-              .hasSize(2 * NODES * USUAL_COPYSETS_PER_NODE / 3);
+          assertThat(fleet.state().copysets().all()).hasSize(2 * NODES * COPYSETS_PER_NODE / 3);
           assertThat(fleet.fetches.takeBytes() / ONE_NODE).isLessThan(NODES / 2 * 1.5);
           assertThat(fleet.settle()).isZero();
         });
@@ -106,7 +108,7 @@ class BalancingTest {
     Simulation.run(
         1,
         simulation -> {
-          try (var fleet = new ModelFleet(simulation.driver(), NODES, 6, USUAL_COPYSETS_PER_NODE)) {
+          try (var fleet = new ModelFleet(simulation.driver(), NODES, 6, COPYSETS_PER_NODE)) {
             fleet.write(FILES, FILE_BYTES);
             fleet.settle();
             fleet.fetches.takeBytes();

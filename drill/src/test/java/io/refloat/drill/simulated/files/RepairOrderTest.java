@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.refloat.protocol.files.NodeUsage;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.RepairStatus;
+import io.refloat.protocol.files.group.Command;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,16 +62,35 @@ class RepairOrderTest {
           it.await(15, status -> status.getRepair().getBytesPerSecond() > 0);
           it.service.fileNodes.get(1).kill();
           it.await(5, status -> status.getRepair().getSingleCopy() > 0);
+          it.await(5, status -> !status.getSurveying());
           RepairStatus before = it.status().getRepair();
+          List<Command> log = it.service.consensus.log();
+          int known = log.size();
 
-          it.await(60, status -> status.getRepair().getSingleCopy() == 0);
-
-          // A node that has no such file left to take goes on with the others meanwhile.
-          long made = before.getCopiesMissing() - it.status().getRepair().getCopiesMissing();
-          assertThat(before.getSingleCopy()).isBetween(10L, before.getCopiesMissing() / 3);
-          assertThat(made).isLessThan(2 * before.getSingleCopy());
           it.await(120, RepairScenario::isWhole);
+
+          assertThat(before.getSingleCopy()).isBetween(10L, before.getCopiesMissing() / 3);
+          for (FileNodeHost node : it.service.fileNodes.subList(2, 6)) {
+            String order = copiesMadeOn(node.name, log.subList(known, log.size()));
+            assertThat(order)
+                .as("only the three under way may come first")
+                .matches("(1*2){0,3}1*2{10,}");
+          }
         });
+  }
+
+  /** A digit for each, in order: how many copies its file had left, with two nodes dead. */
+  private static String copiesMadeOn(String node, List<Command> log) {
+    return log.stream()
+        .map(Command::getMoveCopies)
+        .filter(
+            move -> move.getNodesList().contains(node) && !move.getExpectedList().contains(node))
+        .map(
+            move ->
+                move.getExpectedList().containsAll(List.of("file-node-1", "file-node-2"))
+                    ? "1"
+                    : "2")
+        .collect(Collectors.joining());
   }
 
   @Test
