@@ -25,6 +25,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Why the catalog has five members, even on four racks](catalog-five-members.md)
 - [Elections on a starved machine](catalog-elections.md)
 - [Repair](catalog-repair.md)
+- [Copysets](storage-copysets.md)
+- [Evening out the disks, and retiring a file node](storage-disk-balance.md)
 - [The catalog among 600 file nodes and 600 servers](catalog-among-600.md)
 - [HDFS: how a log is fenced](hdfs-fencing.md)
 - [HDFS: silent DataNodes, and keeping Hadoop out of the way](hdfs-time-and-jars.md)

@@ -26,7 +26,7 @@ file service but the packages around Ratis.
 ## What a seed does
 
 It draws a shape, a disk's speed and the `Timeouts`. Then come six rounds of up to three overlapping faults: kills, losses of power, pauses and isolation of a node, the catalog's leader
-or a rack; cuts in one direction; lossy weather; paused clients; disks that are slow, stalled, failing, empty or old. Repair must then finish by itself. Last, everything loses power, and all that was
+or a rack; cuts in one direction; lossy weather; paused clients; disks that are slow, stalled, failing, empty or old. In two more rounds [a node retires and returns](storage-disk-balance.md). Repair must then finish by itself. Last, everything loses power, and all that was
 acknowledged is read again. Disks that are full or corrupt are not drawn yet.
 
 Virtual time also lets a seed judge waits, which the real drill only reports. Under a single fault that the service is meant to ride out, no append may take over 1 s and no fence over 3 s.

@@ -36,7 +36,7 @@ record Copier(
           try {
             fetch(remedy);
             succeeded = remedy.isInPlace() || list(remedy);
-            count(remedy.segment().frames().length());
+            rate.add(remedy.segment().frames().length());
           } catch (ExecutionException | TimeoutException e) {
             log.atLevel(earlierFailures == FAILURES_WORTH_A_WARNING ? Level.WARN : Level.DEBUG)
                 .log("Cannot repair segment {}: {}", remedy.segment().id(), e.getMessage());
@@ -55,14 +55,6 @@ record Copier(
             then.accept(succeeded);
           }
         });
-  }
-
-  private void count(long bytes) {
-    rate.add(bytes);
-    environment
-        .metrics()
-        .counter("refloat_repair_bytes_total", "Bytes of the copies that repair has made.")
-        .add(bytes);
   }
 
   /** A fetch is throttled and may take minutes, so what ends the wait is its node's death. */

@@ -1,6 +1,7 @@
 package io.refloat.fileservice.repair;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -10,13 +11,21 @@ final class CopyRate {
   private static final int SECONDS = 10;
 
   private final Environment environment;
+  private final Metrics.Counter total;
   private final NavigableMap<Long, Long> bytesBySecond = new TreeMap<>();
 
   CopyRate(Environment environment) {
     this.environment = environment;
+    this.total =
+        environment
+            .metrics()
+            .counter(
+                "refloat_repair_bytes_total",
+                "Bytes of the copies that repair and balancing have made.");
   }
 
   synchronized void add(long bytes) {
+    total.add(bytes);
     bytesBySecond.merge(thisSecond(), bytes, Long::sum);
   }
 

@@ -23,13 +23,16 @@ final class DiskLoads {
   /** Nor for less than this part of a disk, so a cluster that is all but empty moves nothing. */
   private static final double LEAST_TOLERANCE = 1e-4;
 
+  /** Nothing is moved for the sake of a disk that is within so many tolerances of the mean. */
+  private static final double SLACK = 1.5;
+
   private static final int DRAWS = 8;
 
   private final Fleet fleet;
   private final Map<String, Load> loads = new LinkedHashMap<>();
   private final List<Load> emptier;
   private final double tolerance;
-  private final double leastFill;
+  private final double mean;
 
   private static final class Load {
     final NodeRecord node;
@@ -48,15 +51,16 @@ final class DiskLoads {
         loads.put(node.name(), new Load(node, namespace.usageOf(node.name()).bytes()));
       }
     }
-    double mean = loads.values().stream().mapToDouble(load -> load.fill).average().orElse(0);
+    this.mean = loads.values().stream().mapToDouble(load -> load.fill).average().orElse(0);
     this.tolerance = Math.max(TOLERANCE * mean, LEAST_TOLERANCE);
-    this.emptier = loads.values().stream().filter(load -> load.fill < mean).toList();
-    this.leastFill = emptier.stream().mapToDouble(load -> load.fill).min().orElse(mean);
+    List<Load> far = loads.values().stream().filter(this::isTooEmpty).toList();
+    this.emptier =
+        far.isEmpty() ? loads.values().stream().filter(load -> load.fill < mean).toList() : far;
   }
 
-  /** Twice the tolerance, so that disks which have just been evened out are left alone for long. */
+  /** Beyond the slack, so that disks which have just been evened out are left alone for long. */
   boolean areUneven() {
-    return loads.values().stream().anyMatch(load -> load.fill - leastFill > 2 * tolerance);
+    return loads.values().stream().anyMatch(load -> Math.abs(load.fill - mean) > 2 * tolerance);
   }
 
   /**
@@ -72,7 +76,8 @@ final class DiskLoads {
    * The best of a few draws, if going there evens out the disks enough for each copy that it takes.
    */
   Optional<List<String>> emptierCopyset(Sealed segment, RandomGenerator random) {
-    if (emptier.isEmpty() || segment.nodes().stream().noneMatch(this::isAboveEmptiest)) {
+    boolean mustLeave = loadsOf(segment.nodes(), List.of()).stream().anyMatch(this::isTooFull);
+    if (emptier.isEmpty() || !(mustLeave || emptier.stream().anyMatch(this::isTooEmpty))) {
       return Optional.empty();
     }
     var drawn = new ArrayList<List<String>>();
@@ -84,6 +89,10 @@ final class DiskLoads {
       }
     }
     return drawn.stream()
+        .filter(
+            copyset ->
+                loadsOf(segment.nodes(), copyset).stream().anyMatch(this::isTooFull)
+                    || loadsOf(copyset, segment.nodes()).stream().anyMatch(this::isTooEmpty))
         .filter(copyset -> gainPerCopy(segment, copyset) > tolerance && canMove(segment, copyset))
         .max(Comparator.comparingDouble(copyset -> gainPerCopy(segment, copyset)));
   }
@@ -97,9 +106,12 @@ final class DiskLoads {
     return added.size() * length;
   }
 
-  private boolean isAboveEmptiest(String node) {
-    Load load = loads.get(node);
-    return load != null && load.fill - leastFill > tolerance;
+  private boolean isTooFull(Load load) {
+    return load.fill - mean > SLACK * tolerance;
+  }
+
+  private boolean isTooEmpty(Load load) {
+    return mean - load.fill > SLACK * tolerance;
   }
 
   /**

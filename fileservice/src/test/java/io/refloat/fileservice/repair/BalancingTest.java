@@ -34,6 +34,7 @@ class BalancingTest {
           for (int rack = 0; rack < 3; rack++) {
             fleet.setRackAlive(rack, false);
             fleet.awaitWhole();
+            fleet.settle();
             assertKeepsToCopysets(fleet);
             assertThat(fleet.bytesOn(rack)).isZero();
 
