@@ -27,8 +27,8 @@ import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeInfo;
-import io.refloat.protocol.gateway.DescribeReply;
 import io.refloat.protocol.files.Retirement;
+import io.refloat.protocol.gateway.DescribeReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,7 +129,11 @@ public final class StatusCommand extends Subcommand {
             .flatMap(leader -> retirementOf(node, leader))
             .or(
                 () ->
-                    process.map(p -> p.isPaused() ? "paused" : stateOfRunning(node, view, catalog, gateways)))
+                    process.map(
+                        p ->
+                            p.isPaused()
+                                ? "paused"
+                                : stateOfRunning(node, view, catalog, gateways)))
             .orElse("dead"),
         node.address().toString(),
         process.map(OsProcess::pid).orElse(null),

@@ -7,6 +7,7 @@ import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.protocol.files.group.Command;
+import io.refloat.protocol.files.group.CountAbsence;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +65,9 @@ final class FleetWatch {
   /** Logs that time has passed, if any node is being waited for. */
   void countAbsence(Duration passed) {
     if (current().isWaiting()) {
-      leadership.submit(Command.newBuilder().setCountAbsenceMillis((int) passed.toMillis()));
+      leadership.submit(
+          Command.newBuilder()
+              .setCountAbsence(CountAbsence.newBuilder().setMillis((int) passed.toMillis())));
     }
   }
 

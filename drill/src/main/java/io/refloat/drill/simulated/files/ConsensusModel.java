@@ -35,7 +35,11 @@ final class ConsensusModel {
   }
 
   Stream<Command> log() {
-    return log.stream().map(ConsensusModel::parse);
+    return logFrom(0);
+  }
+
+  Stream<Command> logFrom(int index) {
+    return log.subList(index, log.size()).stream().map(ConsensusModel::parse);
   }
 
   /** As bytes, so that the model's own growth can be told from that of the code under test. */

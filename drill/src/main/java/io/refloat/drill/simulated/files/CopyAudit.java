@@ -47,9 +47,9 @@ final class CopyAudit {
   }
 
   private void catchUp() {
-    List<Command> log = service.consensus.log();
-    log.subList(applied, log.size()).forEach(command -> Change.of(command).applyTo(committed));
-    applied = log.size();
+    List<Command> news = service.consensus.logFrom(applied).toList();
+    news.forEach(command -> Change.of(command).applyTo(committed));
+    applied += news.size();
     int now = service.fileNodes.stream().mapToInt(FileNodeHost::tamperings).sum();
     if (now != tamperings) {
       lastCounts = Map.of();

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,14 +65,13 @@ class RepairOrderTest {
           it.await(5, status -> status.getRepair().getSingleCopy() > 0);
           it.await(5, status -> !status.getSurveying());
           RepairStatus before = it.status().getRepair();
-          List<Command> log = it.service.consensus.log();
-          int known = log.size();
+          int known = (int) it.service.consensus.log().count();
 
           it.await(120, RepairScenario::isWhole);
 
           assertThat(before.getSingleCopy()).isBetween(10L, before.getCopiesMissing() / 3);
           for (FileNodeHost node : it.service.fileNodes.subList(2, 6)) {
-            String order = copiesMadeOn(node.name, log.subList(known, log.size()));
+            String order = copiesMadeOn(node.name, it.service.consensus.logFrom(known));
             assertThat(order)
                 .as("only the three under way may come first")
                 .matches("(1*2){0,3}1*2{10,}");
@@ -80,9 +80,8 @@ class RepairOrderTest {
   }
 
   /** A digit for each, in order: how many copies its file had left, with two nodes dead. */
-  private static String copiesMadeOn(String node, List<Command> log) {
-    return log.stream()
-        .map(Command::getMoveCopies)
+  private static String copiesMadeOn(String node, Stream<Command> log) {
+    return log.map(Command::getMoveCopies)
         .filter(
             move -> move.getNodesList().contains(node) && !move.getExpectedList().contains(node))
         .map(

@@ -24,6 +24,7 @@ import io.refloat.protocol.files.SealRequest;
 import io.refloat.protocol.files.TrimRequest;
 import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
+import io.refloat.protocol.files.group.CountAbsence;
 import io.refloat.protocol.files.group.MoveCopies;
 import java.time.Duration;
 import java.util.List;
@@ -55,8 +56,7 @@ public interface Change {
       case BEGIN_ERA -> beginEra(command.getBeginEra());
       case MOVE_COPIES -> moveCopies(command.getMoveCopies());
       case SET_REPAIR -> setRepair(command.getSetRepair());
-      case COUNT_ABSENCE_MILLIS ->
-          countAbsence(Duration.ofMillis(Integer.toUnsignedLong(command.getCountAbsenceMillis())));
+      case COUNT_ABSENCE -> countAbsence(command.getCountAbsence());
       case SET_COPYSETS -> setCopysets(new Copysets(command.getSetCopysets()));
       case RETIRE -> retire(command.getRetire());
       case FINISH_RETIRING -> finishRetiring(command.getFinishRetiring());
@@ -164,7 +164,8 @@ public interface Change {
     };
   }
 
-  private static Change countAbsence(Duration passed) {
+  private static Change countAbsence(CountAbsence request) {
+    Duration passed = Duration.ofMillis(Integer.toUnsignedLong(request.getMillis()));
     return state -> {
       state.nodes().all().stream()
           .filter(node -> !node.alive())
