@@ -5,6 +5,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The machine that a cluster's nodes share, and each node's part of it. */
@@ -19,6 +21,13 @@ public record Machine(int cores, long memoryMib) {
   private static final int MANY_NODES = 24;
 
   private static final long LEAST_HEAP_MIB = 256;
+
+  /** The serial collector goes through a heap of this size well within the limit on silence. */
+  private static final long LARGEST_SERIAL_HEAP_MIB = 512;
+
+  private static final int NODES_TO_STARVE_A_CORE = 5;
+
+  private static final Pattern HEAP_OPTION = Pattern.compile("-Xmx(\\d{1,9})([mM]?).*");
 
   /** A JVM's code, threads and network buffers. */
   private static final long LEAST_BESIDE_A_HEAP_MIB = 200;
@@ -46,8 +55,11 @@ public record Machine(int cores, long memoryMib) {
         Math.min(cores, crowded ? 2 * leastLoops : Math.clamp(2L * cores / alike, 4, 8));
     long heapMib = heapMib(role, alike);
     var options =
-        commonOptions(role, processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
+        commonOptions(processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
+    boolean starved = nodes >= NODES_TO_STARVE_A_CORE * cores;
+    options.addAll(
+        starved && hasSmallHeap(heapMib, tuned) ? List.of("-XX:+UseSerialGC") : g1Options(role));
     // At its usual address the start-up cache need not be rewritten, so all nodes share its pages.
     options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     boolean resized = tuned.stream().anyMatch(option -> option.startsWith("-Xm"));
@@ -68,7 +80,8 @@ public record Machine(int cores, long memoryMib) {
   List<String> jvmOptions(Role role, MachinePlan plan, Path collectorLog) {
     int nodes = plan.nodes().size();
     int processors = Math.min(cores, Math.max(2 * cores / nodes, 4));
-    var options = commonOptions(role, processors, Math.clamp(cores / nodes, 2, 8));
+    var options = commonOptions(processors, Math.clamp(cores / nodes, 2, 8));
+    options.addAll(g1Options(role));
     long heapMib = heapMib(role, plan);
     options.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m", "-XX:+AlwaysPreTouch"));
     // By another thread, or a busy disk would lengthen the very pause that is being logged.
@@ -96,10 +109,19 @@ public record Machine(int cores, long memoryMib) {
     return nodesOf(shape) >= MANY_NODES ? List.of("nice", "-n", "10") : List.of();
   }
 
-  private static List<String> commonOptions(Role role, int processors, int eventLoops) {
+  private static List<String> commonOptions(int processors, int eventLoops) {
     var options = new ArrayList<String>();
     options.add("-XX:ActiveProcessorCount=" + processors);
     options.add("-Dio.netty.eventLoopThreads=" + eventLoops);
+    // Elsewhere the JVM does not know this option, and would refuse to start.
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
+  }
+
+  private static List<String> g1Options(Role role) {
+    var options = new ArrayList<String>();
     options.add("-XX:+UseG1GC");
     // An array of half a region gets fresh regions of its own, and their first touch is slow.
     options.add("-XX:G1HeapRegionSize=4m");
@@ -110,11 +132,23 @@ public record Machine(int cores, long memoryMib) {
       // That copy of the state is soon garbage, and is to be cleared away in small parts.
       options.add("-XX:G1MixedGCCountTarget=32");
     }
-    // Elsewhere the JVM does not know this option, and would refuse to start.
-    if (System.getProperty("os.name").equals("Linux")) {
-      options.add("-XX:+UseTransparentHugePages");
-    }
     return options;
+  }
+
+  /**
+   * G1's threads wait for each other, which takes seconds where each also waits for a core. A user
+   * who has chosen a collector keeps what that choice was written against.
+   */
+  private static boolean hasSmallHeap(long ownHeapMib, List<String> tuned) {
+    long heapMib = ownHeapMib;
+    for (String option : tuned) {
+      Matcher heap = HEAP_OPTION.matcher(option);
+      if (heap.matches()) {
+        heapMib = heap.group(2).isEmpty() ? Long.MAX_VALUE : Long.parseLong(heap.group(1));
+      }
+    }
+    return heapMib <= LARGEST_SERIAL_HEAP_MIB
+        && tuned.stream().noneMatch(option -> option.matches("-XX:[+-]Use\\w+GC"));
   }
 
   /** The heaps that the plan leaves open share what the others leave of five eighths. */

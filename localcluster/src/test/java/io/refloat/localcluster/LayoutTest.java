@@ -85,6 +85,23 @@ class LayoutTest {
         .doesNotContain(touch);
   }
 
+  @Test
+  void onlySmallHeapsOnAStarvedMachineGetTheSerialCollector() {
+    var shape = new ClusterShape(4, 4, 4, 2);
+    var starved = new Machine(2, 64 << 10);
+    String serial = "-XX:+UseSerialGC";
+
+    assertThat(starved.jvmOptions(Role.SERVER, shape, List.of("-Xmx256m")))
+        .contains(serial)
+        .doesNotContain("-XX:+UseG1GC");
+    for (var tuned :
+        List.of(List.<String>of(), List.of("-Xmx2g"), List.of("-Xmx256m", "-XX:+UseG1GC"))) {
+      assertThat(starved.jvmOptions(Role.SERVER, shape, tuned)).doesNotContain(serial);
+    }
+    assertThat(new Machine(8, 64 << 10).jvmOptions(Role.SERVER, shape, List.of("-Xmx256m")))
+        .doesNotContain(serial);
+  }
+
   private static Layout plan(ClusterShape shape) {
     return Layout.plan(shape, new AtomicInteger(10_000)::getAndIncrement);
   }
