@@ -46,6 +46,9 @@ final class RecoveryRehearsal {
   private static final ByteString COUNTER = ByteString.copyFromUtf8("count");
   private static final ByteString VALUE = ByteString.copyFrom(new byte[400]);
 
+  /** A large request is measured before it is parsed, with classes that small ones never load. */
+  private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[4 << 20]);
+
   /** So that it leaves runs as well as a tail, however quickly its log is written. */
   private static final AheadPace OFTEN = new AheadPace(256 << 10, Duration.ofMillis(50));
 
@@ -67,6 +70,7 @@ final class RecoveryRehearsal {
         IntStream.range(0, BATCHES).forEach(batch -> exercise(table, batch));
       }
       IntStream.range(0, BATCHES / 10).forEach(batch -> exercise(table, batch));
+      table.write(RowChange.of(key(0)).put(FAMILY, COLUMN, LARGE_VALUE));
       admin.run(mergeShards(TABLE, key(0)));
     }
   }

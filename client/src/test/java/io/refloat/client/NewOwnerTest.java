@@ -56,6 +56,27 @@ class NewOwnerTest {
   }
 
   @Test
+  void theBacklogOfALongOutageBeginsWithItsOldestFewAndSpeedsUpWithTheAnswers() {
+    run(
+        scene -> {
+          List<CompletableFuture<WriteResult>> backlog = scene.saveUp(10_000);
+          scene.pass(ofSeconds(10));
+          scene.heir.requests.clear();
+          scene.heir.node.pause();
+          scene.finishOpening();
+          scene.cluster.opened();
+          scene.pass(ofSeconds(1));
+          scene.heir.node.resume();
+          scene.pass(ofMillis(200));
+
+          int first = scene.heir.requests.get(0).getChangesCount();
+          assertThat(first).isBetween(100, 200);
+          assertThat(scene.heir.requests.get(1).getChangesCount()).isEqualTo(2 * first);
+          assertThat(backlog).allMatch(write -> write.resultNow().applied());
+        });
+  }
+
+  @Test
   void aBacklogFollowsItsScoutWhileTheCoordinatorIsAway() {
     run(
         scene -> {

@@ -57,6 +57,8 @@ public record Machine(int cores, long memoryMib) {
     var options =
         commonOptions(processors, Math.min(Math.max(cores / nodes, leastLoops), processors));
     options.add("-XX:TieredStopAtLevel=" + (crowded ? 1 : 4));
+    // The quick compiler alone gets a fifth of this, and a collection whenever a sixth is used.
+    options.add("-XX:ReservedCodeCacheSize=240m");
     boolean starved = nodes >= NODES_TO_STARVE_A_CORE * cores;
     options.addAll(
         starved && hasSmallHeap(heapMib, tuned) ? List.of("-XX:+UseSerialGC") : g1Options(role));

@@ -1,5 +1,6 @@
 package io.refloat.client.routing;
 
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.Pace;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,13 @@ final class Lane {
    */
   private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
 
+  /**
+   * The backlog of an outage begins with this much in flight, and doubles that with each round of
+   * answers. Its server is cold and still opening shards. Given all at once, it would work on
+   * everything together, and the requests that have waited longest would end with the rest.
+   */
+  private static final long FIRST_WINDOW_BYTES = 64 << 10;
+
   final Key key;
   final WaitEstimate estimate = new WaitEstimate();
 
@@ -35,6 +43,7 @@ final class Lane {
   private int unanswered;
   private long unansweredBytes;
   private long creditBytes = FULL_BATCH_BYTES;
+  private long windowBytes = FIRST_WINDOW_BYTES;
   private boolean heldBack;
   private long heldBackUntilNanos;
 
@@ -71,7 +80,7 @@ final class Lane {
     boolean heldUp = nowNanos - lastSentNanos > PATIENCE_NANOS * (calls - 1);
     return !queue.isEmpty()
         && !heldBack
-        && unansweredBytes < creditBytes
+        && hasRoom(nowNanos)
         && (calls < USUAL_CALLS || (calls < key.kind().maxCalls && (full || heldUp)));
   }
 
@@ -99,7 +108,7 @@ final class Lane {
         && batch.size() < key.kind().maxBatch
         // A server may refuse a call for its size, and a full batch is within what any allows.
         && (batch.isEmpty() || bytes + queue.element().request.bytes <= FULL_BATCH_BYTES)
-        && unansweredBytes < creditBytes) {
+        && hasRoom(nowNanos)) {
       Attempt attempt = queue.remove();
       queuedBytes -= attempt.request.bytes;
       if (attempt.counts()) {
@@ -112,6 +121,24 @@ final class Lane {
     calls++;
     lastSentNanos = nowNanos;
     return bytes;
+  }
+
+  private boolean hasRoom(long nowNanos) {
+    return unansweredBytes < creditBytes
+        && (unansweredBytes < windowBytes
+            || nowNanos - queue.element().request.admittedNanos < Limits.CALL_TIMEOUT.toNanos());
+  }
+
+  /** The server has done what an attempt asked. */
+  void served(Attempt attempt) {
+    estimate.answered();
+    windowBytes += attempt.request.bytes;
+  }
+
+  /** A call is lost, so what was known of the server's speed is void. */
+  void lostCall() {
+    estimate.reset();
+    windowBytes = FIRST_WINDOW_BYTES;
   }
 
   /** A call has had its first reply, or has failed. */
