@@ -36,6 +36,7 @@ public final class FailureDetector {
 
   private static final int MOST_TICKS_AT_ONCE = 4;
   private static final double MOST_SLOWDOWN = 3;
+  private static final int TICKS_SMOOTHED = 40;
 
   private final Timeouts timeouts;
   private final List<Symptom> fatal;
@@ -55,6 +56,7 @@ public final class FailureDetector {
   private final Map<Cause, Spread> spreads = new EnumMap<>(Cause.class);
   private long lastTickNanos;
   private long clock;
+  private long ownUsualDelay;
   private double slowdown = 1;
 
   /** What a tick has found: who is dead, and whether another coordinator would do better. */
@@ -162,9 +164,10 @@ public final class FailureDetector {
   }
 
   /**
-   * By how much limits on time are stretched, from 1 to 3. Where the median server keeps waiting
-   * for its log or a processor, one of them is always the unluckiest, and evicting it only adds a
-   * recovery to the load. A brief stall, such as the loss of a rack brings, stretches nothing.
+   * By how much limits on time are stretched, from 1 to 3. Where the coordinator or the median
+   * server keeps waiting for its log or a processor, one of them is always the unluckiest, and
+   * evicting it only adds a recovery to the load. A brief stall, such as the loss of a rack brings,
+   * stretches nothing.
    */
   public double slowdown() {
     return slowdown;
@@ -185,6 +188,8 @@ public final class FailureDetector {
     clock += Math.min(nowNanos - lastTickNanos, MOST_TICKS_AT_ONCE * TICK.toNanos());
     lastTickNanos = nowNanos;
     survey(ownLogStalled, ownCatalogUnanswered);
+    long ownWait = Math.min(ownLogStalled.toNanos(), timeouts.late().toNanos());
+    ownUsualDelay += (ownWait - ownUsualDelay) / TICKS_SMOOTHED;
     slowdown = measureSlowdown();
     fatal.forEach(this::assess);
     warnings.forEach(this::assess);
@@ -215,7 +220,8 @@ public final class FailureDetector {
             servers.values().stream()
                 .filter(health -> health.isHeard(clock))
                 .mapToLong(ServerHealth::usualDelay));
-    return Math.clamp(4.0 * delay / timeouts.lag().toNanos(), 1, MOST_SLOWDOWN);
+    return Math.clamp(
+        4.0 * Math.max(delay, ownUsualDelay) / timeouts.lag().toNanos(), 1, MOST_SLOWDOWN);
   }
 
   /** Returns whether the coordinator and half of the servers are free of it. */
