@@ -20,7 +20,7 @@ export function operationsPage({now}, parameters, viewing) {
   const rowsOf = trees => trees.flatMap(tree => rows(tree, 0, now, viewing));
   return [
     h('div', holders.length > 0 && panel('In the way of others', null, table(COLUMNS, rowsOf(holders.map(withoutChildren))))),
-    panel('Operations', [searchBox('search', search, 'Search by id, table, state or person'), tabs],
+    panel('Operations', [searchBox('search', 'Search', search, 'Id, table, state or person'), tabs],
       loaded(feed, page => (page.matching > 0 ? [table(COLUMNS, rowsOf(page.rows)), pager(page, parameters)] : nothing(parameters)))),
   ];
 }

@@ -26,8 +26,7 @@ function card(rack, busiest, named) {
   const others = Map.groupBy(members.filter(node => node.role !== 'server'), node => node.role);
   return h(`article.rack${rack.lost ? '.lost' : ''}`, {'data-rack': name},
     h('header', h('h3', name), health(rack)),
-    servers.length > 0 && h('p.detail', `${live.length} of ${count(servers.length, 'server')} · `,
-      `${count(sum(live, it => it.shards), 'shard')} · ${compact(sum(live, rateOf))} req/s`),
+    live.length > 0 && h('p.detail', `${count(sum(live, it => it.shards), 'shard')} · ${compact(sum(live, rateOf))} requests a second`),
     h(named ? 'div.lines' : 'div.squares', servers.map(server => (named ? line : square)(server, busiest))),
     h('footer', [...others].map(([role, alike]) => otherNodes(role, alike))));
 }

@@ -9,7 +9,7 @@ const MOST_TABLES_SHOWN = 200;
 const LEVELS = {open: 'good', opening: 'busy', closing: 'busy', closed: 'warning', recovering: 'bad'};
 
 export function tablesPage(_, {search = ''}) {
-  return panel('Tables', searchBox('search', search, 'Search by name'), loaded(live('tables'), ({tables}) => {
+  return panel('Tables', searchBox('search', 'Search', search, 'Part of a name'), loaded(live('tables'), ({tables}) => {
     const found = tables.filter(it => it.schema.name.toLowerCase().includes(search.toLowerCase()));
     if (tables.length === 0) return empty('There are no tables yet. Make one with ', h('code', 'refloat table create'), '.');
     if (found.length === 0) return empty('No table has that in its name.');
@@ -26,9 +26,9 @@ export function shardsPage(_, parameters) {
   const filter = {table: name, server, key, offline};
   const feed = live('shards', {table: name, server, offline, from_table, from_key: from_key ?? (name && keyHex(key ?? ''))});
   const controls = [
-    searchBox('table', name, 'Table'),
-    h('span', name && searchBox('key', key, 'From the shard with this row key')),
-    searchBox('server', server, 'Server'),
+    searchBox('table', 'Table', name, 'Any'),
+    h('span', name && searchBox('key', 'From row', key, 'A key, with \\xNN for any byte')),
+    searchBox('server', 'Server', server, 'Any'),
     choices([['All', href('shards', {...filter, offline: 0}), !offline], ['Offline', href('shards', {...filter, offline: 1}), !!offline]]),
   ];
   return panel('Shards', controls, loaded(feed, ({shards, next}) => [

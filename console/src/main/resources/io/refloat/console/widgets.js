@@ -32,8 +32,8 @@ export function table(headings, rows) {
 }
 
 /** Typing in it sets the page's parameter of that name. */
-export function searchBox(name, value, hint) {
-  return h('input', {id: name, type: 'search', name, value, placeholder: hint, 'aria-label': hint, spellcheck: 'false'});
+export function searchBox(name, label, value, hint) {
+  return h('label', label, h('input', {id: name, type: 'search', name, value, placeholder: hint, spellcheck: 'false'}));
 }
 
 /** Takes [text, href, isChosen] for each. */

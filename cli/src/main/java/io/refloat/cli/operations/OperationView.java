@@ -1,6 +1,7 @@
 package io.refloat.cli.operations;
 
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.Steps;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ record OperationView(
     String state,
     String description,
     @Nullable String step,
+    List<Step> steps,
     boolean committed,
     @Nullable String reason,
     List<Blocker> blockers,
@@ -26,6 +28,9 @@ record OperationView(
 
   record Blocker(String resource, long operation, boolean holds) {}
 
+  /** {@code state} is done, current or to_come. */
+  record Step(String name, String state, boolean commit) {}
+
   static OperationView of(Operation operation) {
     return new OperationView(
         operation.getId(),
@@ -33,6 +38,7 @@ record OperationView(
         operation.getState().name().toLowerCase(Locale.ROOT),
         operation.getDescription(),
         operation.getStep().isEmpty() ? null : operation.getStep(),
+        stepsOf(operation),
         operation.getCommitted(),
         operation.getReason().isEmpty() ? null : operation.getReason(),
         operation.getBlockersList().stream()
@@ -52,6 +58,9 @@ record OperationView(
   String details() {
     var lines = new ArrayList<>(List.of(summary()));
     add(lines, "step", step);
+    for (int i = 0; i < steps.size(); i++) {
+      add(lines, i == 0 ? "plan" : "", describe(steps.get(i)));
+    }
     add(lines, "committed", committed && ended == null ? "yes, so it only goes forward" : null);
     add(lines, "reason", reason);
     for (Blocker blocker : blockers) {
@@ -67,6 +76,27 @@ record OperationView(
     add(lines, "by", submitter);
     add(lines, "ended", ended);
     return String.join("\n", lines);
+  }
+
+  private static List<Step> stepsOf(Operation operation) {
+    Steps plan = operation.getSteps();
+    int current = operation.getState() == Operation.State.QUEUED ? -1 : plan.getCurrent();
+    var steps = new ArrayList<Step>();
+    for (int i = 0; i < plan.getNamesCount(); i++) {
+      String state = i < current ? "done" : i == current ? "current" : "to_come";
+      steps.add(new Step(plan.getNames(i), state, i == plan.getCommit()));
+    }
+    return steps;
+  }
+
+  private static String describe(Step step) {
+    String mark =
+        switch (step.state()) {
+          case "done" -> "[x] ";
+          case "current" -> "[>] ";
+          default -> "[ ] ";
+        };
+    return mark + step.name() + (step.commit() ? " (the commit point)" : "");
   }
 
   private static void add(List<String> lines, String label, @Nullable Object value) {

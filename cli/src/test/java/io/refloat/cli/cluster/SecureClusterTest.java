@@ -172,6 +172,7 @@ class SecureClusterTest {
     String alter = succeed("table alter held --family g --no-wait").out().strip();
     String split = succeed("shard split held 8 --no-wait").out().strip();
 
+    assertThat(succeed("op show " + id).out()).contains("[x] check", "[>] hold until cancelled");
     assertThat(succeed("op show " + split).out())
         .containsPattern(
             "In its way:\n  Operation " + id + " .* by alice; 'refloat op cancel " + id);
