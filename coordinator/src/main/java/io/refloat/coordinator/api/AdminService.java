@@ -14,7 +14,6 @@ import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
-import io.refloat.procedure.View;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -33,7 +32,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /** Operators submit operations, follow them, and ask how the cluster is. */
 public final class AdminService {
@@ -56,7 +54,7 @@ public final class AdminService {
   private final AtomicLong submittingBytes = new AtomicLong();
 
   private final Semaphore heldCalls = new Semaphore(MOST_HELD_CALLS);
-  private final ListingQueue listings = new ListingQueue();
+  private final Listings listings;
   private final Engine<ClusterState, Change, Effect> engine;
   private final SharedStorage storage;
   private final Loads loads;
@@ -72,6 +70,7 @@ public final class AdminService {
     this.balancer = balancer;
     this.storage = storage;
     this.engine = engine;
+    listings = new Listings(engine);
   }
 
   /** Room is judged by what came before, so that the largest operation can always have its turn. */
@@ -143,7 +142,7 @@ public final class AdminService {
   public CompletableFuture<ListOperationsReply> listOperations(ListOperationsRequest request) {
     var after = new ProcedureId(request.getAfterId());
     int limit = request.getLimit() <= 0 ? USUAL_PAGE : Math.min(request.getLimit(), LONGEST_PAGE);
-    return list(
+    return listings.make(
         view -> {
           var reply = ListOperationsReply.newBuilder();
           int bytes = 0;
@@ -175,26 +174,21 @@ public final class AdminService {
   }
 
   public CompletableFuture<ListTablesReply> listTables() {
-    return list(view -> Reports.tables(view.state()));
+    return listings.make(view -> Reports.tables(view.state()));
   }
 
   public CompletableFuture<ListShardSizesReply> listShardSizes(ListShardSizesRequest request) {
     String name = Requests.name("table", request.getTable());
     RowKey from = Requests.key(request.getFromKey());
-    return list(view ->
+    return listings.make(
+        view ->
             view.state()
                 .tableNamed(name)
                 .filter(table -> table.stage() == Table.Stage.SERVING)
-                .map(table -> Reports.shardSizes(view.state(), table, from, loads)))
-        .thenApply(
-            page ->
-                page.orElseThrow(
+                .map(table -> Reports.shardSizes(view.state(), table, from, loads))
+                .orElseThrow(
                     Status.NOT_FOUND.withDescription("there is no table '" + name + "'")
                         ::asRuntimeException));
-  }
-
-  private <R> CompletableFuture<R> list(Function<View<ClusterState>, R> listing) {
-    return listings.add(() -> engine.transact(listing::apply));
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {

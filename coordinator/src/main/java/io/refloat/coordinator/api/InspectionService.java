@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the web console shows, beyond what {@link AdminService} tells every operator. */
 public final class InspectionService {
-  private final ListingQueue listings = new ListingQueue();
+  private final Listings listings;
   private final Term term;
   private final FailureDetector detector;
   private final Evictions evictions;
@@ -32,6 +32,7 @@ public final class InspectionService {
       Loads loads,
       OfflineHistory history) {
     this.term = term;
+    listings = new Listings(term.engine());
     this.detector = detector;
     this.evictions = evictions;
     this.loads = loads;
@@ -39,15 +40,11 @@ public final class InspectionService {
   }
 
   public CompletableFuture<Overview> overview(List<CoordinatorStatus> coordinators) {
-    return listings.add(
-        () ->
-            term.engine()
-                .transact(view -> overview(view).addAllCoordinators(coordinators).build()));
+    return listings.make(view -> overview(view).addAllCoordinators(coordinators).build());
   }
 
   public CompletableFuture<FindShardsReply> findShards(FindShardsRequest request) {
-    return listings.add(
-        () -> term.engine().transact(view -> new ShardSearch(view.state(), loads, request).run()));
+    return listings.make(view -> new ShardSearch(view.state(), loads, request).run());
   }
 
   /** It looks at each server, and at no shards but those of the recoveries that are running. */

@@ -22,7 +22,7 @@ import io.refloat.protocol.inspection.ShardSummary;
  * recovery something, even while nobody looks.
  */
 final class ShardSearch {
-  static final int MOST_EXAMINED = 2_000;
+  private static final int MOST_EXAMINED = 4_000;
   private static final int MOST_FOUND = 100;
 
   private final FindShardsReply.Builder reply = FindShardsReply.newBuilder();
