@@ -14,10 +14,10 @@ import java.util.function.Function;
  * question whatever the cluster's size. Once nobody asks, nothing is kept and nothing is called.
  */
 final class ReadCache {
-  /** Each call takes the core about a millisecond, so a question costs it a fiftieth at most. */
-  static final Duration KEPT_PER_CALL = Duration.ofMillis(50);
+  /** A call takes the core a millisecond or two, so a question costs it a fiftieth at most. */
+  private static final Duration KEPT_PER_CALL = Duration.ofMillis(100);
 
-  private static final int LEAST_CALLS_CHARGED = 10;
+  private static final int LEAST_CALLS_CHARGED = 5;
   private static final int MOST_KEPT = 64;
 
   private final Map<Object, CompletableFuture<?>> answers = new ConcurrentHashMap<>();

@@ -1,7 +1,7 @@
 // Shards offline over time.
 
 import {h} from './dom.js';
-import {SECOND, clock, count, duration, number, sum} from './format.js';
+import {SECOND, clock, count, number, sum} from './format.js';
 import {choices, href, panel} from './widgets.js';
 
 const SPAN_NAMES = ['2 min', '30 min', '24 h'];
@@ -19,7 +19,7 @@ export function offlineChart(cluster, chosenSpan) {
   const x = micros => (WIDTH * Math.max(micros - from, 0)) / (now - from);
   const y = shards => HEIGHT * (1 - shards / top);
   const spans = overview.offline.map((it, i) => [SPAN_NAMES[i], href('overview', {span: it.span_seconds}), it === series]);
-  const label = `At most ${count(peak, 'shard')} offline in the last ${duration(now - from)}`;
+  const label = `${peak > 0 ? `At most ${count(peak, 'shard')}` : 'None'} offline since ${clock(Math.max(from, (earlier[0] ?? known[0])?.micros ?? from))}`;
   return panel('Shards offline', choices(spans),
     h('div.chart',
       h('div.y', [top, top / 2, 0].map(value => h('span', number(value)))),

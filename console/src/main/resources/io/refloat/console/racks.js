@@ -4,7 +4,7 @@ import {h} from './dom.js';
 import {bytes, compact, count, number, sum} from './format.js';
 import {badge, empty, href, mark, meter, panel} from './widgets.js';
 
-/** With more, each server is a small square rather than a line of text. */
+/** With more, each server is a small cell rather than a line of text. */
 const MOST_SERVERS_NAMED = 48;
 const MOST_OTHERS_NAMED = 3;
 
@@ -14,7 +14,7 @@ export function racksPanel({racks, nodes}) {
   const servers = nodes.filter(node => node.role === 'server');
   const busiest = Math.max(1, ...servers.map(rateOf));
   const named = servers.length <= MOST_SERVERS_NAMED;
-  const key = `${named ? 'Bars show' : 'Each square is a server, filled by its'} requests a second, up to ${compact(busiest)}`;
+  const key = `${named ? 'Bars show' : 'Each cell is a server, filled by its'} requests a second${busiest > 1 ? `, up to ${compact(busiest)}` : ''}`;
   return panel('Racks', servers.length > 0 && key,
     servers.length === 0 && empty('No server has joined. Start one with ', h('code', 'refloat run server'), '.'),
     h('div.racks', racks.map(rack => card(rack, busiest, named))));

@@ -45,7 +45,7 @@ export function summary(cluster) {
     h('h1', {id: 'verdict', role: 'status'}, mark(level), words),
     h('div.questions',
       question('down', 'Down', down(cluster), 'Every node is up.'),
-      question('coming-back', 'Coming back', comingBack(cluster), 'Nothing needs to.'),
+      question('coming-back', 'Coming back', comingBack(cluster), 'Nothing is being recovered.'),
       question('blocked', 'Blocked', blocked(cluster), 'Nothing waits for a lock.')));
 }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadCacheTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 40, 120})
-  void howeverOftenViewersAskAQuestionCostsAboutTwentyCallsASecond(int callsForAnAnswer) {
+  void howeverOftenViewersAskAQuestionCostsAboutTenCallsASecond(int callsForAnAnswer) {
     Simulation.run(
         1,
         simulation -> {
@@ -24,7 +24,7 @@ class ReadCacheTest {
                 cache.get("question", calls -> made.addAndGet(calls.addAndGet(callsForAnAnswer)));
             environment.sleep(Duration.ofMillis(10));
           }
-          assertThat(made.get()).as("in a minute").isBetween(100, 1_200 + callsForAnAnswer);
+          assertThat(made.get()).as("in a minute").isBetween(100, 600 + callsForAnAnswer);
         });
   }
 }
