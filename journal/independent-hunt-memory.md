@@ -26,6 +26,7 @@ Each has a quick test: in `StreamGuardTest`, `RetryTest`, `ConnectionLimitTest`,
 - **Whom a full port refuses.** Refusing the newcomer is simplest, and would let one caller keep heartbeats out. So the idle and the greedy are closed instead. That needs the connections themselves,
   which gRPC shows only to a protocol negotiator, a part of it that is marked internal. The other way was to own Netty's threads, which would have changed more.
 - **Listings wait, and are not refused.** The first cure refused the ninth. Nine honest clients that start together would have met that.
+  The queue was still too strict for small listings, as [the fleet drill later showed](console.md#what-went-wrong).
 - **A cure that made another fault likelier.** With streams limited, the hostile drill's callers lost their connections and called again sooner, and the coordinator died in three of four runs.
   Our first guess was the listings. A heap dump showed the held calls.
 - **Merging on demand.** Recording each file's largest block would let compaction act before any read fails. That changes the format, and still would not know the heap of the next heir.

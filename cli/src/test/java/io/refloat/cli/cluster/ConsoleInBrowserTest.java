@@ -51,8 +51,11 @@ class ConsoleInBrowserTest {
 
   @AfterAll
   void stop() throws InterruptedException {
-    LocalCluster.killStrays(folder);
-    browser.close();
+    try {
+      browser.close();
+    } finally {
+      LocalCluster.killStrays(folder);
+    }
   }
 
   @Test
