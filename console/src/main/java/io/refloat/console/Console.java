@@ -10,10 +10,10 @@ import io.refloat.monitoring.HttpHandler;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.security.CertificateHolder;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -23,8 +23,9 @@ import org.slf4j.LoggerFactory;
 /** Checks each request of a browser, and answers it with a file or from the {@link ConsoleApi}. */
 public final class Console implements HttpHandler {
   private static final Logger log = LoggerFactory.getLogger(Console.class);
-  private static final int THREADS = 8;
-  private static final int MOST_WAITING = 64;
+
+  /** Most of them only wait for an answer that they share, and must not hold up other questions. */
+  private static final int MOST_REQUESTS = 64;
 
   private final BrowserGuard guard;
   private final ConsoleApi api;
@@ -35,11 +36,11 @@ public final class Console implements HttpHandler {
    */
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
+          0,
+          MOST_REQUESTS,
           1,
           TimeUnit.MINUTES,
-          new ArrayBlockingQueue<>(MOST_WAITING),
+          new SynchronousQueue<>(),
           Thread.ofPlatform().name("console").daemon().factory());
 
   /**
@@ -53,7 +54,6 @@ public final class Console implements HttpHandler {
     guard = new BrowserGuard(settings.advertised().host());
     var cluster = new ClusterReader(settings, activeAddress, network, environment);
     api = new ConsoleApi(settings, cluster, environment.metrics());
-    threads.allowCoreThreadTimeOut(true);
   }
 
   @Override

@@ -64,7 +64,8 @@ final class Responses {
     return json(failure.status, Map.of("error", String.valueOf(failure.getMessage())));
   }
 
-  private static FullHttpResponse json(HttpResponseStatus status, Object value) {
+  /** One at a time, so that however many look, encoding takes one processor at most. */
+  private static synchronized FullHttpResponse json(HttpResponseStatus status, Object value) {
     try {
       return of(status, "application/json", MAPPER.writeValueAsBytes(value));
     } catch (JsonProcessingException e) {
