@@ -5,6 +5,9 @@ import {SECOND, byName} from './format.js';
 /** A death this soon after another recovery's end belongs on the same timeline. */
 const INCIDENT_GAP = 3 * SECOND;
 
+/** Any other state of a node is a warning. */
+const LEVELS = {live: 'good', joining: 'busy', draining: 'busy', retiring: 'busy', drained: 'idle', retired: 'idle', dead: 'bad'};
+
 /** There is no `catalog` on HDFS, or while its leader does not answer. */
 export function describeCluster(overview, storage) {
   const catalogError = !storage.unreachable && storage.error;
@@ -32,17 +35,18 @@ function servers(overview, recoveries) {
   const suspects = new Set(overview.suspect_servers);
   const deaths = new Map(recoveries.map(recovery => [recovery.incarnation, recovery]));
   return overview.status.servers.map(server => {
-    const state = suspects.has(server.name) ? 'suspect' : server.state;
-    const level = {live: 'good', joining: 'busy', suspect: 'warning', dead: 'bad'}[state];
-    return {...server, role: 'server', state, level, death: deaths.get(server.incarnation)};
+    const drain = server.drained && server.state === 'live' && (server.shards > 0 ? 'draining' : 'drained');
+    const state = suspects.has(server.name) ? 'suspect' : drain || server.state;
+    return {...server, role: 'server', state, level: LEVELS[state] ?? 'warning', death: deaths.get(server.incarnation)};
   });
 }
 
 function fileNodes(catalog) {
   return (catalog?.file_nodes ?? []).map(node => {
     const trouble = (!node.writable && 'disk failing') || (node.full && 'disk full') || (node.tight && 'disk filling');
-    const [state, level] = !node.alive ? ['dead', 'bad'] : trouble ? [trouble, 'warning'] : ['live', 'good'];
-    return {...node, role: 'file node', state, level};
+    const alive = trouble || (node.retirement === 'retiring' ? 'retiring' : 'live');
+    const state = node.retirement === 'retired' ? 'retired' : node.alive ? alive : 'dead';
+    return {...node, role: 'file node', state, level: LEVELS[state] ?? 'warning'};
   });
 }
 

@@ -8,6 +8,8 @@ import {latestRecovery} from './recoveries.js';
 import {summary} from './summary.js';
 import {href} from './widgets.js';
 
+const AUTOMATIONS = {balance: 'Balancer', split: 'Automatic splits', merge: 'Automatic merges'};
+
 export function overviewPage(cluster, parameters) {
   return [
     summary(cluster),
@@ -19,7 +21,7 @@ export function overviewPage(cluster, parameters) {
 }
 
 function figures({status, nodes, catalog}) {
-  const withRole = role => nodes.filter(node => node.role === role);
+  const withRole = role => nodes.filter(node => node.role === role && node.state !== 'retired');
   const up = all => all.filter(node => node.level !== 'bad');
   const servers = withRole('server');
   return h('section.figures',
@@ -37,7 +39,13 @@ function upkeep({status, catalog}) {
     figure('Stored, one copy', bytes(status.stored_bytes), `in ${count(status.files, 'file')}`, href('tables')),
     figure('Files a shard', (status.files / Math.max(status.shards, 1)).toFixed(1), `at most ${number(status.most_files_per_shard)}`),
     figure('Unflushed log', bytes(status.unflushed_bytes)),
-    catalog && figure('Files that lack a copy', number(catalog.under_replicated), catalog.surveying && 'still counting'));
+    catalog && figure('Files that lack a copy', number(catalog.under_replicated), catalog.surveying && 'still counting'),
+    status.automations.map(automation));
+}
+
+function automation({automation: name, off_by_operator, off_by_configuration, pending}) {
+  const why = (off_by_configuration && 'by configuration') || (off_by_operator && 'by an operator');
+  return figure(AUTOMATIONS[name] ?? name, why ? 'Off' : 'On', why || (pending > 0 ? `${number(pending)} under way` : 'idle'));
 }
 
 function share(title, part, whole, to) {

@@ -87,14 +87,16 @@ function downInRack({name, down, lost}, now) {
 function comingBack(cluster) {
   const {recoveries, incidents, status, catalog, nodes, now} = cluster;
   const running = recoveries.filter(recovery => recovery.running);
-  const joining = nodes.filter(node => node.state === 'joining').map(node => node.name);
+  const changing = Map.groupBy(nodes.filter(node => node.level === 'busy'), node => node.state);
+  const moves = status.automations.find(it => it.automation === 'balance')?.pending;
   const quarantined = link('shards', {offline: 1}, `${count(status.quarantined_shards, 'shard')} in quarantine`);
   return [
     running.length > 0 && recovering(incidents[0].recoveries, running, cluster),
     status.quarantined_shards > 0 && item('bad', quarantined, 'Servers die while they open these. Start an empty server with a larger heap.'),
     running.length === 0 && nodes.some(node => node.death) && incidents.length > 0 && recovered(incidents[0], now),
     catalog?.under_replicated > 0 && item('busy', `${count(catalog.under_replicated, 'file')} to be copied again`, 'Stop no other file node until that is done.'),
-    joining.length > 0 && item('busy', `${count(joining.length, 'server')} joining`, some(joining)),
+    ...[...changing].map(([state, alike]) => item('busy', `${count(alike.length, alike[0].role)} ${state}`, some(alike.map(node => node.name)))),
+    moves > 0 && item('busy', link('operations', {}, `The balancer is moving ${count(moves, 'shard')}`)),
   ].filter(Boolean);
 }
 

@@ -91,6 +91,38 @@ class ConsoleInBrowserTest {
   }
 
   @Test
+  void aDrainedServerAndASwitchThatIsOffAreShown() {
+    browser.open(console);
+
+    refloat("auto", "off", "merge");
+    refloat("server", "drain", "server-4");
+
+    browser.awaitText("[data-rack=rack-4]", "drained", "0 shards");
+    browser.awaitText(".figures", "Off by an operator");
+    refloat("server", "undrain", "server-4");
+  }
+
+  /** The engine has child procedures, but none of the coordinator's spawns any yet. */
+  @Test
+  void childrenAreDrawnUnderTheirParent() {
+    browser.open(console);
+
+    browser.run(
+        """
+        const tree = (id, child_count, ...children) =>
+            ({operation: {id, description: 'part ' + id, state: 'running', blockers: []}, child_count, children});
+        const page = {rows: [tree(1, 30, tree(2, 1, tree(3, 0)))], matching: 1, holders: []};
+        const real = fetch;
+        fetch = (url, options) =>
+            url.startsWith('api/operations') ? Promise.resolve(Response.json(page)) : real(url, options);
+        location.hash = 'operations?search=part';
+        """);
+
+    browser.awaitText("tbody .child", "#2 part 2", "#3 part 3", "and 29 more");
+    browser.open("about:blank");
+  }
+
+  @Test
   void hostileKeysAndSearchesStayText() {
     refloat("table", "create", "hostile", "--family=f");
     refloat("shard", "split", "hostile", ATTACK + "\u202e");
