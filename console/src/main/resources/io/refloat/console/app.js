@@ -16,18 +16,23 @@ import {badge, empty, href, mark, sentence} from './widgets.js';
 const STALE_MILLIS = 3000;
 const TYPING_MILLIS = 200;
 const TABS = ['Overview', 'Recoveries', 'Operations', 'Tables', 'Shards'];
-const PAGES = new Map(Object.entries({
-  overview: overviewPage,
-  recoveries: recoveriesPage,
-  operations: operationsPage,
-  operation: operationPage,
-  tables: tablesPage,
-  shards: shardsPage,
-}));
+const PAGES = new Map(
+  Object.entries({
+    overview: overviewPage,
+    recoveries: recoveriesPage,
+    operations: operationsPage,
+    operation: operationPage,
+    tables: tablesPage,
+    shards: shardsPage,
+  }),
+);
 
 function route() {
   const [name, search] = location.hash.slice(1).split('?');
-  return {name: PAGES.has(name) ? name : 'overview', parameters: Object.fromEntries(new URLSearchParams(search))};
+  return {
+    name: PAGES.has(name) ? name : 'overview',
+    parameters: Object.fromEntries(new URLSearchParams(search)),
+  };
 }
 
 function render() {
@@ -45,10 +50,16 @@ function render() {
     if (stale) moveIfServerIsGone(overview.data.coordinators);
   }
   document.title = `${stale ? 'No contact' : verdict[1]} · Refloat`;
-  patch(document.getElementById('app'), h('div', {id: 'app'},
-    masthead(name, viewing, overview, stale),
-    h('div', stale ? noContact(overview, storage) : name !== 'overview' && alarm(verdict)),
-    h(stale ? 'main.stale' : 'main', {id: `page-${name}`}, page)));
+  patch(
+    document.getElementById('app'),
+    h(
+      'div',
+      {id: 'app'},
+      masthead(name, viewing, overview, stale),
+      h('div', stale ? noContact(overview, storage) : name !== 'overview' && alarm(verdict)),
+      h(stale ? 'main.stale' : 'main', {id: `page-${name}`}, page),
+    ),
+  );
 }
 
 function masthead(page, viewing, overview, stale) {
@@ -56,32 +67,55 @@ function masthead(page, viewing, overview, stale) {
     const name = tab.toLowerCase();
     return h('a', {href: href(name), 'aria-current': name.startsWith(page) && 'page'}, tab);
   });
-  return h('header.masthead',
+  return h(
+    'header.masthead',
     h('a.brand', {href: href('overview')}, h('img', {src: 'logo.svg', alt: ''}), 'Refloat'),
     h('nav', tabs),
-    h('span.detail', {id: 'source'}, overview.data && viewing.coordinator && !stale && source(viewing, overview.data.coordinators[0])),
+    h(
+      'span.detail',
+      {id: 'source'},
+      overview.data && viewing.coordinator && !stale && source(viewing, overview.data.coordinators[0]),
+    ),
     viewing.viewer && h('span', viewing.viewer),
-    h('span', {id: 'contact'}, stale ? badge('bad', 'No contact') : overview.data && badge('good', 'Live')));
+    h('span', {id: 'contact'}, stale ? badge('bad', 'No contact') : overview.data && badge('good', 'Live')),
+  );
 }
 
 function source(viewing, active) {
   const {name} = active.identity;
   if (name === viewing.coordinator) return `${name} is active`;
-  return [`Served by standby ${viewing.coordinator} · `, h('a', {href: consoleOf(active) && consoleOf(active) + location.hash}, name), ' is active'];
+  return [
+    `Served by standby ${viewing.coordinator} · `,
+    h('a', {href: consoleOf(active) && consoleOf(active) + location.hash}, name),
+    ' is active',
+  ];
 }
 
 function alarm([level, words]) {
-  return ['bad', 'warning'].includes(level) && h(`a.alarm.${level}`, {href: href('overview')}, mark(level), h('strong', words));
+  return (
+    ['bad', 'warning'].includes(level) &&
+    h(`a.alarm.${level}`, {href: href('overview')}, mark(level), h('strong', words))
+  );
 }
 
 /** An old picture must never pass for the present one. */
 function noContact(overview, storage) {
-  const age = overview.data && ` What is shown below is ${duration(1000 * (performance.now() - overview.at))} old.`;
-  const advice = storage.error && !storage.unreachable
-    ? ` Also, ${storage.error}, and no coordinator can take over without one.`
-    : ' If another coordinator is running, this page goes on with it within seconds.';
-  return h('div.alarm.bad', {id: 'no-contact', role: 'alert'}, mark('bad'), h('div',
-    h('strong', 'No news from the cluster.', age), h('div', overview.error && sentence(overview.error), advice)));
+  const age =
+    overview.data && ` What is shown below is ${duration(1000 * (performance.now() - overview.at))} old.`;
+  const advice =
+    storage.error && !storage.unreachable
+      ? ` Also, ${storage.error}, and no coordinator can take over without one.`
+      : ' If another coordinator is running, this page goes on with it within seconds.';
+  return h(
+    'div.alarm.bad',
+    {id: 'no-contact', role: 'alert'},
+    mark('bad'),
+    h(
+      'div',
+      h('strong', 'No news from the cluster.', age),
+      h('div', overview.error && sentence(overview.error), advice),
+    ),
+  );
 }
 
 const update = keepRendering(render);

@@ -18,19 +18,39 @@ export function offlineChart(cluster, chosenSpan) {
   const top = roundUp(peak);
   const x = micros => (WIDTH * Math.max(micros - from, 0)) / (now - from);
   const y = shards => HEIGHT * (1 - shards / top);
-  const spans = overview.offline.map((it, i) => [SPAN_NAMES[i], href('overview', {span: it.span_seconds}), it === series]);
+  const spans = overview.offline.map((it, i) => [
+    SPAN_NAMES[i],
+    href('overview', {span: it.span_seconds}),
+    it === series,
+  ]);
   const label = `${peak > 0 ? `At most ${count(peak, 'shard')}` : 'None'} offline since ${clock(Math.max(from, (earlier[0] ?? known[0])?.micros ?? from))}`;
-  return panel('Shards offline', choices(spans),
-    h('div.chart',
-      h('div.y', [top, top / 2, 0].map(value => h('span', number(value)))),
-      h('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: 'none', role: 'img', 'aria-label': label},
+  return panel(
+    'Shards offline',
+    choices(spans),
+    h(
+      'div.chart',
+      h(
+        'div.y',
+        [top, top / 2, 0].map(value => h('span', number(value))),
+      ),
+      h(
+        'svg',
+        {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: 'none', role: 'img', 'aria-label': label},
         h('path.grid', {d: [0, HEIGHT / 2, HEIGHT].map(at => `M0 ${at}H${WIDTH}`).join('')}),
         h('path.earlier', {d: steps(earlier, x, y, overview.active_since_micros)}),
         h('path.offline', {d: steps(known, x, y, now)}),
-        h('path.zero', {d: `M${x(overview.active_since_micros)} ${HEIGHT}H${WIDTH}`})),
-      h('div.x', h('span', clock(from)), h('span', clock((from + now) / 2)), h('span', 'now'))),
-    h('p.note', {id: 'peak'}, `${label}.`,
-      earlier.some(point => point.peak > 0) && ' Dashed: an upper bound, from before this coordinator took over.'));
+        h('path.zero', {d: `M${x(overview.active_since_micros)} ${HEIGHT}H${WIDTH}`}),
+      ),
+      h('div.x', h('span', clock(from)), h('span', clock((from + now) / 2)), h('span', 'now')),
+    ),
+    h(
+      'p.note',
+      {id: 'peak'},
+      `${label}.`,
+      earlier.some(point => point.peak > 0) &&
+        ' Dashed: an upper bound, from before this coordinator took over.',
+    ),
+  );
 }
 
 /** The shortest span that shows the latest incident, since that is what the operator came for. */
@@ -41,11 +61,17 @@ function fitting({overview, incidents, now}) {
 
 /** A takeover loses the history, but not the records of recoveries. */
 function fromRecoveries({recoveries, overview}) {
-  const times = recoveries.flatMap(it => [it.detected_micros, it.end]).filter(at => at < overview.active_since_micros);
-  return times.sort((a, b) => a - b).map(micros => {
-    const offline = sum(recoveries, it => (it.detected_micros <= micros && micros < it.end ? it.shards : 0));
-    return {micros, peak: offline, last: offline};
-  });
+  const times = recoveries
+    .flatMap(it => [it.detected_micros, it.end])
+    .filter(at => at < overview.active_since_micros);
+  return times
+    .sort((a, b) => a - b)
+    .map(micros => {
+      const offline = sum(recoveries, it =>
+        it.detected_micros <= micros && micros < it.end ? it.shards : 0,
+      );
+      return {micros, peak: offline, last: offline};
+    });
 }
 
 /** Of the points before the span, only the level that the last one left matters. */

@@ -26,5 +26,8 @@ export async function moveIfServerIsGone(coordinators) {
 /** Another origin's answer cannot be read, but that there is one is all that matters. */
 function answers(url) {
   const options = {mode: 'no-cors', credentials: 'include', signal: AbortSignal.timeout(PATIENCE_MILLIS)};
-  return fetch(`${url}health`, options).then(() => true, () => false);
+  return fetch(`${url}health`, options).then(
+    () => true,
+    () => false,
+  );
 }

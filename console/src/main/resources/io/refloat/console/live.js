@@ -65,9 +65,11 @@ async function refresh(url) {
 }
 
 async function request(url, options) {
-  const response = await fetch(url, {...options, signal: AbortSignal.timeout(PATIENCE_MILLIS)}).catch(cause => {
-    throw new Error('the coordinator that serves this page does not answer', {cause});
-  });
+  const response = await fetch(url, {...options, signal: AbortSignal.timeout(PATIENCE_MILLIS)}).catch(
+    cause => {
+      throw new Error('the coordinator that serves this page does not answer', {cause});
+    },
+  );
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;

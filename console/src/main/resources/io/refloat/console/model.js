@@ -6,7 +6,15 @@ import {SECOND, byName} from './format.js';
 const INCIDENT_GAP = 3 * SECOND;
 
 /** Any other state of a node is a warning. */
-const LEVELS = {live: 'good', joining: 'busy', draining: 'busy', retiring: 'busy', drained: 'idle', retired: 'idle', dead: 'bad'};
+const LEVELS = {
+  live: 'good',
+  joining: 'busy',
+  draining: 'busy',
+  retiring: 'busy',
+  drained: 'idle',
+  retired: 'idle',
+  dead: 'bad',
+};
 
 /** There is no `catalog` on HDFS, or while its leader does not answer. */
 export function describeCluster(overview, storage) {
@@ -26,8 +34,15 @@ export function describeCluster(overview, storage) {
     .sort((a, b) => a.start - b.start);
   const nodes = [...servers(overview, recoveries), ...fileNodes(catalog), ...coordinators(overview)];
   return {
-    now, overview, status: overview.status, catalog, catalogError,
-    nodes, racks: racks(nodes), recoveries, incidents: incidents(recoveries),
+    now,
+    overview,
+    status: overview.status,
+    catalog,
+    catalogError,
+    nodes,
+    racks: racks(nodes),
+    recoveries,
+    incidents: incidents(recoveries),
   };
 }
 
@@ -37,13 +52,20 @@ function servers(overview, recoveries) {
   return overview.status.servers.map(server => {
     const drain = server.drained && server.state === 'live' && (server.shards > 0 ? 'draining' : 'drained');
     const state = suspects.has(server.name) ? 'suspect' : drain || server.state;
-    return {...server, role: 'server', state, level: LEVELS[state] ?? 'warning', death: deaths.get(server.incarnation)};
+    return {
+      ...server,
+      role: 'server',
+      state,
+      level: LEVELS[state] ?? 'warning',
+      death: deaths.get(server.incarnation),
+    };
   });
 }
 
 function fileNodes(catalog) {
   return (catalog?.file_nodes ?? []).map(node => {
-    const trouble = (!node.writable && 'disk failing') || (node.full && 'disk full') || (node.tight && 'disk filling');
+    const trouble =
+      (!node.writable && 'disk failing') || (node.full && 'disk full') || (node.tight && 'disk filling');
     const alive = trouble || (node.retirement === 'retiring' ? 'retiring' : 'live');
     const state = node.retirement === 'retired' ? 'retired' : node.alive ? alive : 'dead';
     return {...node, role: 'file node', state, level: LEVELS[state] ?? 'warning'};
@@ -59,7 +81,12 @@ function coordinators(overview) {
 
 /** Those in trouble come first. A rack is lost when none of its several nodes lives. */
 function racks(nodes) {
-  return [...Map.groupBy(nodes.toSorted((a, b) => byName(a.name, b.name)), node => node.rack)]
+  return [
+    ...Map.groupBy(
+      nodes.toSorted((a, b) => byName(a.name, b.name)),
+      node => node.rack,
+    ),
+  ]
     .map(([name, members]) => {
       const servers = members.filter(node => node.role === 'server');
       const down = members.filter(node => node.level === 'bad');

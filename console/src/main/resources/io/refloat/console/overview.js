@@ -24,28 +24,62 @@ function figures({status, nodes, catalog}) {
   const withRole = role => nodes.filter(node => node.role === role && node.state !== 'retired');
   const up = all => all.filter(node => node.level !== 'bad');
   const servers = withRole('server');
-  return h('section.figures',
+  return h(
+    'section.figures',
     share('Shards serving', status.shards - status.offline_shards, status.shards, href('shards')),
     share('Servers', up(servers).length, servers.length),
     catalog && share('File nodes', up(withRole('file node')).length, withRole('file node').length),
-    catalog && share('Catalog members', catalog.members.filter(it => it.alive).length, catalog.members.length),
+    catalog &&
+      share('Catalog members', catalog.members.filter(it => it.alive).length, catalog.members.length),
     share('Coordinators', up(withRole('coordinator')).length, withRole('coordinator').length),
     figure('Requests', compact(sum(up(servers), it => it.requests_per_second)), 'a second'),
-    figure('Operations', number(status.running_operations), `running, ${number(status.queued_operations)} queued`, href('operations')));
+    figure(
+      'Operations',
+      number(status.running_operations),
+      `running, ${number(status.queued_operations)} queued`,
+      href('operations'),
+    ),
+  );
 }
 
 function upkeep({status, catalog}) {
-  return h('section.figures',
-    figure('Stored, one copy', bytes(status.stored_bytes), `in ${count(status.files, 'file')}`, href('tables')),
-    figure('Files a shard', (status.files / Math.max(status.shards, 1)).toFixed(1), `at most ${number(status.most_files_per_shard)}`),
+  return h(
+    'section.figures',
+    figure(
+      'Stored, one copy',
+      bytes(status.stored_bytes),
+      `in ${count(status.files, 'file')}`,
+      href('tables'),
+    ),
+    figure(
+      'Files a shard',
+      (status.files / Math.max(status.shards, 1)).toFixed(1),
+      `at most ${number(status.most_files_per_shard)}`,
+    ),
     figure('Unflushed log', bytes(status.unflushed_bytes)),
-    catalog && figure('Files that lack a copy', number(catalog.under_replicated), catalog.surveying && 'still counting'),
-    status.automations.map(automation));
+    catalog &&
+      figure(
+        'Files that lack a copy',
+        number(catalog.under_replicated),
+        catalog.surveying && 'still counting',
+      ),
+    catalog?.repair &&
+      figure(
+        'Repair',
+        `${bytes(catalog.repair.bytes_per_second)}/s`,
+        `${bytes(catalog.repair.bytes_missing)} to go`,
+      ),
+    status.automations.map(automation),
+  );
 }
 
 function automation({automation: name, off_by_operator, off_by_configuration, pending}) {
   const why = (off_by_configuration && 'by configuration') || (off_by_operator && 'by an operator');
-  return figure(AUTOMATIONS[name] ?? name, why ? 'Off' : 'On', why || (pending > 0 ? `${number(pending)} under way` : 'idle'));
+  return figure(
+    AUTOMATIONS[name] ?? name,
+    why ? 'Off' : 'On',
+    why || (pending > 0 ? `${number(pending)} under way` : 'idle'),
+  );
 }
 
 function share(title, part, whole, to) {

@@ -5,7 +5,11 @@ import {ago, bytes, clock, count, duration, number, some, sum} from './format.js
 import {badge, empty, link, panel} from './widgets.js';
 
 const ROWS_ON_OVERVIEW = 5;
-const PHASES = [['detect', 'Detect'], ['fence', 'Fence its log'], ['reopen', 'Replay and reopen']];
+const PHASES = [
+  ['detect', 'Detect'],
+  ['fence', 'Fence its log'],
+  ['reopen', 'Replay and reopen'],
+];
 const NONE_YET = 'No server has died yet. Each death will appear here as a timeline.';
 
 export function latestRecovery({incidents}) {
@@ -22,7 +26,10 @@ export function recoveriesPage({incidents, now}) {
     const {recoveries, start} = incident;
     const racks = [...new Set(recoveries.map(it => it.rack).filter(Boolean))];
     const title = `${count(recoveries.length, 'server')}${racks.length > 0 ? ` in ${some(racks)}` : ''}`;
-    const facts = `${count(sum(recoveries, it => it.shards), 'shard')} · ${clock(start)}, ${ago(start, now)}`;
+    const facts = `${count(
+      sum(recoveries, it => it.shards),
+      'shard',
+    )} · ${clock(start)}, ${ago(start, now)}`;
     return panel(title, facts, timeline(incident, Infinity), legend());
   });
 }
@@ -32,32 +39,60 @@ function timeline(incident, mostRows) {
   const rows = incident.recoveries.toSorted((a, b) => b.running - a.running || b.end - a.end);
   const span = Math.max(incident.end - incident.start, 1);
   const detailed = mostRows === Infinity;
-  return h('div.timeline',
+  return h(
+    'div.timeline',
     rows.slice(0, mostRows).map(recovery => row(recovery, incident.start, span, detailed)),
-    h('div.row.axis',
+    h(
+      'div.row.axis',
       h('span', rows.length > mostRows && `and ${number(rows.length - mostRows)} more`),
-      h('span.ticks', h('span', clock(incident.start)), h('span', `+${duration(span / 2)}`), h('span', `+${duration(span)}`))));
+      h(
+        'span.ticks',
+        h('span', clock(incident.start)),
+        h('span', `+${duration(span / 2)}`),
+        h('span', `+${duration(span)}`),
+      ),
+    ),
+  );
 }
 
 function row(recovery, origin, span, detailed) {
   const {shards, shards_missing, running, end, detected_micros} = recovery;
   const edges = [recovery.start, detected_micros, recovery.fenced_micros || end, end];
-  const phases = PHASES.map(([kind, name], i) => ({kind, name, from: edges[i], length: edges[i + 1] - edges[i]}))
-    .filter(phase => phase.length > 0);
+  const phases = PHASES.map(([kind, name], i) => ({
+    kind,
+    name,
+    from: edges[i],
+    length: edges[i + 1] - edges[i],
+  })).filter(phase => phase.length > 0);
   const told = phase => `${phase.name}: ${duration(phase.length)}`;
-  const bars = phases.map(phase => h(`span.phase.${phase.kind}`,
-    {title: told(phase), style: `left: ${(100 * (phase.from - origin)) / span}%; width: ${(100 * phase.length) / span}%`},
-    h('span', duration(phase.length))));
+  const bars = phases.map(phase =>
+    h(
+      `span.phase.${phase.kind}`,
+      {
+        title: told(phase),
+        style: `left: ${(100 * (phase.from - origin)) / span}%; width: ${(100 * phase.length) / span}%`,
+      },
+      h('span', duration(phase.length)),
+    ),
+  );
   const log = recovery.log_bytes > 0 && `${bytes(recovery.log_bytes)} of log to split`;
-  return h('div.row',
+  return h(
+    'div.row',
     h('span.who', h('strong', recovery.server), h('span.detail', recovery.cause)),
     h('span.track', bars),
     running
       ? badge('busy', `${number(shards - shards_missing)} of ${number(shards)} back`)
-      : badge('good', shards > 0 ? `${number(shards)} back in ${duration(end - detected_micros)}` : 'had no shards'),
-    detailed && h('span.detail.facts', [...phases.map(told), log].filter(Boolean).join(' · ')));
+      : badge(
+          'good',
+          shards > 0 ? `${number(shards)} back in ${duration(end - detected_micros)}` : 'had no shards',
+        ),
+    detailed && h('span.detail.facts', [...phases.map(told), log].filter(Boolean).join(' · ')),
+  );
 }
 
 function legend() {
-  return h('p.note.legend', PHASES.map(([kind, name]) => h('span', h(`span.phase.${kind}`), name)));
+  return h(
+    'p.note.legend',
+    PHASES.map(([kind, name]) => h('span', h(`span.phase.${kind}`), name)),
+  );
 }

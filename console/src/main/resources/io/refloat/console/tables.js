@@ -9,40 +9,76 @@ const MOST_TABLES_SHOWN = 200;
 const LEVELS = {open: 'good', opening: 'busy', closing: 'busy', closed: 'warning', recovering: 'bad'};
 
 export function tablesPage(_, {search = ''}) {
-  return panel('Tables', searchBox('search', 'Search', search, 'Part of a name'), loaded(live('tables'), ({tables}) => {
-    const found = tables.filter(it => it.schema.name.toLowerCase().includes(search.toLowerCase()));
-    if (tables.length === 0) return empty('There are no tables yet. Make one with ', h('code', 'refloat table create'), '.');
-    if (found.length === 0) return empty('No table has that in its name.');
-    const shown = found.toSorted((a, b) => b.offline_shards - a.offline_shards).slice(0, MOST_TABLES_SHOWN);
-    return [
-      table(['Table', 'State', 'Families', 'Shards#', 'Stored#'], shown.map(tableRow)),
-      found.length > shown.length && h('p.note', `${shown.length} of ${number(found.length)}. Search to find the others.`),
-    ];
-  }));
+  return panel(
+    'Tables',
+    searchBox('search', 'Search', search, 'Part of a name'),
+    loaded(live('tables'), ({tables}) => {
+      const found = tables.filter(it => it.schema.name.toLowerCase().includes(search.toLowerCase()));
+      if (tables.length === 0)
+        return empty('There are no tables yet. Make one with ', h('code', 'refloat table create'), '.');
+      if (found.length === 0) return empty('No table has that in its name.');
+      const shown = found.toSorted((a, b) => b.offline_shards - a.offline_shards).slice(0, MOST_TABLES_SHOWN);
+      return [
+        table(['Table', 'State', 'Families', 'Shards#', 'Stored#'], shown.map(tableRow)),
+        found.length > shown.length &&
+          h('p.note', `${shown.length} of ${number(found.length)}. Search to find the others.`),
+      ];
+    }),
+  );
 }
 
 export function shardsPage(_, parameters) {
   const {table: name, server, key, offline, from_table, from_key} = parameters;
   const filter = {table: name, server, key, offline};
-  const feed = live('shards', {table: name, server, offline, from_table, from_key: from_key ?? (name && keyHex(key ?? ''))});
+  const feed = live('shards', {
+    table: name,
+    server,
+    offline,
+    from_table,
+    from_key: from_key ?? (name && keyHex(key ?? '')),
+  });
   const controls = [
     searchBox('table', 'Table', name, 'Any'),
     h('span', name && searchBox('key', 'From row', key, 'A key, with \\xNN for any byte')),
     searchBox('server', 'Server', server, 'Any'),
-    choices([['All', href('shards', {...filter, offline: 0}), !offline], ['Offline', href('shards', {...filter, offline: 1}), !!offline]]),
+    choices([
+      ['All', href('shards', {...filter, offline: 0}), !offline],
+      ['Offline', href('shards', {...filter, offline: 1}), !!offline],
+    ]),
   ];
-  return panel('Shards', controls, loaded(feed, ({shards, next}) => [
-    shards.length > 0
-      ? table(['Table', 'From', 'Up to', 'State', 'Server', 'Files#', 'Stored#', 'Unflushed#', 'Requests/s#'], shards.map(shardRow))
-      : empty(offline ? 'No such shard is offline.' : name || server ? 'No shard matches. Names must be given in full.' : 'There are no shards yet.'),
-    h('p.note.pager', from_table && link('shards', filter, 'First'),
-      next && link('shards', {...filter, from_table: next.table, from_key: next.key}, 'Next')),
-  ]));
+  return panel(
+    'Shards',
+    controls,
+    loaded(feed, ({shards, next}) => [
+      shards.length > 0
+        ? table(
+            ['Table', 'From', 'Up to', 'State', 'Server', 'Files#', 'Stored#', 'Unflushed#', 'Requests/s#'],
+            shards.map(shardRow),
+          )
+        : empty(
+            offline
+              ? 'No such shard is offline.'
+              : name || server
+                ? 'No shard matches. Names must be given in full.'
+                : 'There are no shards yet.',
+          ),
+      h(
+        'p.note.pager',
+        from_table && link('shards', filter, 'First'),
+        next && link('shards', {...filter, from_table: next.table, from_key: next.key}, 'Next'),
+      ),
+    ]),
+  );
 }
 
 function tableRow({schema, shards, offline_shards, stored_bytes}) {
-  const limits = family => `keeps ${number(family.max_versions)}${family.max_age_micros ? `, for ${duration(family.max_age_micros)}` : ''}`;
-  const offline = link('shards', {table: schema.name, offline: 1}, badge('bad', `${number(offline_shards)} offline`));
+  const limits = family =>
+    `keeps ${number(family.max_versions)}${family.max_age_micros ? `, for ${duration(family.max_age_micros)}` : ''}`;
+  const offline = link(
+    'shards',
+    {table: schema.name, offline: 1},
+    badge('bad', `${number(offline_shards)} offline`),
+  );
   return [
     link('shards', {table: schema.name}, schema.name),
     offline_shards > 0 ? offline : badge('good', 'serving'),
@@ -54,13 +90,17 @@ function tableRow({schema, shards, offline_shards, stored_bytes}) {
 
 function shardRow(shard) {
   const {size} = shard;
-  const key = (hex, otherwise) => (hex ? h('code.key', {title: keyText(hex)}, keyText(hex)) : h('span.detail', otherwise));
+  const key = (hex, otherwise) =>
+    hex ? h('code.key', {title: keyText(hex)}, keyText(hex)) : h('span.detail', otherwise);
   return [
     link('shards', {table: shard.table}, shard.table),
     key(shard.range.start, 'the start'),
     key(shard.range.end, 'the end'),
     shard.quarantined ? badge('bad', 'quarantined') : badge(LEVELS[shard.state], shard.state),
     shard.server && link('shards', {server: shard.server}, shard.server),
-    number(size.files), bytes(size.stored_bytes), bytes(size.unflushed_bytes), number(size.requests_per_second),
+    number(size.files),
+    bytes(size.stored_bytes),
+    bytes(size.unflushed_bytes),
+    number(size.requests_per_second),
   ];
 }

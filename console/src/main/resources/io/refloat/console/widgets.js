@@ -26,19 +26,45 @@ export function loaded(feed, render) {
 /** A heading that ends in '#' is of a column of numbers. */
 export function table(headings, rows) {
   const kind = column => (headings[column].endsWith('#') ? '.figure' : '');
-  return h('div.scroll', h('table',
-    h('thead', h('tr', headings.map((text, i) => h(`th${kind(i)}`, text.replace('#', ''))))),
-    h('tbody', rows.map(row => h('tr', row.map((cell, i) => h(`td${kind(i)}`, cell)))))));
+  return h(
+    'div.scroll',
+    h(
+      'table',
+      h(
+        'thead',
+        h(
+          'tr',
+          headings.map((text, i) => h(`th${kind(i)}`, text.replace('#', ''))),
+        ),
+      ),
+      h(
+        'tbody',
+        rows.map(row =>
+          h(
+            'tr',
+            row.map((cell, i) => h(`td${kind(i)}`, cell)),
+          ),
+        ),
+      ),
+    ),
+  );
 }
 
 /** Typing in it sets the page's parameter of that name. */
 export function searchBox(name, label, value, hint) {
-  return h('label', label, h('input', {id: name, type: 'search', name, value, placeholder: hint, spellcheck: 'false'}));
+  return h(
+    'label',
+    label,
+    h('input', {id: name, type: 'search', name, value, placeholder: hint, spellcheck: 'false'}),
+  );
 }
 
 /** Takes [text, href, isChosen] for each. */
 export function choices(options) {
-  return h('span.choices', options.map(([text, to, chosen]) => h('a', {href: to, 'aria-current': chosen}, text)));
+  return h(
+    'span.choices',
+    options.map(([text, to, chosen]) => h('a', {href: to, 'aria-current': chosen}, text)),
+  );
 }
 
 export function meter(share) {
