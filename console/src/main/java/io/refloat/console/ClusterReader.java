@@ -1,7 +1,6 @@
 package io.refloat.console;
 
 import io.grpc.MethodDescriptor;
-import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -46,29 +45,33 @@ final class ClusterReader {
   private final ReadCache cache;
 
   ClusterReader(
-      ConsoleSettings settings,
-      Supplier<String> activeAddress,
-      Network network,
-      Environment environment) {
+      ConsoleSettings settings, Supplier<String> activeAddress, Network network, ReadCache cache) {
     this.settings = settings;
     this.activeAddress = activeAddress;
     this.network = network;
-    cache = new ReadCache(environment);
+    this.cache = cache;
   }
 
   Overview overview() {
-    return shared(InspectionGrpc.getGetOverviewMethod(), GetOverviewRequest.getDefaultInstance());
+    Overview overview =
+        call(InspectionGrpc.getGetOverviewMethod(), GetOverviewRequest.getDefaultInstance());
+    cache.setRecovering(
+        overview.getSuspectServersCount() > 0
+            || overview.getStatus().getRecoveriesList().stream()
+                .anyMatch(it -> it.getOpenedMicros() == 0));
+    return overview;
   }
 
   ListTablesReply tables() {
-    return shared(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance());
+    return call(AdminGrpc.getListTablesMethod(), ListTablesRequest.getDefaultInstance());
   }
 
   Operation operation(long id) {
     var request = GetOperationRequest.newBuilder().setId(id).build();
-    return shared(AdminGrpc.getGetOperationMethod(), request);
+    return call(AdminGrpc.getGetOperationMethod(), request);
   }
 
+  /** Every page and search of them shares one reading. */
   OperationIndex liveOperations() {
     return cache.get("live operations", this::readLiveOperations);
   }
@@ -76,20 +79,41 @@ final class ClusterReader {
   OperationIndex endedOperations() {
     var request =
         ListOperationsRequest.newBuilder().setLatestEnded(true).setLimit(ENDED_OPERATIONS).build();
-    List<Operation> ended =
-        shared(AdminGrpc.getListOperationsMethod(), request).getOperationsList();
+    List<Operation> ended = call(AdminGrpc.getListOperationsMethod(), request).getOperationsList();
     return new OperationIndex(ended, ended.size() < ENDED_OPERATIONS);
-  }
-
-  FindShardsReply shards(FindShardsRequest request) {
-    return cache.get(request, calls -> readShards(request, calls));
   }
 
   /**
    * Straight from the catalog's leader, so that it is known even while no coordinator is active.
    */
   CatalogStatus storage() {
-    return cache.get("storage", _ -> readStorage());
+    var first = new CompletableFuture<CatalogStatus>();
+    var request = CatalogStatusRequest.getDefaultInstance();
+    var calls = new ArrayList<CompletableFuture<?>>();
+    for (Address member : settings.catalog()) {
+      calls.add(
+          network
+              .call(
+                  member, CatalogAdminGrpc.getStatusMethod(), request, settings.timeouts().stall())
+              .thenAccept(first::complete));
+    }
+    CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (_, _) ->
+                first.completeExceptionally(
+                    HttpFailure.unavailable("no leader of the catalog answers")));
+    return first.join();
+  }
+
+  FindShardsReply shards(FindShardsRequest request, AtomicInteger calls) {
+    var found = FindShardsReply.newBuilder().setNext(request.getFrom());
+    while (found.hasNext() && found.getShardsCount() < request.getLimit()) {
+      calls.incrementAndGet();
+      int wanted = request.getLimit() - found.getShardsCount();
+      var rest = request.toBuilder().setFrom(found.getNext()).setLimit(wanted).build();
+      found.clearNext().mergeFrom(call(InspectionGrpc.getFindShardsMethod(), rest));
+    }
+    return found.build();
   }
 
   CancelReply cancel(long id, String caller) {
@@ -115,40 +139,6 @@ final class ClusterReader {
       request.setAfterId(page.getLast().getId());
     }
     return new OperationIndex(live, false);
-  }
-
-  private FindShardsReply readShards(FindShardsRequest request, AtomicInteger calls) {
-    var found = FindShardsReply.newBuilder().setNext(request.getFrom());
-    while (found.hasNext() && found.getShardsCount() < request.getLimit()) {
-      calls.incrementAndGet();
-      int wanted = request.getLimit() - found.getShardsCount();
-      var rest = request.toBuilder().setFrom(found.getNext()).setLimit(wanted).build();
-      found.clearNext().mergeFrom(call(InspectionGrpc.getFindShardsMethod(), rest));
-    }
-    return found.build();
-  }
-
-  private CatalogStatus readStorage() {
-    var first = new CompletableFuture<CatalogStatus>();
-    var request = CatalogStatusRequest.getDefaultInstance();
-    var calls = new ArrayList<CompletableFuture<?>>();
-    for (Address member : settings.catalog()) {
-      calls.add(
-          network
-              .call(
-                  member, CatalogAdminGrpc.getStatusMethod(), request, settings.timeouts().stall())
-              .thenAccept(first::complete));
-    }
-    CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-        .whenComplete(
-            (_, _) ->
-                first.completeExceptionally(
-                    HttpFailure.unavailable("no leader of the catalog answers")));
-    return first.join();
-  }
-
-  private <Q, R> R shared(MethodDescriptor<Q, R> method, Q request) {
-    return cache.get(request, _ -> call(method, request));
   }
 
   private <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {

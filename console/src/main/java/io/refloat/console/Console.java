@@ -52,8 +52,9 @@ public final class Console implements HttpHandler {
       Network network,
       Environment environment) {
     guard = new BrowserGuard(settings.advertised().host());
-    var cluster = new ClusterReader(settings, activeAddress, network, environment);
-    api = new ConsoleApi(settings, cluster, environment.metrics());
+    var cache = new ReadCache(environment);
+    var cluster = new ClusterReader(settings, activeAddress, network, cache);
+    api = new ConsoleApi(settings, cluster, cache, environment.metrics());
   }
 
   @Override

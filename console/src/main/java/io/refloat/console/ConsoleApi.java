@@ -18,7 +18,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +33,13 @@ final class ConsoleApi {
 
   private final ConsoleSettings settings;
   private final ClusterReader cluster;
+  private final ReadCache cache;
   private final Metrics.Counter denied;
   private final Map<String, Endpoint> reads;
 
-  private record Endpoint(MethodDescriptor<?, ?> call, Function<QueryStringDecoder, Object> read) {}
+  /** {@code read} counts its calls as the {@link ReadCache} asks. */
+  private record Endpoint(
+      MethodDescriptor<?, ?> call, BiFunction<QueryStringDecoder, AtomicInteger, Object> read) {}
 
   /** {@code viewer} is null without TLS. */
   record Viewing(
@@ -43,39 +47,45 @@ final class ConsoleApi {
 
   record Detail(OperationIndex.Tree tree, List<OperationIndex.Link> chain) {}
 
-  ConsoleApi(ConsoleSettings settings, ClusterReader cluster, Metrics metrics) {
+  ConsoleApi(ConsoleSettings settings, ClusterReader cluster, ReadCache cache, Metrics metrics) {
     this.settings = settings;
     this.cluster = cluster;
+    this.cache = cache;
     denied = AccessControl.deniedCounter(metrics);
     reads =
         Map.of(
             "/api/overview",
-                new Endpoint(InspectionGrpc.getGetOverviewMethod(), _ -> cluster.overview()),
+                new Endpoint(InspectionGrpc.getGetOverviewMethod(), (_, _) -> cluster.overview()),
             "/api/storage",
-                new Endpoint(CatalogAdminGrpc.getStatusMethod(), _ -> cluster.storage()),
-            "/api/tables", new Endpoint(AdminGrpc.getListTablesMethod(), _ -> cluster.tables()),
+                new Endpoint(CatalogAdminGrpc.getStatusMethod(), (_, _) -> cluster.storage()),
+            "/api/tables",
+                new Endpoint(AdminGrpc.getListTablesMethod(), (_, _) -> cluster.tables()),
             "/api/shards", new Endpoint(InspectionGrpc.getFindShardsMethod(), this::shards),
-            "/api/operations", new Endpoint(AdminGrpc.getListOperationsMethod(), this::operations),
-            "/api/operation", new Endpoint(AdminGrpc.getGetOperationMethod(), this::operation));
+            "/api/operations",
+                new Endpoint(AdminGrpc.getListOperationsMethod(), (uri, _) -> operations(uri)),
+            "/api/operation",
+                new Endpoint(AdminGrpc.getGetOperationMethod(), (uri, _) -> operation(uri)));
   }
 
-  Object get(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
+  /** Returns JSON, which all whose roles allow the same request share. */
+  byte[] get(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
     if (uri.rawPath().equals("/api/viewing")) {
-      return new Viewing(
-          settings.coordinator(),
-          caller.map(CertificateHolder::toString).orElse(null),
-          may(caller, AdminGrpc.getCancelMethod()),
-          !settings.catalog().isEmpty());
+      return Responses.encode(
+          new Viewing(
+              settings.coordinator(),
+              caller.map(CertificateHolder::toString).orElse(null),
+              may(caller, AdminGrpc.getCancelMethod()),
+              !settings.catalog().isEmpty()));
     }
     Endpoint endpoint = reads.get(uri.rawPath());
     if (endpoint == null) {
       throw notFound();
     }
     require(caller, endpoint.call);
-    return endpoint.read.apply(uri);
+    return cache.get(uri.uri(), calls -> Responses.encode(endpoint.read.apply(uri, calls)));
   }
 
-  Object post(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
+  byte[] post(QueryStringDecoder uri, Optional<CertificateHolder> caller) {
     if (!uri.rawPath().equals("/api/cancel")) {
       throw notFound();
     }
@@ -84,10 +94,11 @@ final class ConsoleApi {
       log.warn("The console refused to cancel operation {} for {}", id, caller.orElseThrow());
     }
     require(caller, AdminGrpc.getCancelMethod());
-    return cluster.cancel(id, caller.map(CertificateHolder::name).orElse("console"));
+    return Responses.encode(
+        cluster.cancel(id, caller.map(CertificateHolder::name).orElse("console")));
   }
 
-  private Object shards(QueryStringDecoder uri) {
+  private Object shards(QueryStringDecoder uri, AtomicInteger calls) {
     var request =
         FindShardsRequest.newBuilder()
             .setServer(parameter(uri, "server"))
@@ -98,7 +109,7 @@ final class ConsoleApi {
         .getFromBuilder()
         .setTable(parameter(uri, request.getOnlyThatTable() ? "table" : "from_table"))
         .setKey(ByteString.copyFrom(HexFormat.of().parseHex(parameter(uri, "from_key"))));
-    return cluster.shards(request.build());
+    return cluster.shards(request.build(), calls);
   }
 
   private Object operations(QueryStringDecoder uri) {

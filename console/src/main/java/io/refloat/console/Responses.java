@@ -32,6 +32,7 @@ final class Responses {
   /** With no folders and no dots, no request can name any other resource. */
   private static final Pattern ASSET = Pattern.compile("/([a-z]+\\.(html|js|css|svg))");
 
+  private static final String JSON = "application/json";
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml");
@@ -56,18 +57,18 @@ final class Responses {
     }
   }
 
-  static FullHttpResponse json(Object value) {
-    return json(HttpResponseStatus.OK, value);
+  static FullHttpResponse json(byte[] encoded) {
+    return of(HttpResponseStatus.OK, JSON, encoded);
   }
 
   static FullHttpResponse failure(HttpFailure failure) {
-    return json(failure.status, Map.of("error", String.valueOf(failure.getMessage())));
+    return of(failure.status, JSON, encode(Map.of("error", String.valueOf(failure.getMessage()))));
   }
 
   /** One at a time, so that however many look, encoding takes one processor at most. */
-  private static synchronized FullHttpResponse json(HttpResponseStatus status, Object value) {
+  static synchronized byte[] encode(Object value) {
     try {
-      return of(status, "application/json", MAPPER.writeValueAsBytes(value));
+      return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

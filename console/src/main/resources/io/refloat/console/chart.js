@@ -15,41 +15,34 @@ export function offlineChart(cluster, chosenSpan) {
   const known = visible(series.points, from);
   const earlier = visible(fromRecoveries(cluster), from);
   const peak = Math.max(0, ...[...known, ...earlier].map(point => point.peak));
-  const top = roundUp(peak);
-  const x = micros => (WIDTH * Math.max(micros - from, 0)) / (now - from);
-  const y = shards => HEIGHT * (1 - shards / top);
-  const spans = overview.offline.map((it, i) => [
-    SPAN_NAMES[i],
-    href('overview', {span: it.span_seconds}),
-    it === series,
-  ]);
-  const label = `${peak > 0 ? `At most ${count(peak, 'shard')}` : 'None'} offline since ${clock(Math.max(from, (earlier[0] ?? known[0])?.micros ?? from))}`;
+  const since = clock((earlier[0] ?? known[0])?.micros ?? from);
+  const label = `${peak > 0 ? `At most ${count(peak, 'shard')}` : 'None'} offline since ${since}.`;
+  const dashed = earlier.some(point => point.peak > 0);
+  const choice = (it, i) => [SPAN_NAMES[i], href('overview', {span: it.span_seconds}), it === series];
   return panel(
     'Shards offline',
-    choices(spans),
+    choices(overview.offline.map(choice)),
+    plot({known, earlier, from, now, takeover: overview.active_since_micros, top: roundUp(peak)}),
+    h('p.note', {id: 'peak'}, label, dashed && ' Dashed: an upper bound, from before the last takeover.'),
+  );
+}
+
+function plot({known, earlier, from, now, takeover, top}) {
+  const x = micros => (WIDTH * Math.max(micros - from, 0)) / (now - from);
+  const y = shards => HEIGHT * (1 - shards / top);
+  const ticks = [top, top / 2, 0];
+  return h(
+    'div.chart',
+    h('div.y', ...ticks.map(value => h('span', number(value)))),
     h(
-      'div.chart',
-      h(
-        'div.y',
-        [top, top / 2, 0].map(value => h('span', number(value))),
-      ),
-      h(
-        'svg',
-        {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: 'none', role: 'img', 'aria-label': label},
-        h('path.grid', {d: [0, HEIGHT / 2, HEIGHT].map(at => `M0 ${at}H${WIDTH}`).join('')}),
-        h('path.earlier', {d: steps(earlier, x, y, overview.active_since_micros)}),
-        h('path.offline', {d: steps(known, x, y, now)}),
-        h('path.zero', {d: `M${x(overview.active_since_micros)} ${HEIGHT}H${WIDTH}`}),
-      ),
-      h('div.x', h('span', clock(from)), h('span', clock((from + now) / 2)), h('span', 'now')),
+      'svg',
+      {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: 'none', 'aria-hidden': true},
+      h('path.grid', {d: ticks.map(value => `M0 ${y(value)}H${WIDTH}`).join('')}),
+      h('path.earlier', {d: steps(earlier, x, y, takeover)}),
+      h('path.offline', {d: steps(known, x, y, now)}),
+      h('path.zero', {d: `M${x(takeover)} ${HEIGHT}H${WIDTH}`}),
     ),
-    h(
-      'p.note',
-      {id: 'peak'},
-      `${label}.`,
-      earlier.some(point => point.peak > 0) &&
-        ' Dashed: an upper bound, from before this coordinator took over.',
-    ),
+    h('div.x', h('span', clock(from)), h('span', clock((from + now) / 2)), h('span', 'now')),
   );
 }
 

@@ -6,6 +6,17 @@ import {live} from './live.js';
 import {badge, choices, empty, href, link, loaded, panel, searchBox, table} from './widgets.js';
 
 const MOST_TABLES_SHOWN = 200;
+const SHARD_COLUMNS = [
+  'Table',
+  'From',
+  'Up to',
+  'State',
+  'Server',
+  'Files#',
+  'Stored#',
+  'Unflushed#',
+  'Requests/s#',
+];
 const LEVELS = {open: 'good', opening: 'busy', closing: 'busy', closed: 'warning', recovering: 'bad'};
 
 export function tablesPage(_, {search = ''}) {
@@ -50,24 +61,20 @@ export function shardsPage(_, parameters) {
     'Shards',
     controls,
     loaded(feed, ({shards, next}) => [
-      shards.length > 0
-        ? table(
-            ['Table', 'From', 'Up to', 'State', 'Server', 'Files#', 'Stored#', 'Unflushed#', 'Requests/s#'],
-            shards.map(shardRow),
-          )
-        : empty(
-            offline
-              ? 'No such shard is offline.'
-              : name || server
-                ? 'No shard matches. Names must be given in full.'
-                : 'There are no shards yet.',
-          ),
+      shards.length > 0 ? table(SHARD_COLUMNS, shards.map(shardRow)) : noShards(filter),
       h(
         'p.note.pager',
         from_table && link('shards', filter, 'First'),
         next && link('shards', {...filter, from_table: next.table, from_key: next.key}, 'Next'),
       ),
     ]),
+  );
+}
+
+function noShards({table, server, offline}) {
+  if (offline) return empty('No such shard is offline.');
+  return empty(
+    table || server ? 'No shard matches. Names must be given in full.' : 'There are no shards yet.',
   );
 }
 

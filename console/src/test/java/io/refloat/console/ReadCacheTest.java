@@ -7,6 +7,7 @@ import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadCacheTest {
@@ -25,6 +26,21 @@ class ReadCacheTest {
             environment.sleep(Duration.ofMillis(10));
           }
           assertThat(made.get()).as("in a minute").isBetween(100, 600 + callsForAnAnswer);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5, false", "40, 5, true", "40, 15, false"})
+  void onlyALongAnswerIsKeptThroughARecoveryAndNotForEver(int calls, int seconds, boolean kept) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cache = new ReadCache(simulation.driver());
+          int first = cache.get("question", count -> count.addAndGet(calls));
+          cache.setRecovering(true);
+          simulation.driver().sleep(Duration.ofSeconds(seconds));
+
+          assertThat(cache.<Integer>get("question", _ -> 0)).isEqualTo(kept ? first : 0);
         });
   }
 }

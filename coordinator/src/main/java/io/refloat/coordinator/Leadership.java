@@ -79,7 +79,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
     admin = new AdminService(term.engine(), term.storage(), loads, balancer);
     checks = new CheckService(term);
-    inspection = new InspectionService(term, detector, evictions, loads, offlineHistory);
+    inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());
   }
 

@@ -14,6 +14,7 @@ import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.View;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -192,12 +193,13 @@ public final class AdminService {
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
+    return engine.transact(this::status);
+  }
 
-    return engine.transact(
-        view ->
-            Reports.status(view, engine.generation(), storage, loads).toBuilder()
-                .addAllAutomations(balancer.status(view.state()))
-                .build());
+  ClusterStatus status(View<ClusterState> view) {
+    return Reports.status(view, engine.generation(), storage, loads).toBuilder()
+        .addAllAutomations(balancer.status(view.state()))
+        .build();
   }
 
   static Duration waitOf(int millis) {

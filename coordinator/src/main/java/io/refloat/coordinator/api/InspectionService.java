@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** What the web console shows, beyond what {@link AdminService} tells every operator. */
 public final class InspectionService {
   private final Listings listings;
-  private final Term term;
+  private final AdminService admin;
   private final FailureDetector detector;
   private final Evictions evictions;
   private final Loads loads;
@@ -27,11 +27,12 @@ public final class InspectionService {
 
   public InspectionService(
       Term term,
+      AdminService admin,
       FailureDetector detector,
       Evictions evictions,
       Loads loads,
       OfflineHistory history) {
-    this.term = term;
+    this.admin = admin;
     listings = new Listings(term.engine());
     this.detector = detector;
     this.evictions = evictions;
@@ -54,7 +55,7 @@ public final class InspectionService {
         Overview.newBuilder()
             .setWallMicros(view.wallMicros())
             .setStuckOperations(view.stuck())
-            .setStatus(Reports.status(view, term.engine().generation(), term.storage(), loads));
+            .setStatus(admin.status(view));
     for (Server server : state.servers().latest()) {
       if (server.stage() == Server.Stage.LIVE && detector.isSuspect(server.incarnation())) {
         overview.addSuspectServers(server.name());
