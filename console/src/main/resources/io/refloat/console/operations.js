@@ -210,6 +210,7 @@ function facts({operation, keeps_waiting}, now) {
     ['By', operation.submitter || 'the cluster'],
     ['Ended', ended > 0 && `${clock(ended)}, after ${duration(ended - submitted)}`],
     ['Reason', operation.reason],
+    ['Lock', operation.blockers.length > 0 && progress(operation)],
     ['Part of', parent > 0 && link('operation', {id: parent}, `#${parent}`)],
     ['Keeps waiting', keeps_waiting > 0 && count(keeps_waiting, 'operation')],
     ['Committed', operation.committed && !ended && 'Yes, so it only goes forward and cannot be cancelled'],
