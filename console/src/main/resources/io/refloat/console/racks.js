@@ -12,7 +12,7 @@ const rateOf = server => server.requests_per_second;
 
 export function racksPanel({racks, nodes}) {
   const servers = nodes.filter(node => node.role === 'server');
-  const busiest = Math.max(1, ...servers.map(rateOf));
+  const busiest = Math.max(1, ...servers.filter(it => it.level !== 'bad').map(rateOf));
   const named = servers.length <= MOST_SERVERS_NAMED;
   const key = `${named ? 'Bars show' : 'Each cell is a server, filled by its'} requests a second${busiest > 1 ? `, up to ${compact(busiest)}` : ''}`;
   return panel(
@@ -77,7 +77,7 @@ function line(server, busiest) {
 }
 
 function square(server, busiest) {
-  const style = `--load: ${(100 * rateOf(server)) / busiest}%`;
+  const style = `--load: ${Math.min((100 * rateOf(server)) / busiest, 100)}%`;
   return h('a.square', {...linkTo(server), style}, server.state !== 'live' && mark(server.level));
 }
 
