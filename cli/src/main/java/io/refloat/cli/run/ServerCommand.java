@@ -122,6 +122,10 @@ final class ServerCommand extends NodeCommand {
   private ServerSettings settings() {
     try {
       var usual = ServerSettings.of(new Identity(name, rack, listen, advertised()), coordinators);
+      if (flushMemoryMib != null) {
+        // Whoever sizes the memory tables also chooses the slack of a small heap.
+        usual = usual.withHeap(Runtime.getRuntime().maxMemory());
+      }
       FlushThresholds flush = usual.flush();
       return usual
           .withTimeouts(timeouts.get())
