@@ -3,6 +3,7 @@ package io.refloat.gateway;
 import static com.google.cloud.bigtable.data.v2.models.Filters.FILTERS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.bigtable.v2.BigtableGrpc;
@@ -11,6 +12,7 @@ import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.cloud.bigtable.data.v2.models.Filters.Filter;
 import com.google.cloud.bigtable.data.v2.models.Query;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -186,6 +188,37 @@ class HostileCallerTest extends BigtableTestCase {
   }
 
   @Test
+  void aCompressedRequestIsPaidForAsItGrows() {
+    Empty bomb = field(1, bytes("a".repeat(60 << 20)));
+
+    assertFails(
+        Status.Code.RESOURCE_EXHAUSTED,
+        "heap",
+        () -> call(WRITE, bomb, CallOptions.DEFAULT.withCompression("gzip")));
+  }
+
+  @Test
+  void theLargestBatchesMayFailEntryByEntry() {
+    var batch = MutateRowsRequest.newBuilder().setTableName(GatewayCluster.resource(name));
+    for (int row = 0; row < 35_000; row++) {
+      batch
+          .addEntriesBuilder()
+          .setRowKey(bytes("r" + row % 30_000))
+          .addMutationsBuilder()
+          .getDeleteFromFamilyBuilder()
+          .setFamilyName("absent");
+    }
+    var responses = BigtableGrpc.newBlockingStub(channel).mutateRows(batch.build());
+
+    assertThat(
+            Streams.stream(responses)
+                .flatMap(it -> it.getEntriesList().stream())
+                .filter(it -> it.getStatus().getCode() == Status.Code.INVALID_ARGUMENT.value())
+                .count())
+        .isEqualTo(35_000);
+  }
+
+  @Test
   void filtersThatMultiplyCellsOrNestPatternsAreRefused() {
     fill(1, 1);
     var doubling = FILTERS.chain();
@@ -207,10 +240,14 @@ class HostileCallerTest extends BigtableTestCase {
 
     flood(READ, costly, 16, true);
 
-    assertFails(
-        Status.Code.DEADLINE_EXCEEDED,
-        "",
-        () -> call(READ, costly, CallOptions.DEFAULT.withDeadlineAfter(1, SECONDS)));
+    // The others may also want its memory before its time is up.
+    assertThat(
+            Status.fromThrowable(
+                    catchThrowable(
+                        () ->
+                            call(READ, costly, CallOptions.DEFAULT.withDeadlineAfter(1, SECONDS))))
+                .getCode())
+        .isIn(Status.Code.DEADLINE_EXCEEDED, Status.Code.UNAVAILABLE);
     assertServes();
   }
 }

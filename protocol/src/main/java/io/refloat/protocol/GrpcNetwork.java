@@ -145,28 +145,29 @@ public final class GrpcNetwork implements Network {
             .addServices(services)
             .fallbackHandlerRegistry(registryOf(routes, memory))
             .build();
-    return start(server, address);
+    return start(server, address, Duration.ZERO);
   }
 
   /**
    * Serves another system's protocol, with the same TLS, roles and limit on connections as every
    * port. The services must not block, and must bound their own memory, for which {@code tracer}
-   * sees every call's bytes as they arrive.
+   * sees every call's bytes as they arrive. Such callers cannot retry safely, so closing lets their
+   * calls end first.
    */
   public Listener listenForForeignCallers(
       Address address, List<ServerServiceDefinition> services, ServerStreamTracer.Factory tracer) {
     Server server = serverFor(address).addStreamTracerFactory(tracer).addServices(services).build();
-    return start(server, address);
+    return start(server, address, Timeouts.DEFAULT.call());
   }
 
-  private static Listener start(Server server, Address address) {
+  private static Listener start(Server server, Address address, Duration draining) {
     try {
       server.start();
     } catch (IOException e) {
       Throwable why = Objects.requireNonNullElse(e.getCause(), e);
       throw new UncheckedIOException("cannot listen on " + address + ": " + why.getMessage(), e);
     }
-    return new GrpcListener(new Address(address.host(), server.getPort()), server);
+    return new GrpcListener(new Address(address.host(), server.getPort()), server, draining);
   }
 
   private NettyServerBuilder serverFor(Address address) {
@@ -376,10 +377,14 @@ public final class GrpcNetwork implements Network {
     }
   }
 
-  private record GrpcListener(Address address, Server server) implements Listener {
+  private record GrpcListener(Address address, Server server, Duration draining)
+      implements Listener {
     @Override
     public void close() {
       try {
+        if (!draining.isZero()) {
+          server.shutdown().awaitTermination(draining.toMillis(), TimeUnit.MILLISECONDS);
+        }
         server.shutdownNow().awaitTermination(5, TimeUnit.SECONDS);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();

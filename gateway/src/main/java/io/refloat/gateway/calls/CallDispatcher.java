@@ -1,8 +1,5 @@
 package io.refloat.gateway.calls;
 
-import static io.refloat.gateway.calls.CallStatuses.failure;
-import static io.refloat.gateway.calls.CallStatuses.invalid;
-
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.grpc.Metadata;
@@ -13,8 +10,6 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
-import io.refloat.gateway.calls.CallMemory.Reservation;
-import java.io.IOException;
 import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +48,7 @@ public final class CallDispatcher {
         .computeIfAbsent(
             Objects.requireNonNull(method.getServiceName()), ServerServiceDefinition::builder)
         .addMethod(
-            method.toBuilder(new Unparsed(), method.getResponseMarshaller()).build(),
+            method.toBuilder(ReceivedRequest.MARSHALLER, method.getResponseMarshaller()).build(),
             (stream, _) -> {
               var call = GatewayCall.accept((ServerCall<?, MessageLite>) stream);
               // With room for a second request, all that the caller sends is seen and counted.
@@ -91,10 +86,12 @@ public final class CallDispatcher {
           environment.metrics().timer("refloat_gateway_call_seconds", help, "method", name);
     }
 
-    void serve(byte[] wire, Reservation held, GatewayCall call) {
+    void serve(ReceivedRequest request, GatewayCall call) {
       long start = environment.nanos();
-      try (held) {
-        handler.handle(StrictParser.parse(prototype, wire, held), call, call::send);
+      try (request) {
+        call.checkAlive();
+        handler.handle(
+            StrictParser.parse(prototype, request.bytes(), request.held()), call, call::send);
         call.finish(Status.OK);
       } catch (RuntimeException e) {
         call.finish(CallStatuses.of(e));
@@ -113,42 +110,37 @@ public final class CallDispatcher {
   }
 
   /** Runs on the network's thread. */
-  private final class RequestListener extends ServerCall.Listener<byte[]> {
+  private final class RequestListener extends ServerCall.Listener<ReceivedRequest> {
     private final Endpoint<?, ?> endpoint;
     private final GatewayCall call;
-    private final Reservation held;
-    private byte @Nullable [] request;
+
+    /** Until the handler has it, which then closes it. */
+    private @Nullable ReceivedRequest request;
 
     RequestListener(Endpoint<?, ?> endpoint, GatewayCall call) {
       this.endpoint = endpoint;
       this.call = call;
-      this.held = call.reserve();
     }
 
     @Override
-    public void onMessage(byte[] wire) {
-      try {
-        if (request != null) {
-          throw invalid("a call has one request");
-        }
-        call.checkAlive();
-        held.add(wire.length);
-        request = wire;
-      } catch (RuntimeException e) {
-        call.finish(CallStatuses.of(e));
-        onCancel();
+    public void onMessage(ReceivedRequest received) {
+      if (request == null) {
+        request = received;
+      } else {
+        received.close();
+        call.finish(Status.INVALID_ARGUMENT.withDescription("a call has one request"));
       }
     }
 
     @Override
     public void onHalfClose() {
-      byte[] wire = request;
+      ReceivedRequest whole = request;
       request = null;
-      if (wire == null) {
+      if (whole == null) {
         call.finish(Status.INVALID_ARGUMENT.withDescription("the call has no request"));
       } else {
         call.noteArrived();
-        environment.start(endpoint.name, () -> endpoint.serve(wire, held, call));
+        environment.start(endpoint.name, () -> endpoint.serve(whole, call));
       }
     }
 
@@ -157,35 +149,17 @@ public final class CallDispatcher {
       call.noteWritable();
     }
 
-    /** Once the handler has the request, it gives the memory back itself. */
     @Override
     public void onCancel() {
       if (request != null) {
+        request.close();
         request = null;
-        held.close();
       }
     }
 
     @Override
     public void onComplete() {
       onCancel();
-    }
-  }
-
-  /** Leaves parsing until there is known to be room for the result. */
-  private static final class Unparsed implements MethodDescriptor.Marshaller<byte[]> {
-    @Override
-    public InputStream stream(byte[] request) {
-      throw new UnsupportedOperationException("a server sends no requests");
-    }
-
-    @Override
-    public byte[] parse(InputStream wire) {
-      try {
-        return wire.readAllBytes();
-      } catch (IOException e) {
-        throw failure(Status.INVALID_ARGUMENT, "the request cannot be read: " + e.getMessage());
-      }
     }
   }
 }

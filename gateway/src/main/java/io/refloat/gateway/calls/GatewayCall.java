@@ -58,9 +58,14 @@ public final class GatewayCall {
     writable = new Signal(environment);
   }
 
+  /** The call for which gRPC has called on this thread. */
+  static GatewayCall current() {
+    return Objects.requireNonNull(CURRENT.get());
+  }
+
   /** Takes over the call that this network thread has just been handed. */
   static GatewayCall accept(ServerCall<?, MessageLite> stream) {
-    GatewayCall call = Objects.requireNonNull(CURRENT.get());
+    GatewayCall call = current();
     synchronized (call) {
       call.stream = stream;
     }
@@ -142,6 +147,7 @@ public final class GatewayCall {
 
   /** The request is whole, so it is no longer the caller that the call waits for. */
   void noteArrived() {
+    onStream.setTo(BYTES_OF_ANY_CALL);
     account.setStalled(false);
   }
 

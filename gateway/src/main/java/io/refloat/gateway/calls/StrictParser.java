@@ -1,9 +1,11 @@
 package io.refloat.gateway.calls;
 
+import static com.google.common.collect.ImmutableSetMultimap.flatteningToImmutableSetMultimap;
 import static io.refloat.gateway.calls.CallStatuses.invalid;
 import static io.refloat.gateway.calls.CallStatuses.unimplemented;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -12,8 +14,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.refloat.gateway.calls.CallMemory.Reservation;
 import java.io.IOException;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.List;
 
 /**
  * Parses a request only if every field in it is one that the gateway acts on. Protobuf would skip
@@ -69,12 +70,12 @@ final class StrictParser {
       FieldMask paths
       """;
 
-  private static final Set<String> SUPPORTED_FIELDS =
+  private static final SetMultimap<String, String> SUPPORTED_FIELDS =
       SUPPORTED
           .lines()
           .map(Splitter.on(' ')::splitToList)
-          .flatMap(words -> words.stream().skip(1).map(field -> words.getFirst() + "." + field))
-          .collect(Collectors.toUnmodifiableSet());
+          .collect(
+              flatteningToImmutableSetMultimap(List::getFirst, words -> words.stream().skip(1)));
 
   /** A name, key, value or message as an object, and again in the client library's own request. */
   private static final int HEAP_PER_PART = 200;
@@ -107,8 +108,7 @@ final class StrictParser {
     long parts = 1;
     for (int tag = wire.readTag(); tag != 0; tag = wire.readTag()) {
       FieldDescriptor field = fieldOf(kind, tag);
-      String name = kind.getName() + "." + field.getName();
-      if (!SUPPORTED_FIELDS.contains(name)) {
+      if (!SUPPORTED_FIELDS.containsEntry(kind.getName(), field.getName())) {
         // Some clients send a field that is false or empty, which means the same as its absence.
         if (field.hasPresence() || field.isRepeated() || wire.readRawVarint64() != 0) {
           throw unimplemented(field.getFullName());

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * their order. Rows that must be read first are worked off a few at a time, beside the others.
  */
 final class BulkWrite {
+  /** Its futures in the client library, and if it fails, an exception. */
+  static final long HEAP_PER_ENTRY = 1 << 10;
+
   private static final int TRANSACTIONS_AT_ONCE = 8;
   private static final int ENTRIES_PER_RESPONSE = 1_000;
 

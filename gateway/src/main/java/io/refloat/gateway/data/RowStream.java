@@ -87,7 +87,7 @@ final class RowStream {
       if (narrowed && SpanReader.mayBeUnknownFamily(e)) {
         narrowed = false;
         selection = Pushdown.NONE.cells();
-      } else if (round.size() > 1 && e instanceof StatusRuntimeException) {
+      } else if (spansPerRound > 1 && spans.size() > 1 && e instanceof StatusRuntimeException) {
         // There was no memory for all of them.
         spansPerRound = 1;
       } else {

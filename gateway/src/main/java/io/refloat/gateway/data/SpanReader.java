@@ -26,6 +26,9 @@ final class SpanReader {
 
   private static final long HEAP_PER_ROW = 120;
 
+  /** This reader, and its request and futures in the client library. */
+  private static final long HEAP_PER_READ = 2 << 10;
+
   private final Table table;
   private final RowSpan span;
   private final Cells cells;
@@ -49,6 +52,7 @@ final class SpanReader {
 
   /** No rows means the end. A span of one row has one page, and must not be asked for another. */
   CompletableFuture<List<Row>> nextPage(Reservation payer) {
+    payer.add(HEAP_PER_READ);
     held = payer;
     paidBytes = 0;
     if (span.isOneRow()) {

@@ -16,6 +16,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.client.Row;
 import io.refloat.client.Table;
 import io.refloat.environment.Environment;
+import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.RowTransactions.Decision;
@@ -52,10 +53,13 @@ public final class WriteHandlers {
     if (request.getEntriesCount() == 0 || request.getEntriesCount() > Limits.MAX_BATCH_ITEMS) {
       throw invalid("a batch has from 1 to " + Limits.MAX_BATCH_ITEMS + " entries");
     }
-    var bulk = new BulkWrite(request.getEntriesList());
-    call.checkAlive();
-    bulk.apply(table, mutations -> apply(table, mutations, call), environment);
-    bulk.sendOutcomes(out);
+    try (Reservation held = call.reserve()) {
+      held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
+      var bulk = new BulkWrite(request.getEntriesList());
+      call.checkAlive();
+      bulk.apply(table, mutations -> apply(table, mutations, call), environment);
+      bulk.sendOutcomes(out);
+    }
   }
 
   public CheckAndMutateRowResponse checkAndMutateRow(
