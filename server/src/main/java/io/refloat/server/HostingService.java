@@ -111,7 +111,8 @@ final class HostingService {
     var reply =
         InspectReply.newBuilder()
             .setName(process.settings().identity().name())
-            .setBlockCacheBytes(process.settings().blockCacheBytes())
+            .setBlockCacheBytes(
+                process.settings().blockCacheBytes(process.settings().flush().memoryBytes()))
             .setWallMicros(process.environment().wallMicros())
             .setCpuMicros(process.environment().cpuTime().toNanos() / 1_000)
             .setFlushes(counters.flushes().sum())

@@ -3,6 +3,7 @@ package io.refloat.server;
 import io.refloat.environment.Stragglers;
 import io.refloat.protocol.control.InspectReply;
 import io.refloat.server.ahead.Rounds;
+import io.refloat.server.hosting.CacheWarmer;
 import io.refloat.server.hosting.Commands;
 import io.refloat.server.hosting.FileReports;
 import io.refloat.server.hosting.Host;
@@ -66,11 +67,12 @@ final class Incarnation {
             process.clock(),
             log,
             new FileReports(number, process.coordinator(), settings.timeouts().call(), lifetime));
+    var cache = new BlockCache(settings.blockCacheBytes(0));
     var context =
         new ShardContext(
             process.environment(),
             process.storage(),
-            new BlockCache(settings.blockCacheBytes()),
+            cache,
             process.budget(),
             settings.shardSettings());
     memory =
@@ -79,7 +81,8 @@ final class Incarnation {
             shards,
             log,
             settings.flush().memoryBytes(),
-            settings.flush().memoryLimit());
+            settings.flush().memoryLimit(),
+            unused -> cache.resize(settings.blockCacheBytes(unused)));
     upkeep =
         new Upkeep(
             settings.flush(),
@@ -90,7 +93,7 @@ final class Incarnation {
             process.storage(),
             process.scheduler(),
             counters);
-    rounds = new Rounds(number, settings.ahead(), shards, host, process.storage());
+    rounds = new Rounds(number, settings.ahead(), shards, host, process.storage(), cache);
     lifetime.start("log-trimmer", new LogTrimmer(rounds::logNeededFrom, host)::trimUntilOver);
     LongSupplier splitBytes = () -> settings.splitBytes(memory.freeBytes());
     stretches = new StretchCache(process.storage(), splitBytes, lifetime, counters);
@@ -104,7 +107,12 @@ final class Incarnation {
             memory,
             new Stragglers(settings.timeouts().stall()),
             counters);
-    commands = new Commands(shards, host, new Opener(context, memory, heir));
+    commands =
+        new Commands(
+            shards,
+            host,
+            new Opener(
+                context, memory, heir, new CacheWarmer(shards, process.scheduler(), lifetime)));
 
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
     var lease = new ReadLease(log, settings.lease(), lifetime);

@@ -108,13 +108,19 @@ public record ServerSettings(
         identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
   }
 
-  /** For all work in progress. */
+  /** For all work in progress. Past a heap of 1 GB, more memory does more good in the cache. */
   long budgetBytes() {
-    return spareBytes() / 3;
+    return Math.min(spareBytes() / 3, (128 << 20) + spareBytes() / 8);
   }
 
-  long blockCacheBytes() {
-    return spareBytes() / 8;
+  /**
+   * The cache borrows what the memory tables leave unused, up to a third of a large heap. A small
+   * one keeps that as slack for large requests.
+   */
+  long blockCacheBytes(long unusedByTables) {
+    long own = spareBytes() / 8 + spareBytes() / 3 - budgetBytes();
+    long lendable = Math.min((heapBytes - (1 << 30)) / 4, heapBytes / 3 - own);
+    return own + Math.max(Math.min(unusedByTables, lendable), 0);
   }
 
   /** Of large requests that are still on their way in, which is outside the heap. */

@@ -31,4 +31,15 @@ class ServerSettingsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> SETTINGS.withLease(Duration.ofMillis(-1)));
   }
+
+  @Test
+  void theCacheOfALargeHeapBorrowsFromIdleMemoryTablesUpToAThird() {
+    var large = SETTINGS.withHeap(4L << 30);
+    var small = large.withHeap(256 << 20);
+
+    assertThat(large.blockCacheBytes(100)).isEqualTo(large.blockCacheBytes(0) + 100);
+    assertThat(large.blockCacheBytes(large.flush().memoryBytes())).isEqualTo((4L << 30) / 3);
+    assertThat(small.blockCacheBytes(small.flush().memoryBytes()))
+        .isEqualTo(small.blockCacheBytes(0));
+  }
 }

@@ -21,6 +21,8 @@ import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A server's rounds of splitting ahead, and what its heirs make of them. */
@@ -169,6 +171,40 @@ class SplitAheadTest {
           assertThat(bed.stored(StorageLayout.AHEAD_FILES)).isEmpty();
           assertThat(server.inspect().getUnsplitBytes())
               .isEqualTo(server.inspect().getUnflushedBytes());
+        });
+  }
+
+  @Test
+  void anHeirFetchesWhatWasHotBeforeItIsAskedForIt() {
+    Testbed.run(
+        3,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(EAGER));
+          ShardRecord shard = bed.newShardOn(server);
+          List<String> rows = IntStream.range(100, 160).mapToObj(i -> "r" + i).toList();
+          for (String row : rows) {
+            server.put(shard, row, "v".repeat(17_000));
+            if (row.equals("r139")) {
+              server.obey(shard.flush(1)); // so that some are in a file, and some in runs
+            }
+          }
+          bed.sleep(MANY_ROUNDS);
+          List<String> hot = List.of("r103", "r121", "r122", "r150");
+          hot.forEach(row -> server.read(shard, row));
+          bed.sleep(MANY_ROUNDS.multipliedBy(2));
+          server.put(shard, "later", "v");
+          awaitNoTail(bed, server);
+
+          TestServer heir = bed.server("b");
+          DeadLog dead = lose(bed, server);
+          heir.command(heir.request(bed.assign(shard, heir).open()).addDeadLogs(dead));
+          bed.sleep(Duration.ofSeconds(1));
+          AtomicInteger fetches = ReadBacklogTest.slowFetchesOf(heir, Duration.ofMillis(1));
+
+          assertThat(hot).allMatch(row -> heir.read(shard, row).getRow().getCellsCount() == 1);
+          assertThat(fetches).hasValue(0);
+          heir.read(shard, "r112");
+          assertThat(fetches).hasValue(1);
         });
   }
 

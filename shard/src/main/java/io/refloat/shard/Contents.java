@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.refloat.environment.Environment;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.file.FileSample;
+import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Row;
@@ -49,7 +50,8 @@ final class Contents {
         fetchSideBySide(held.stored(), start, scope);
       }
       Predicate<SortedFile> needed = file -> start.mayNeed(file, scope);
-      return read.apply(held.cursors(through.getAsLong(), needed, file -> file.cursor(scope)));
+      return read.apply(
+          held.cursors(through.getAsLong(), needed, file -> start.cursorOf(file, scope)));
     } finally {
       held.readers().leave();
     }
@@ -69,6 +71,15 @@ final class Contents {
     Sources held = hold();
     try {
       return Midpoint.of(held.files().stream().map(sample).toList());
+    } finally {
+      held.readers().leave();
+    }
+  }
+
+  void prefetch(HotBlocks.Batch batch, ReadScope scope) {
+    Sources held = hold();
+    try {
+      batch.fetch(held.stored(), scope);
     } finally {
       held.readers().leave();
     }

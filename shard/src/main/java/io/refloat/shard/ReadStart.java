@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.file.SortedFile;
@@ -32,9 +33,13 @@ record ReadStart(StoredCell key, @Nullable KeyRange scanned) {
         : file.ref().range().overlaps(scanned) && file.wouldWaitAt(key);
   }
 
+  CellCursor cursorOf(SortedFile file, ReadScope scope) {
+    return scanned == null ? file.cursorOfRow(key, scope) : file.cursor(scope);
+  }
+
   void prefetch(SortedFile file, ReadScope scope) {
     if (mayNeed(file, scope)) {
-      file.cursor(scope).seek(key);
+      cursorOf(file, scope).seek(key);
     }
   }
 }

@@ -3,7 +3,9 @@ package io.refloat.shard;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.file.FileSample;
+import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
@@ -16,8 +18,10 @@ import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
+import io.refloat.shard.run.Run;
 import io.refloat.storage.Locator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -126,6 +130,20 @@ public final class Shard {
   /** Where it would best be split for its size. Reads some blocks of each file's index. */
   public Midpoint midpoint() {
     return contents.midpoint(file -> unhurried(scope -> FileSample.of(file, scope)));
+  }
+
+  /** Its part of {@code hot}, for whoever opens it next. Touches no storage. */
+  public byte[] listOf(HotBlocks hot) {
+    Sources sources = contents.current();
+    List<SortedFile> ownRuns = sources.unflushed().runs().stream().map(Run::cells).toList();
+    return hot.encodeFor(Sources.plus(sources.stored(), ownRuns));
+  }
+
+  /** Brings blocks that were hot under an earlier owner into the cache. Blocks. */
+  public void prefetch(HotBlocks.Batch batch) {
+    try (var meter = MemoryMeter.unlimited(context.budget(), Use.READ)) {
+      contents.prefetch(batch, ReadScope.waiting(meter));
+    }
   }
 
   private <T> T unhurried(Function<ReadScope, T> request) {

@@ -20,7 +20,7 @@ public record AheadPace(long bytes, Duration interval) {
   public static final AheadPace OFF = new AheadPace(0, DEFAULT.interval);
 
   /** Even an idle server looks this often, so that it lets go of runs that it has flushed. */
-  private static final int MOST_INTERVALS = 60;
+  static final int MOST_INTERVALS = 60;
 
   /**
    * A log that grows by {@code bytes} in each interval waits this many, or for the longest tail.

@@ -2,7 +2,11 @@ package io.refloat.server.ahead;
 
 import io.refloat.protocol.StorageLayout;
 import io.refloat.server.ahead.Manifest.Listing;
+import io.refloat.server.ahead.Manifest.PlacedList;
 import io.refloat.server.ahead.Manifest.PlacedRun;
+import io.refloat.shard.cells.ByteReader;
+import io.refloat.shard.file.FileBytes;
+import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InheritedRun;
@@ -13,8 +17,10 @@ import io.refloat.storage.StoragePath;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A dead server's last manifest, which an heir reads once for all the shards that it inherits. */
@@ -55,6 +61,28 @@ public final class InheritedManifest {
     } finally {
       lock.unlock();
     }
+  }
+
+  /**
+   * What reads the list of the blocks that an epoch read most, if the dead server had made one.
+   * Blocks only as {@link #runsOf} does.
+   */
+  public Optional<Supplier<List<HotBlocks.Batch>>> hotBlocksOf(Epoch epoch) {
+    lock.lock();
+    try {
+      return Optional.ofNullable(read().hotLists().get(epoch)).map(this::readerOf);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Supplier<List<HotBlocks.Batch>> readerOf(PlacedList list) {
+    FileReader file =
+        open(list.file(), read().earlierFiles().getOrDefault(list.file(), place.locator()));
+    return () -> {
+      var stored = new FileBytes.Slice(file, list.offset(), list.bytes());
+      return HotBlocks.decode(ByteReader.of(stored.read(0, list.bytes())));
+    };
   }
 
   private Manifest read() {

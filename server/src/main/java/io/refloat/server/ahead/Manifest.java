@@ -19,8 +19,12 @@ import java.util.SequencedMap;
  * Where the runs of a server's shards lie. Its maps are not changed once it has been made.
  *
  * @param earlierFiles by number, those that hold runs, apart from the manifest's own
+ * @param hotLists where each epoch's list of hot blocks lies, if it has one
  */
-record Manifest(SequencedMap<Long, Locator> earlierFiles, SequencedMap<Epoch, Listing> epochs) {
+record Manifest(
+    SequencedMap<Long, Locator> earlierFiles,
+    SequencedMap<Epoch, Listing> epochs,
+    SequencedMap<Epoch, PlacedList> hotLists) {
   /**
    * The edits of one epoch.
    *
@@ -33,8 +37,10 @@ record Manifest(SequencedMap<Long, Locator> earlierFiles, SequencedMap<Epoch, Li
 
   record PlacedRun(RunOutline outline, long file, long offset) {}
 
+  record PlacedList(long file, long offset, int bytes) {}
+
   static Manifest empty() {
-    return new Manifest(new LinkedHashMap<>(), new LinkedHashMap<>());
+    return new Manifest(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
   }
 
   Listing of(Epoch epoch) {
@@ -56,6 +62,14 @@ record Manifest(SequencedMap<Long, Locator> earlierFiles, SequencedMap<Epoch, Li
           .setFlushedThrough(listed.getValue().flushedThrough())
           .addAllRuns(listed.getValue().runs().stream().map(Manifest::encodeRun).toList());
     }
+    hotLists.forEach(
+        (epoch, list) ->
+            stored
+                .addHotListsBuilder()
+                .setEpoch(epoch.value())
+                .setFile(list.file())
+                .setOffset(list.offset())
+                .setBytes(list.bytes()));
     return stored.build().toByteArray();
   }
 
@@ -77,7 +91,15 @@ record Manifest(SequencedMap<Long, Locator> earlierFiles, SequencedMap<Epoch, Li
       List<PlacedRun> runs = listed.getRunsList().stream().map(Manifest::decodeRun).toList();
       epochs.put(new Epoch(listed.getEpoch()), new Listing(listed.getFlushedThrough(), runs));
     }
-    return new Manifest(files, epochs);
+    var hotLists = new LinkedHashMap<Epoch, PlacedList>();
+    stored
+        .getHotListsList()
+        .forEach(
+            list ->
+                hotLists.put(
+                    new Epoch(list.getEpoch()),
+                    new PlacedList(list.getFile(), list.getOffset(), list.getBytes())));
+    return new Manifest(files, epochs, hotLists);
   }
 
   private static StoredRun encodeRun(PlacedRun run) {

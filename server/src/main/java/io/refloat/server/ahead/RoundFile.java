@@ -3,6 +3,7 @@ package io.refloat.server.ahead;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.server.ahead.Manifest.Listing;
+import io.refloat.server.ahead.Manifest.PlacedList;
 import io.refloat.server.ahead.Manifest.PlacedRun;
 import io.refloat.shard.Sealed;
 import io.refloat.shard.model.Epoch;
@@ -11,6 +12,7 @@ import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lays out the one file of a round: the runs that no earlier file has, those of {@link
- * SparseFiles}, and then the manifest.
+ * SparseFiles}, the {@link HotLists} that no file of those runs has, and then the manifest.
  */
 final class RoundFile {
   private final long number;
@@ -34,20 +36,35 @@ final class RoundFile {
   private final Map<Long, Long> fileBytes;
   private final Set<Long> sparse;
   private long length;
+  private final Written recorded;
+  private final SequencedMap<Epoch, byte[]> hotLists;
 
   /**
    * A manifest that is on storage.
    *
    * @param fileBytes of runs in each of its files, needed or not
+   * @param hotLists the contents of those that the manifest refers to
    */
-  record Written(Manifest manifest, ManifestPlace place, Map<Long, Long> fileBytes) {
+  record Written(
+      Manifest manifest,
+      ManifestPlace place,
+      Map<Long, Long> fileBytes,
+      Map<Epoch, byte[]> hotLists) {
     static Written nothing() {
-      return new Written(Manifest.empty(), new ManifestPlace(0, Locator.NONE, 0, 0), Map.of());
+      return new Written(
+          Manifest.empty(), new ManifestPlace(0, Locator.NONE, 0, 0), Map.of(), Map.of());
     }
   }
 
   /** Refers to no file but those of the manifest that was recorded last: any other may be gone. */
-  RoundFile(long number, Cut cut, Written recorded, boolean hasRoom) {
+  RoundFile(
+      long number,
+      Cut cut,
+      Written recorded,
+      SequencedMap<Epoch, byte[]> hotLists,
+      boolean hasRoom) {
+    this.recorded = recorded;
+    this.hotLists = hotLists;
     this.number = number;
     this.before = recorded.manifest();
     locators.putAll(before.earlierFiles());
@@ -72,19 +89,42 @@ final class RoundFile {
 
   /** Whether its manifest would say anything that the one before does not. */
   boolean hasNews() {
-    return !epochs.equals(before.epochs());
+    return !epochs.equals(before.epochs())
+        || !hotLists.keySet().stream().allMatch(this::hasSameList);
   }
 
   Written writeTo(FileWriter file) {
     newRuns.forEach(run -> run.writeTo(file));
-    var manifest = new Manifest(earlierFiles, epochs);
+    long runBytes = length;
+    var manifest = new Manifest(earlierFiles, epochs, writeHotLists(file));
     byte[] bytes = manifest.encode();
     file.write(ByteBuffer.wrap(bytes));
     var sizes = new HashMap<>(fileBytes);
     sizes.keySet().retainAll(earlierFiles.keySet());
-    sizes.put(number, length);
+    sizes.put(number, runBytes);
     return new Written(
-        manifest, new ManifestPlace(number, file.commit(), length, bytes.length), sizes);
+        manifest, new ManifestPlace(number, file.commit(), length, bytes.length), sizes, hotLists);
+  }
+
+  /** A list never keeps a file: if no run does, the list is written again. */
+  private SequencedMap<Epoch, PlacedList> writeHotLists(FileWriter file) {
+    var placed = new LinkedHashMap<Epoch, PlacedList>();
+    hotLists.forEach(
+        (epoch, list) -> {
+          PlacedList old = before.hotLists().get(epoch);
+          if (old != null && earlierFiles.containsKey(old.file()) && hasSameList(epoch)) {
+            placed.put(epoch, old);
+          } else {
+            placed.put(epoch, new PlacedList(number, length, list.length));
+            file.write(ByteBuffer.wrap(list));
+            length += list.length;
+          }
+        });
+    return placed;
+  }
+
+  private boolean hasSameList(Epoch epoch) {
+    return Arrays.equals(hotLists.get(epoch), recorded.hotLists().get(epoch));
   }
 
   private void list(Epoch epoch, Sealed sealed) {

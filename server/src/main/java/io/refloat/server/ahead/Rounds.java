@@ -7,11 +7,13 @@ import io.refloat.server.ahead.RoundFile.Written;
 import io.refloat.server.hosting.Host;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.log.LogPosition;
+import io.refloat.shard.file.BlockCache;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.StorageSpace;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class Rounds {
   private final Host host;
   private final SharedStorage storage;
   private final Environment environment;
+  private final HotLists hotLists;
 
   private Written recorded = Written.nothing();
   private long lastFile;
@@ -42,7 +45,13 @@ public final class Rounds {
   private volatile boolean underWay;
 
   public Rounds(
-      long incarnation, AheadPace pace, HostedShards shards, Host host, SharedStorage storage) {
+      long incarnation,
+      AheadPace pace,
+      HostedShards shards,
+      Host host,
+      SharedStorage storage,
+      BlockCache cache) {
+    this.hotLists = new HotLists(cache);
     this.incarnation = incarnation;
     this.shards = shards;
     this.host = host;
@@ -76,6 +85,7 @@ public final class Rounds {
     for (long waited = 1; !host.lifetime().isOver(); waited++) {
       long before = host.log().end().offset();
       environment.sleep(pace.interval());
+      hotLists.intervalPassed();
       long end = host.log().end().offset();
       long flushed = shards.oldestNeededIn(host.log()).offset();
       // A round that adds next to nothing still lets go of the runs of all that has been flushed or
@@ -118,7 +128,10 @@ public final class Rounds {
   /** Null if nothing has changed since the last round. */
   private @Nullable Unreported write() throws InterruptedException {
     Cut cut = Cut.of(shards, host.log());
-    var file = new RoundFile(++lastFile, cut, recorded, !storage.space().isFull());
+    boolean hasRoom = !storage.space().isFull();
+    var file =
+        new RoundFile(
+            ++lastFile, cut, recorded, hasRoom ? hotLists.at(cut) : new LinkedHashMap<>(), hasRoom);
     if (!file.hasNews() && cut.tail().offset() == tail.offset()) {
       return null;
     }

@@ -7,6 +7,7 @@ import io.refloat.shard.Shard;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * The memory that memory tables take, or have been promised for a replay. Adding up hundreds of
@@ -29,18 +30,24 @@ public final class MemoryGauge implements Heir.Memory {
   private final WriteAheadLog log;
   private final long flushedDownTo;
   private final long limit;
+  private final LongConsumer lend;
   private final AtomicLong promised = new AtomicLong();
   private final AtomicLong held = new AtomicLong();
   private final AtomicInteger replays = new AtomicInteger();
   private volatile Measurement last = new Measurement(0, 0);
 
-  /** Memory tables are flushed while they take over {@code flushBytes}. */
+  /**
+   * Memory tables are flushed while they take over {@code flushBytes}. After each measurement,
+   * {@code lend} is told how much of that they leave unused.
+   */
   public MemoryGauge(
       Environment environment,
       HostedShards shards,
       WriteAheadLog log,
       long flushBytes,
-      long limitBytes) {
+      long limitBytes,
+      LongConsumer lend) {
+    this.lend = lend;
     this.environment = environment;
     this.shards = shards;
     this.log = log;
@@ -49,7 +56,13 @@ public final class MemoryGauge implements Heir.Memory {
   }
 
   /** Adds up the memory tables, and returns their size. */
-  public synchronized long measure() {
+  public long measure() {
+    long tables = addUpTables();
+    lend.accept(Math.max(flushedDownTo - bytes(), 0));
+    return tables;
+  }
+
+  private synchronized long addUpTables() {
     long logOffset = log.end().offset();
     long bytes = 0;
     for (HostedShard hosted : shards.all()) {

@@ -32,13 +32,15 @@ public final class Opener {
   private final ShardContext context;
   private final MemoryGauge memory;
   private final Heir heir;
+  private final CacheWarmer warmer;
   private final Lifetime lifetime;
   private final Environment environment;
   private final Counters counters;
   private final Semaphore shortOpens = new Semaphore(16, true);
   private final Semaphore longOpens = new Semaphore(4, true);
 
-  public Opener(ShardContext context, MemoryGauge memory, Heir heir) {
+  public Opener(ShardContext context, MemoryGauge memory, Heir heir, CacheWarmer warmer) {
+    this.warmer = warmer;
     this.context = context;
     this.memory = memory;
     this.heir = heir;
@@ -79,6 +81,7 @@ public final class Opener {
         () -> {
           try {
             loadWhenThereIsRoom(shard, share);
+            share.hotLists().forEach(list -> warmer.warm(shard, list));
           } finally {
             gathered.letGo(bequests);
             memory.replayEnded();

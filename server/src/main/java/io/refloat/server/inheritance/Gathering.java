@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.refloat.server.ahead.InheritedManifest;
 import io.refloat.server.life.Lifetime;
+import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InheritedRun;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,8 +85,12 @@ final class Gathering {
     heir.lifetime().start("gather-edits", this::gather);
   }
 
+  Optional<Supplier<List<HotBlocks.Batch>>> hotBlocksOf(Bequest bequest) {
+    return manifest.flatMap(it -> it.hotBlocksOf(bequest.epoch()));
+  }
+
   /**
-   * What was split ahead of the tail. Blocks while the first caller reads the manifest. The reads
+   * * What was split ahead of the tail. Blocks while the first caller reads the manifest. The reads
    * that open the runs begin at once, if there is memory to keep them until the shard's turn.
    */
   List<InheritedRun> runsOf(Bequest bequest) {

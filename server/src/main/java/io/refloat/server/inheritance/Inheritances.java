@@ -2,12 +2,14 @@ package io.refloat.server.inheritance;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.Inheritance;
 import io.refloat.shard.model.InheritedRun;
 import io.refloat.shard.model.RunOutline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Turns the bequests of one command into what a shard is opened with. For any thread. */
@@ -19,8 +21,13 @@ public final class Inheritances {
    *
    * @param bytes of log that it must replay
    * @param edits in those bytes
+   * @param hotLists each reads which blocks were hot under one earlier owner
    */
-  public record Share(List<Inheritance> inheritances, long bytes, long edits) {
+  public record Share(
+      List<Inheritance> inheritances,
+      long bytes,
+      long edits,
+      List<Supplier<List<HotBlocks.Batch>>> hotLists) {
     /** The size of the runs, which are read where they lie and not replayed. */
     public long runBytes() {
       return outlines().mapToLong(RunOutline::bytes).sum();
@@ -43,10 +50,12 @@ public final class Inheritances {
   /** Waits for the logs that one shard's bequests are in, and for no other. Throws if one fails. */
   public Share await(List<Bequest> bequests) throws InterruptedException {
     var inheritances = new ArrayList<Inheritance>();
+    var hotLists = new ArrayList<Supplier<List<HotBlocks.Batch>>>();
     long bytes = 0;
     long edits = 0;
     for (Bequest bequest : bequests) {
       List<InheritedRun> runs = gatheringOf(bequest).runsOf(bequest);
+      gatheringOf(bequest).hotBlocksOf(bequest).ifPresent(hotLists::add);
       Tail tail = gatheringOf(bequest).await(bequest.epoch());
       inheritances.add(
           new Inheritance(
@@ -59,7 +68,7 @@ public final class Inheritances {
       bytes += tail.bytes();
       edits += tail.edits();
     }
-    return new Share(inheritances, bytes, edits);
+    return new Share(inheritances, bytes, edits, hotLists);
   }
 
   /** Must be called for each shard, when its replay has ended or will never begin. */

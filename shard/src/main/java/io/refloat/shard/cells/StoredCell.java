@@ -270,7 +270,18 @@ public final class StoredCell implements Comparable<StoredCell> {
   }
 
   public boolean hasRowOf(StoredCell other) {
-    return Arrays.equals(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+    return sharesRowWith(other)
+        || Arrays.equals(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+  }
+
+  /** A block and an edit each hold a row's key once, so most comparisons end here. */
+  private boolean sharesRowWith(StoredCell other) {
+    return rowFrom == other.rowFrom && rowTo == other.rowTo && sharesArrayWith(other);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean sharesArrayWith(StoredCell other) {
+    return bytes == other.bytes;
   }
 
   public boolean hasQualifierOf(StoredCell other) {
@@ -278,7 +289,9 @@ public final class StoredCell implements Comparable<StoredCell> {
   }
 
   public int compareRows(StoredCell other) {
-    return Arrays.compareUnsigned(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
+    return sharesRowWith(other)
+        ? 0
+        : Arrays.compareUnsigned(bytes, rowFrom, rowTo, other.bytes, other.rowFrom, other.rowTo);
   }
 
   @Override
@@ -308,6 +321,11 @@ public final class StoredCell implements Comparable<StoredCell> {
   }
 
   private int compareQualifiers(StoredCell other) {
+    if (qualifierFrom == other.qualifierFrom
+        && qualifierTo == other.qualifierTo
+        && sharesArrayWith(other)) {
+      return 0;
+    }
     return Arrays.compareUnsigned(
         bytes, qualifierFrom, qualifierTo, other.bytes, other.qualifierFrom, other.qualifierTo);
   }

@@ -2,7 +2,11 @@ package io.refloat.shard.file;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
 import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,10 +17,27 @@ import org.jspecify.annotations.Nullable;
 public final class BlockCache {
   private static final int BYTES_PER_ENTRY = 128;
 
-  private record Key(StoragePath file, long offset) {}
+  /** So often a prefetched block counts as read, or a full cache would turn it away. */
+  private static final int READS_OF_A_HOT_BLOCK = 3;
+
+  /**
+   * {@code storedBytes} is only remembered, for {@link #hottest}, and is 0 where it is not known.
+   */
+  private record Key(StoragePath file, long offset, int storedBytes) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && offset == key.offset && file.equals(key.file);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * file.hashCode() + Long.hashCode(offset);
+    }
+  }
 
   private final Cache<Key, byte[]> blocks;
   private final Map<Key, CompletableFuture<byte @Nullable []>> loading = new ConcurrentHashMap<>();
+  private volatile boolean wasRead;
 
   public BlockCache(long capacityBytes) {
     blocks =
@@ -29,7 +50,44 @@ public final class BlockCache {
 
   /** What the blocks that are here take. */
   public long bytes() {
-    return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return eviction().weightedSize().orElseThrow();
+  }
+
+  /** Evicts on the calling thread. A small change is not worth that, and is ignored. */
+  public void resize(long capacityBytes) {
+    if (Math.abs(capacityBytes - eviction().getMaximum()) > capacityBytes / 32) {
+      eviction().setMaximum(capacityBytes);
+    }
+  }
+
+  /** Whether anything has been looked for since the last call. */
+  public boolean takeWasRead() {
+    boolean result = wasRead;
+    wasRead = false;
+    return result;
+  }
+
+  /** Up to so many of the blocks that are the least likely to be evicted. */
+  public HotBlocks hottest(int count) {
+    var byFile = new HashMap<StoragePath, List<Extent>>();
+    for (Key key : eviction().hottest(count).keySet()) {
+      if (key.storedBytes > 0) {
+        byFile
+            .computeIfAbsent(key.file, _ -> new ArrayList<>())
+            .add(new Extent(key.offset, key.storedBytes));
+      }
+    }
+    return new HotBlocks(byFile);
+  }
+
+  private Policy.Eviction<Key, byte[]> eviction() {
+    return blocks.policy().eviction().orElseThrow();
+  }
+
+  void markHot(StoragePath file, long offset) {
+    for (int read = 0; read < READS_OF_A_HOT_BLOCK; read++) {
+      var _ = getIfPresent(file, offset);
+    }
   }
 
   /**
@@ -37,8 +95,16 @@ public final class BlockCache {
    * who miss it at the same time share one read: a shard that has just opened meets its clients'
    * whole backlog with nothing cached.
    */
+  byte @Nullable [] get(StoragePath file, Extent extent, Supplier<byte @Nullable []> load) {
+    return get(new Key(file, extent.offset(), extent.length()), load);
+  }
+
+  /** The same for bytes that are no block. */
   byte @Nullable [] get(StoragePath file, long offset, Supplier<byte @Nullable []> load) {
-    var key = new Key(file, offset);
+    return get(new Key(file, offset, 0), load);
+  }
+
+  private byte @Nullable [] get(Key key, Supplier<byte @Nullable []> load) {
     var ours = new CompletableFuture<byte @Nullable []>();
     CompletableFuture<byte @Nullable []> theirs = loading.putIfAbsent(key, ours);
     if (theirs != null) {
@@ -57,11 +123,14 @@ public final class BlockCache {
   }
 
   byte @Nullable [] getIfPresent(StoragePath file, long offset) {
-    return blocks.getIfPresent(new Key(file, offset));
+    if (!wasRead) {
+      wasRead = true;
+    }
+    return blocks.getIfPresent(new Key(file, offset, 0));
   }
 
-  void put(StoragePath file, long offset, byte[] block) {
-    blocks.put(new Key(file, offset), block);
+  void put(StoragePath file, Extent extent, byte[] block) {
+    blocks.put(new Key(file, extent.offset(), extent.length()), block);
   }
 
   // Looking and adding are apart so that storage is never read under one of the cache's locks.

@@ -106,7 +106,7 @@ final class BlockReader implements Function<Extent, byte[]> {
     byte[] block =
         cache == null || extent.length() > ORDINARY_BYTES
             ? null
-            : cache.get(path, extent.offset(), () -> unpackIfOrdinary(ahead.read(extent)));
+            : cache.get(path, extent, () -> unpackIfOrdinary(ahead.read(extent)));
     if (block == null) {
       block = chargeAndUnpack(extent, ahead.read(extent));
     }
@@ -127,7 +127,7 @@ final class BlockReader implements Function<Extent, byte[]> {
     chargeForBlock(packed.bytes());
     byte[] block = packed.unpack();
     if (cache != null) {
-      cache.put(path, extent.offset(), block);
+      cache.put(path, extent, block);
     }
     return block;
   }

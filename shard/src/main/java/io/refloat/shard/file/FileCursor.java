@@ -2,6 +2,7 @@ package io.refloat.shard.file;
 
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.ChunkedValues;
+import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
@@ -19,6 +20,7 @@ final class FileCursor implements CellCursor {
   private final Function<Extent, byte[]> indexes;
   private final Function<Extent, byte[]> blocks;
   private final ChunkedValues values;
+  private @Nullable StoredCell end;
 
   /** From the root down, the entries that lead to {@link #cells}. */
   private final List<BlockCursor> path = new ArrayList<>(3);
@@ -34,6 +36,12 @@ final class FileCursor implements CellCursor {
     this.indexes = indexes;
     this.blocks = blocks;
     this.values = values;
+  }
+
+  /** It then fetches no block that lies wholly after that row, and may end early instead. */
+  FileCursor onlyFor(StoredCell beforeRow) {
+    end = beforeRow.afterScopeOf(Kind.DELETE_ROW);
+    return this;
   }
 
   @Override
@@ -76,6 +84,9 @@ final class FileCursor implements CellCursor {
   }
 
   private @Nullable StoredCell firstOfNextBlock() {
+    if (end != null && path.getLast().current().compareTo(end) >= 0) {
+      return null;
+    }
     for (int level = path.size() - 1; level >= 0; level--) {
       if (path.get(level).next() != null) {
         descendFrom(level, null);

@@ -228,6 +228,15 @@ public final class SortedFile {
 
   /** A cursor for serving reads, which goes through the block cache. */
   public CellCursor cursor(ReadScope scope) {
+    return cachedCursor(scope);
+  }
+
+  /** The same for a read of one row. */
+  public CellCursor cursorOfRow(StoredCell beforeRow, ReadScope scope) {
+    return cachedCursor(scope).onlyFor(beforeRow);
+  }
+
+  private FileCursor cachedCursor(ReadScope scope) {
     var cells = new BlockReader(ref.path(), reader, cache, scope, true);
     var chunks = new BlockReader(ref.path(), reader, cache, scope, true);
     return new FileCursor(this, indexes(scope), cells, new ValueChunks(chunks));
@@ -240,6 +249,17 @@ public final class SortedFile {
         new BlockReader(ref.path(), reader, null, scope, false),
         new BlockReader(ref.path(), reader, null, scope, true),
         new ValueChunks(new BlockReader(ref.path(), reader, null, scope, true)));
+  }
+
+  /** Brings blocks of any kind into the cache. */
+  void prefetch(List<Extent> extents, ReadScope scope) {
+    var blocks = new BlockReader(ref.path(), reader, cache, scope, true);
+    for (Extent extent : extents) {
+      if (ifPresent(extent) == null) {
+        var _ = blocks.apply(extent);
+        cache.markHot(ref.path(), extent.offset());
+      }
+    }
   }
 
   Extent topIndex() {

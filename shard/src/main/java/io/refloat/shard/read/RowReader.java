@@ -31,6 +31,9 @@ final class RowReader {
   /** The objects that carry a cell from here to the wire. */
   private static final int HEAP_PER_CELL = 256;
 
+  /** A charge takes two locks, so small cells are charged for together. */
+  private static final int MOST_UNCHARGED_BYTES = 16 << 10;
+
   private final MergedCursor cursor;
   private final ReadPlan plan;
   private final StoredCell row;
@@ -48,6 +51,7 @@ final class RowReader {
   private boolean changed;
   private int lastFamily;
   private long bytes;
+  private long uncharged;
   private int columns;
   private boolean cut;
 
@@ -104,6 +108,7 @@ final class RowReader {
         part = plan.partFrom(cell.family());
       }
     }
+    settle();
     return new Row(row.copyRow(), cells, cut);
   }
 
@@ -188,7 +193,17 @@ final class RowReader {
   /** Twice its bytes: once as it is copied here, and once more in the encoded reply. */
   private void charge(StoredCell cell) {
     int key = cells.isEmpty() ? row.rowTo() - row.rowFrom() : 0;
-    scope.chargeResult(HEAP_PER_CELL + 2L * (key + cell.columnBytes()));
+    uncharged += HEAP_PER_CELL + 2L * (key + cell.columnBytes());
+    if (uncharged >= MOST_UNCHARGED_BYTES) {
+      settle();
+    }
+  }
+
+  private void settle() {
+    if (uncharged > 0) {
+      scope.chargeResult(uncharged);
+      uncharged = 0;
+    }
   }
 
   private void add(Cell cell) {
