@@ -34,5 +34,5 @@ With the limit in place, the old attack is simply refused, and proves little. So
   memory for large reads, and another table's scans failed for over 70 s. This is the fault that we had cured for gets that must wait, by another road. Now all that is copied counts, whatever becomes of it, and the turn also looks at whether its caller is still there.
 - **A refused request was still sent to its end.** gRPC does that when the refusal comes after the caller has finished writing. The retries queued behind it, the attackers' own process reached 12 GB, and 5 of 1,500 large writes got through in 20 s.
   An honest client would have met the same. The caller now resets such a call, and 43 got through.
-- **A server ran out of memory outside its heap, and gave up its shards.** That happened in three of about ten runs. The network keeps a copy of each append for each of three file nodes, and again when the log hops to others,
+- **A server ran out of memory outside its heap, and gave up its shards.** That happened in four of ten runs. The network keeps a copy of each append for each of three file nodes, and again when the log hops to others,
   beside what is arriving and what flushes are sending. Each of these has a bound, and none depends on the heap, but the JVM by default allows only as much as the heap. The limit is now set apart from it.
