@@ -58,8 +58,12 @@ final class ShardRecord {
     assertThat(change.getNumber()).isLessThanOrEqualTo(changesRecorded + 1);
     if (change.getNumber() > changesRecorded) {
       changesRecorded++;
-      assertThat(files).containsAll(change.getRemovedList());
-      files.removeAll(change.getRemovedList());
+      // A locator is only a hint, and no part of what names a file.
+      assertThat(files)
+          .map(file -> file.toBuilder().clearLocator().build())
+          .containsAll(change.getRemovedList());
+      files.removeIf(
+          file -> change.getRemovedList().contains(file.toBuilder().clearLocator().build()));
       files.addAll(change.getAddedList());
       abandoned.addAll(change.getAbandonedList());
       flushedThrough = Math.max(flushedThrough, change.getFlushedThrough());
