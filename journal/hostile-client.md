@@ -37,7 +37,6 @@ Before the [memory budget](server-memory-budget.md), `large-reads` and `large-co
 
 ## What is left
 
-- An attack on the transport can still keep a server's network thread so busy that the server is evicted for silence, or a coordinator that it is replaced. That was seen with `unannounced-sizes`,
-  `unfinished-requests` and `held-calls`, about once or twice in a run. Clients and nodes share a port and its threads, and the cure is to part them.
+- An attack could keep a server's network thread so busy that the server was evicted. [That is now rare](requests-before-parsing.md#evictions). A coordinator's clients and nodes still share its port and its threads.
 - The drill holds only about 1,300 connections at once. [A later hunt](independent-hunt-memory.md) held more, attacked the relay, and led to limits on both.
 - The drill speaks plain text, and does not attack TLS or the relay.

@@ -36,3 +36,9 @@ With the limit in place, the old attack is simply refused, and proves little. So
   An honest client would have met the same. The caller now resets such a call, and 43 got through.
 - **A server ran out of memory outside its heap, and gave up its shards.** That happened in four of ten runs. The network keeps a copy of each append for each of three file nodes, and again when the log hops to others,
   beside what is arriving and what flushes are sending. Each of these has a bound, and none depends on the heap, but the JVM by default allows only as much as the heap. The limit is now set apart from it.
+
+## Evictions
+
+With three drills at once on eight cores, 32 attackers and 5 s for each attack, the old code had eight evictions in three runs. With requests refused before they are parsed, six such runs had two. Those said that the server
+could not write its log for 3 s: on a crowded machine it has one network thread, which read the flood and also carried the appends. So a server now answers calls on threads of their own. We ran both ways in turn, six times each,
+with the eight attacks that had caused evictions. There were two evictions with one thread and none with two. That is weak evidence, and we kept the change because it is small and removes a cause that we can name.

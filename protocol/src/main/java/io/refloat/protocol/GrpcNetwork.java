@@ -67,6 +67,7 @@ public final class GrpcNetwork implements Network {
   private final ClusterGuard guard = new ClusterGuard();
   private final PeerPaths paths;
   private volatile Set<Address> controlPeers = Set.of();
+  private volatile boolean portHasOwnLoops;
 
   /** With the {@link ProcessCredentials}, and no metrics. */
   public GrpcNetwork() {
@@ -171,7 +172,9 @@ public final class GrpcNetwork implements Network {
   }
 
   private NettyServerBuilder serverFor(Address address) {
-    return guardedServerFor(new InetSocketAddress(address.host(), address.port()))
+    NettyServerBuilder port =
+        guardedServerFor(new InetSocketAddress(address.host(), address.port()));
+    return (portHasOwnLoops ? PortLoops.serve(port) : port)
         .directExecutor()
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -200,6 +203,11 @@ public final class GrpcNetwork implements Network {
    */
   public void useControlLoopFor(List<Address> peers) {
     controlPeers = Set.copyOf(peers);
+  }
+
+  /** So that a flood of requests never delays a call that this process makes, such as an append. */
+  public void usePortLoops() {
+    portHasOwnLoops = true;
   }
 
   /** Made on first use, and shared by the process. */

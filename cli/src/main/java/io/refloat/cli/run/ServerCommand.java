@@ -106,6 +106,7 @@ final class ServerCommand extends NodeCommand {
   @Override
   void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
     network.useControlLoopFor(coordinators);
+    network.usePortLoops();
     ServerSettings settings = settings();
     SharedStorage storage =
         clusterId.check(
