@@ -32,6 +32,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Shared storage is full, and writes are refused"}
+      - alert: RefloatDataLost
+        expr: max(refloat_lost_segments) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} files or parts of logs have no copy left; 'refloat lost list' names the tables and keys"}
       - alert: RefloatUnderReplicated
         expr: max(refloat_under_replicated_segments) > 0 and max(delta(refloat_under_replicated_segments[15m])) >= 0
         for: 30m

@@ -26,6 +26,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Elections on a starved machine](catalog-elections.md)
 - [Repair](catalog-repair.md)
 - [Copysets](storage-copysets.md)
+- [When a file is really gone](storage-lost-files.md)
 - [Evening out the disks, and retiring a file node](storage-disk-balance.md)
 - [The catalog among 600 file nodes and 600 servers](catalog-among-600.md)
 - [HDFS: how a log is fenced](hdfs-fencing.md)

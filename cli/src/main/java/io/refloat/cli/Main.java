@@ -23,6 +23,7 @@ import io.refloat.cli.frame.Version;
 import io.refloat.cli.machine.MachineCommand;
 import io.refloat.cli.operations.AutoCommand;
 import io.refloat.cli.operations.DrainCommand;
+import io.refloat.cli.operations.LostCommand;
 import io.refloat.cli.operations.OpCommand;
 import io.refloat.cli.operations.ShardCommand;
 import io.refloat.cli.operations.TableCommand;
@@ -45,6 +46,7 @@ public final class Main {
           MachineCommand.class,
           StatusCommand.class,
           CheckCommand.class,
+          LostCommand.class,
           TableCommand.class,
           PutCommand.class,
           GetCommand.class,

@@ -14,6 +14,8 @@ import io.refloat.protocol.admin.CheckRequest;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.GetStatusRequest;
+import io.refloat.protocol.admin.ListLossesReply;
+import io.refloat.protocol.admin.ListLossesRequest;
 import io.refloat.protocol.admin.ListOperationsRequest;
 import io.refloat.protocol.admin.ListShardSizesReply;
 import io.refloat.protocol.admin.ListShardSizesRequest;
@@ -177,6 +179,16 @@ public final class Admin {
 
   public ClusterStatus status() {
     return ask(AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+  }
+
+  /**
+   * What shards need and shared storage has lost. {@code thorough} also finds what storage does not
+   * even list, and takes as long as a {@link #check}.
+   */
+  public ListLossesReply losses(boolean thorough) {
+    return ask(
+        AdminGrpc.getListLossesMethod(),
+        ListLossesRequest.newBuilder().setThorough(thorough).build());
   }
 
   /** Has the coordinator verify the cluster's invariants, which changes nothing. */

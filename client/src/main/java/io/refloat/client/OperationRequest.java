@@ -1,6 +1,7 @@
 package io.refloat.client;
 
 import com.google.protobuf.ByteString;
+import io.refloat.protocol.admin.AbandonLost;
 import io.refloat.protocol.admin.AlterTable;
 import io.refloat.protocol.admin.Automation;
 import io.refloat.protocol.admin.CompactTable;
@@ -88,6 +89,15 @@ public final class OperationRequest {
   /** Flushes, and merges each shard's files into one that has no deleted or expired cells. */
   public static OperationRequest compactTable(String table) {
     return new OperationRequest(on(table).setCompactTable(CompactTable.getDefaultInstance()));
+  }
+
+  /**
+   * Goes on without files and logs that {@link Admin#losses} names. What they held is given up for
+   * good. Any of them that is not lost is left alone.
+   */
+  public static OperationRequest abandonLost(List<String> paths) {
+    return new OperationRequest(
+        SubmitRequest.newBuilder().setAbandonLost(AbandonLost.newBuilder().addAllPaths(paths)));
   }
 
   /** Moves every shard off a server, which gets none again until it is restarted or undrained. */

@@ -180,6 +180,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getListOperationsMethod(), (to, ask) -> to.admin.listOperations(ask));
     add(routes, AdminGrpc.getCancelMethod(), (to, ask) -> to.admin.cancel(ask));
     add(routes, AdminGrpc.getGetStatusMethod(), (to, _) -> to.admin.getStatus());
+    add(routes, AdminGrpc.getListLossesMethod(), (to, ask) -> to.checks.listLosses(ask));
     add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
     add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
     add(routes, MembershipGrpc.getHeartbeatMethod(), (to, ask) -> to.membership.heartbeat(ask));

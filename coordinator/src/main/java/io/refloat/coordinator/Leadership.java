@@ -77,8 +77,8 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     balancer = new Balancer(term, settings.balancer(), loads, assignments::isFit);
     deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
-    admin = new AdminService(term.engine(), term.storage(), loads, balancer);
     checks = new CheckService(term);
+    admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks);
     inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());
   }

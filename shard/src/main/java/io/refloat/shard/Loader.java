@@ -105,7 +105,9 @@ final class Loader {
     long covered =
         runs.isEmpty() ? inheritance.flushedThrough() : runs.getLast().outline().through();
     try {
-      Strand.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
+      if (inheritance.epoch().value() > opening.filesLostThroughEpoch()) {
+        Strand.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
+      }
       var strand = new Strand(inheritance.epoch(), rangeOf(inheritance), covered);
       replay.takeAll(strand, inheritance.tail());
     } catch (CorruptDataException e) {

@@ -13,10 +13,23 @@ import java.util.List;
  * @param inheritances in any order
  * @param replayMemoryBytes replayed edits beyond this much are spilled to sorted files, which are
  *     reported with the first flush
+ * @param filesLostThroughEpoch flushed edits of this epoch and earlier ones may be in no file,
+ *     since an operator has given up some; 0 if none
  */
 public record Opening(
     Epoch epoch,
     KeyRange range,
     List<FileRef> files,
     List<Inheritance> inheritances,
-    long replayMemoryBytes) {}
+    long replayMemoryBytes,
+    long filesLostThroughEpoch) {
+  /** Of a shard that has lost nothing. */
+  public Opening(
+      Epoch epoch,
+      KeyRange range,
+      List<FileRef> files,
+      List<Inheritance> inheritances,
+      long replayMemoryBytes) {
+    this(epoch, range, files, inheritances, replayMemoryBytes, 0);
+  }
+}

@@ -84,8 +84,17 @@ public interface SharedStorage extends AutoCloseable {
   List<StoragePath> list(String prefix, String after, int limit);
 
   /**
+   * Up to {@code limit} files and logs that are listed but cannot be read, in order of name from
+   * after {@code after}. Storage that cannot tell gives none.
+   */
+  default List<LostData> listLost(String after, int limit) {
+    return List.of();
+  }
+
+  /**
    * Deletes a file or log, if it is there. A live log is fenced first, so its writer is never
-   * acknowledged again, even if the name is used again.
+   * acknowledged again, even if the name is used again. Of a {@linkplain #listLost lost} log, only
+   * the parts that can be reached are fenced.
    */
   void delete(StoragePath path);
 

@@ -6,6 +6,7 @@ import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.RepairStatus;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * What repair has left to do, and how fast it goes. {@code RepairStatus} in {@code
@@ -16,6 +17,8 @@ public record RepairReport(
     long bytesMissing,
     long singleCopy,
     long unreadable,
+    long lost,
+    List<String> firstLost,
     long bytesPerSecond,
     long bytesToMove,
     boolean surveying,
@@ -49,6 +52,8 @@ public record RepairReport(
         repair.getBytesMissing(),
         repair.getSingleCopy(),
         repair.getUnreadable(),
+        repair.getLost(),
+        List.copyOf(repair.getFirstLostList()),
         repair.getBytesPerSecond(),
         repair.getBytesToMove(),
         status.getSurveying(),
@@ -63,6 +68,13 @@ public record RepairReport(
   }
 
   public String text() {
+    return lost == 0
+        ? progressText()
+        : "%s\nLOST unless a dead file node returns: %d files or parts of logs, such as %s."
+            .formatted(progressText(), lost, String.join(", ", firstLost));
+  }
+
+  private String progressText() {
     if (copiesMissing == 0) {
       return "Repair: no copy is "
           + (surveying ? "known to be missing." : "missing.")

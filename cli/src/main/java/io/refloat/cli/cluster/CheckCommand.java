@@ -2,6 +2,7 @@ package io.refloat.cli.cluster;
 
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.cli.operations.LossListing;
 import io.refloat.client.RefloatClient;
 import io.refloat.protocol.admin.CheckReply;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ public final class CheckCommand extends ClientCommand {
             reply.getShards(),
             reply.getFiles(),
             reply.getLiveOperations(),
-            List.copyOf(reply.getViolationsList()));
+            List.copyOf(reply.getViolationsList()),
+            LossListing.of(reply.getLosses()));
     output().result(report, report::text);
     if (!report.ok()) {
       throw new CommandFailure("violations found: " + reply.getFound());
@@ -36,7 +38,12 @@ public final class CheckCommand extends ClientCommand {
   }
 
   private record Verification(
-      boolean ok, int shards, int files, int liveOperations, List<String> violations) {
+      boolean ok,
+      int shards,
+      int files,
+      int liveOperations,
+      List<String> violations,
+      LossListing lost) {
     String text() {
       var lines = new ArrayList<>(violations);
       lines.add(
@@ -44,6 +51,9 @@ public final class CheckCommand extends ClientCommand {
               .formatted(shards, files, ok ? ": all is well." : "."));
       if (liveOperations > 0) {
         lines.add("Operations are live, so work that is half done was not looked for.");
+      }
+      if (lost.total() > 0) {
+        lines.add("\n" + lost.text(Integer.MAX_VALUE));
       }
       return String.join("\n", lines);
     }

@@ -10,6 +10,7 @@ import io.refloat.cli.frame.ClusterLocation;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.Escapes;
 import io.refloat.cli.frame.Subcommand;
+import io.refloat.cli.operations.LossListing;
 import io.refloat.fileservice.catalog.client.NodeStates;
 import io.refloat.localcluster.CatalogView;
 import io.refloat.localcluster.CoordinatorView;
@@ -21,7 +22,9 @@ import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
+import io.refloat.protocol.admin.ListLossesRequest;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.QuarantinedShard;
 import io.refloat.protocol.admin.ServerStatus;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -82,6 +86,7 @@ public final class StatusCommand extends Subcommand {
     Optional<CatalogView> catalog = CatalogView.ask(network, awakeCatalog(local), TIMEOUT);
     var gateways = GatewayView.ask(network, awake(local, Role.GATEWAY), TIMEOUT);
     return report(
+        network,
         local.layout().nodes().stream()
             .map(node -> localNode(local, node, view, catalog, gateways)),
         view,
@@ -175,6 +180,7 @@ public final class StatusCommand extends Subcommand {
     gateways.forEach(address -> nodes.add(remoteGateway(address, heard)));
     boolean leaderless = catalog.isEmpty() && !members.isEmpty();
     return report(
+        network,
         nodes.stream(),
         view,
         catalog,
@@ -241,7 +247,18 @@ public final class StatusCommand extends Subcommand {
         shard.getTable(), Escapes.escape(shard.getStart()), shard.getId(), shard.getDeaths());
   }
 
+  /** The coordinator asks the catalog, so this takes its whole timeout while that has no leader. */
+  private static @Nullable LossListing losses(Network network, CoordinatorView view) {
+    var glance = ListLossesRequest.getDefaultInstance();
+    return view.active()
+        .map(active -> network.call(active, AdminGrpc.getListLossesMethod(), glance, TIMEOUT))
+        .map(call -> call.handle((reply, _) -> reply).join())
+        .map(LossListing::of)
+        .orElse(null);
+  }
+
   private static StatusReport report(
+      Network network,
       Stream<NodeStatus> nodes,
       CoordinatorView view,
       Optional<CatalogView> catalog,
@@ -269,6 +286,7 @@ public final class StatusCommand extends Subcommand {
             status.map(ClusterStatus::getStorageDetail).filter(it -> !it.isEmpty()).orElse(null)),
         status.map(StatusReport.Data::of).orElse(null),
         catalog.map(leader -> RepairReport.of(leader.status())).orElse(null),
+        catalog.isPresent() || waiting.isEmpty() ? losses(network, view) : null,
         status.map(ClusterStatus::getClusterId).orElse(null),
         waiting,
         view.console().orElse(null));

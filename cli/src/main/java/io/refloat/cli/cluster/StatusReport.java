@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.refloat.cli.catalog.RepairReport;
 import io.refloat.cli.frame.ByteSizes;
 import io.refloat.cli.frame.TextTable;
+import io.refloat.cli.operations.LossListing;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
@@ -21,9 +22,12 @@ record StatusReport(
     Storage storage,
     @Nullable Data data,
     @Nullable RepairReport repair,
+    @Nullable LossListing lost,
     @Nullable Long clusterId,
     List<String> waiting,
     @Nullable String console) {
+  private static final int LOST_RANGES_SHOWN = 20;
+
   record NodeStatus(
       String name,
       String role,
@@ -90,6 +94,7 @@ record StatusReport(
         + (repair == null ? "" : "\n" + repair.text())
         + waiting.stream().map(why -> "\n" + why + ".").collect(joining())
         + (console == null ? "" : "\nConsole: " + console)
+        + (lost == null || lost.total() == 0 ? "" : "\n\n" + lost.text(LOST_RANGES_SHOWN))
         + quarantineText();
   }
 

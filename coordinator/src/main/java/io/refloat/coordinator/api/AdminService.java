@@ -4,6 +4,8 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.refloat.coordinator.balancing.Balancer;
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.operations.AbandonLost;
+import io.refloat.coordinator.operations.Refusable;
 import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.Change;
@@ -61,12 +63,15 @@ public final class AdminService {
   private final Loads loads;
 
   private final Balancer balancer;
+  private final CheckService checks;
 
   public AdminService(
       Engine<ClusterState, Change, Effect> engine,
       SharedStorage storage,
       Loads loads,
-      Balancer balancer) {
+      Balancer balancer,
+      CheckService checks) {
+    this.checks = checks;
     this.loads = loads;
     this.balancer = balancer;
     this.storage = storage;
@@ -105,23 +110,31 @@ public final class AdminService {
   private CompletableFuture<SubmitReply> record(SubmitRequest request, long mostLiveBytes) {
     String token = Requests.token(request);
     Duration deadline = Requests.deadline(request);
-    var operation = Requests.operation(request);
     String submitter = Requests.submitter(request);
-    return engine
-        .transact(
-            transaction -> {
-              Optional<ProcedureId> earlier = transaction.submitted(token);
-              if (earlier.isPresent()) {
-                return new Submission(earlier.get(), Optional.empty());
-              }
-              requireRoom(transaction.liveBytes(), mostLiveBytes);
-              Optional<Refusal> refusal = operation.refusal(transaction.state());
-              ProcedureId id = transaction.submit(operation, token, deadline);
-              transaction.attribute(id, submitter);
-              refusal.ifPresent(it -> transaction.cancel(id, it.message()));
-              return new Submission(id, refusal);
-            })
+    return operationOf(request)
+        .thenCompose(
+            operation ->
+                engine.transact(
+                    transaction -> {
+                      Optional<ProcedureId> earlier = transaction.submitted(token);
+                      if (earlier.isPresent()) {
+                        return new Submission(earlier.get(), Optional.empty());
+                      }
+                      requireRoom(transaction.liveBytes(), mostLiveBytes);
+                      Optional<Refusal> refusal = operation.refusal(transaction.state());
+                      ProcedureId id = transaction.submit(operation, token, deadline);
+                      transaction.attribute(id, submitter);
+                      refusal.ifPresent(it -> transaction.cancel(id, it.message()));
+                      return new Submission(id, refusal);
+                    }))
         .thenApply(Submission::reply);
+  }
+
+  /** Only storage can say what is lost, and the core's thread must not wait for it. */
+  private CompletableFuture<Refusable> operationOf(SubmitRequest request) {
+    return request.hasAbandonLost()
+        ? checks.lossesAmong(Requests.lostPaths(request)).thenApply(AbandonLost::new)
+        : CompletableFuture.completedFuture(Requests.operation(request));
   }
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {

@@ -4,15 +4,17 @@ import io.grpc.Status;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Invariants;
-import io.refloat.protocol.StorageLayout;
+import io.refloat.coordinator.state.Loss;
 import io.refloat.protocol.admin.CheckReply;
+import io.refloat.protocol.admin.ListLossesReply;
+import io.refloat.protocol.admin.ListLossesRequest;
 import io.refloat.storage.StorageException;
-import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,26 +22,42 @@ import org.jspecify.annotations.Nullable;
  * the state names. It changes nothing, and asks of the core's thread only an image or two.
  */
 public final class CheckService {
-  private static final int PAGE = 4096;
   private static final int MOST_REPORTED = 1_000;
 
   private final Term term;
+  private final LossSurvey losses;
+  private @Nullable CompletableFuture<ListLossesReply> latestGlance;
   private @Nullable CompletableFuture<CheckReply> latest;
 
   public CheckService(Term term) {
     this.term = term;
+    this.losses = new LossSurvey(term);
   }
 
   /** Callers who come while a check runs share it, so a retry does not begin it again. */
   public synchronized CompletableFuture<CheckReply> check() {
     if (latest == null || latest.isDone()) {
-      Executor background = work -> term.environment().start("check", work);
       latest =
           term.engine()
               .transact(view -> new Moment(view.state().image(), view.running() + view.queued()))
-              .thenApplyAsync(this::verify, background);
+              .thenCompose(moment -> inBackground(() -> verify(moment)));
     }
     return latest.copy();
+  }
+
+  public synchronized CompletableFuture<ListLossesReply> listLosses(ListLossesRequest request) {
+    if (request.getThorough()) {
+      return check().thenApply(CheckReply::getLosses);
+    }
+    if (latestGlance == null || latestGlance.isDone()) {
+      latestGlance = inBackground(losses::glance);
+    }
+    return latestGlance.copy();
+  }
+
+  /** Those of the paths that are lost just now. */
+  CompletableFuture<List<Loss>> lossesAmong(List<String> paths) {
+    return inBackground(() -> losses.among(Set.copyOf(paths)));
   }
 
   private CheckReply verify(Moment moment) {
@@ -48,37 +66,37 @@ public final class CheckService {
     if (moment.liveOperations() == 0) {
       violations.addAll(Invariants.leftovers(image));
     }
-    Set<String> missing = image.namedFiles();
-    int named = missing.size();
-    strikeOffThoseThatExist(missing);
-    if (!missing.isEmpty()) {
-      // A file is rightly deleted during the listing, but only once the state no longer names it.
-      missing.retainAll(term.engine().transact(view -> view.state().image()).join().namedFiles());
+    Set<String> unlisted = losses.unlisted(image);
+    LossSurvey.Findings lost = losses.survey(unlisted);
+    Set<String> stillNamed = unlisted.isEmpty() ? Set.of() : LossSurvey.neededBy(lost.image());
+    var needed = new TreeSet<String>();
+    unlisted.stream().filter(stillNamed::contains).forEach(needed::add);
+    lost.losses().forEach(loss -> needed.add(loss.path()));
+    for (String path : needed) {
+      String why = unlisted.contains(path) ? "is missing from shared storage" : "cannot be read";
+      violations.add(path + " is needed, but " + why);
     }
-    missing.stream()
-        .sorted()
-        .forEach(path -> violations.add(path + " is needed, but is missing from shared storage"));
     return CheckReply.newBuilder()
         .setShards(image.shards().size())
-        .setFiles(named)
+        .setFiles(image.namedFiles().size())
+        .setLosses(LossReport.of(lost))
         .setLiveOperations(moment.liveOperations())
         .setFound(violations.size())
         .addAllViolations(violations.subList(0, Math.min(violations.size(), MOST_REPORTED)))
         .build();
   }
 
-  private void strikeOffThoseThatExist(Set<String> paths) {
-    try {
-      for (String folder : StorageLayout.FOLDERS) {
-        List<StoragePath> page = term.storage().list(folder, "", PAGE);
-        while (!page.isEmpty()) {
-          page.forEach(path -> paths.remove(path.name()));
-          page = term.storage().list(folder, page.getLast().name(), PAGE);
-        }
-      }
-    } catch (StorageException e) {
-      throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
-    }
+  /** Storage that does not answer is a reason to ask again. */
+  private <R> CompletableFuture<R> inBackground(Supplier<R> work) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return work.get();
+          } catch (StorageException e) {
+            throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+          }
+        },
+        task -> term.environment().start("check", task));
   }
 
   private record Moment(Image image, int liveOperations) {}

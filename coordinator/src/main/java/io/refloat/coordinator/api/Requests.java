@@ -100,6 +100,14 @@ final class Requests {
     };
   }
 
+  static List<String> lostPaths(SubmitRequest request) {
+    List<String> paths = request.getAbandonLost().getPathsList();
+    require(
+        !paths.isEmpty() && paths.size() <= LossReport.MOST_FILES,
+        "name from 1 to " + LossReport.MOST_FILES + " lost files");
+    return paths;
+  }
+
   /** Must be called on the thread that was handed the request. */
   static String submitter(SubmitRequest request) {
     return actor(request.getClaimedSubmitter()).orElse(unverified(""));

@@ -115,6 +115,7 @@ public final class Wire {
         Open.newBuilder()
             .setTableId(shard.table().value())
             .setRange(whole)
+            .setFilesLostThroughEpoch(shard.contents().filesLostThrough().value())
             .setServeAfterMillis(Math.toIntExact(Math.ceilDiv(serveAfter.toNanos(), 1_000_000)));
     for (SortedFile file : shard.contents().files()) {
       open.addFilesBuilder()

@@ -73,6 +73,9 @@ final class ChangeCodec implements Codec<Change> {
       case 111 -> new Change.DrainBegun(in.text(), in.number());
       case 112 -> new Change.DrainReversed(in.text());
       case 113 -> new Change.DrainEnded(in.text());
+      case 120 -> new Change.TailCut(in.server(), in.number());
+      case 121 ->
+          new Change.ContentsLost(in.shardId(), in.list(Decoder::text), in.list(Decoder::server));
       default -> throw Decoder.unknown("change", tag);
     };
   }
@@ -86,6 +89,7 @@ final class ChangeCodec implements Codec<Change> {
           out.number(30).server(server).place(place).list(dropped, Encoder::number);
       case Change.ServerDied(var server, var cause, long micros, boolean crashed) ->
           out.number(crashed ? 31 : 22).server(server).text(cause).number(micros);
+      case Change.TailCut(var server, long entry) -> out.number(120).server(server).number(entry);
       case Change.RecoveryEnded(var server, long micros) ->
           out.number(26).server(server).number(micros);
       case Change.LogBequeathed(var server, var spans, var weights, long micros) ->
@@ -122,6 +126,8 @@ final class ChangeCodec implements Codec<Change> {
           out.number(64).shardId(lower).shardId(upper);
       case Change.FileMoved(var shard, var path, var locator) ->
           out.number(67).shardId(shard).text(path).locator(locator);
+      case Change.ContentsLost(var shard, var files, var servers) ->
+          out.number(121).shardId(shard).list(files, Encoder::text).list(servers, Encoder::server);
       case Change.FilesChanged files ->
           out.number(66)
               .shardId(files.shard())

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.format;
 
 import io.refloat.coordinator.core.Effect;
+import io.refloat.coordinator.operations.AbandonLost;
 import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
@@ -16,18 +17,25 @@ import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.recovery.RecoverServer;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Loss;
 import io.refloat.procedure.Codec;
 import io.refloat.procedure.Procedure;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The stored form of each procedure. A change to a procedure's steps needs a new tag, too. */
 final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effect>> {
+  private static final List<Loss.Kind> LOSSES =
+      List.of(Loss.Kind.SORTED_FILE, Loss.Kind.LOG, Loss.Kind.RUNS);
+
   @Override
   public byte[] encode(Procedure<ClusterState, Change, Effect> procedure) {
     return Encoder.toBytes(
         out -> {
           switch (procedure) {
             case RecoverServer(var server, var name) -> out.number(1).server(server).text(name);
+            case AbandonLost(var losses, var shards) ->
+                out.number(40).list(losses, ProcedureCodec::write).list(shards, Encoder::shardId);
             case Operation operation -> write(operation, out);
             case DrainServer(var server) -> out.number(30).text(server);
             case UndrainServer(var server) -> out.number(31).text(server);
@@ -36,6 +44,13 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
             default -> throw new IllegalArgumentException("cannot store " + procedure);
           }
         });
+  }
+
+  private static void write(Encoder out, Loss loss) {
+    out.choice(loss.kind(), LOSSES)
+        .text(loss.path())
+        .server(loss.server())
+        .number(loss.fromEntry());
   }
 
   private static void write(Operation operation, Encoder out) {
@@ -72,6 +87,10 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());
+      case 40 ->
+          new AbandonLost(
+              in.list(_ -> new Loss(in.choice(LOSSES), in.text(), in.server(), in.number())),
+              in.list(Decoder::shardId));
       default -> throw Decoder.unknown("procedure", tag);
     };
   }

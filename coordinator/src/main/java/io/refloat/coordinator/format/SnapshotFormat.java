@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
 
   private static final List<Phase> PHASES =
       List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
@@ -178,6 +178,7 @@ final class SnapshotFormat {
               out.server(bequest.server()).number(bequest.epoch().value()), bequest.range(), shard);
           out.number(bequest.flushedThrough()).number(bequest.bytes());
         });
+    out.number(shard.contents().filesLostThrough().value());
     Assignment assignment = shard.assignment();
     out.choice(assignment.phase(), PHASES)
         .server(assignment.server())
@@ -199,6 +200,7 @@ final class SnapshotFormat {
     List<SortedFile> files =
         in.list(_ -> new SortedFile(in.text(), in.number(), readRange(in, range), in.locator()));
     List<Bequest> bequests = in.list(_ -> readBequest(in, range));
+    var contents = new Contents(files, bequests, in.epoch());
     var assignment =
         new Assignment(
             in.choice(PHASES),
@@ -208,8 +210,7 @@ final class SnapshotFormat {
             in.number(),
             in.millis(),
             new CrashCount(in.integer(), in.integer(), in.flag()));
-    return new Shard(
-        id, table, range, new Contents(files, bequests), assignment, in.goal(), in.number());
+    return new Shard(id, table, range, contents, assignment, in.goal(), in.number());
   }
 
   private static Bequest readBequest(Decoder in, KeyRange whole) {

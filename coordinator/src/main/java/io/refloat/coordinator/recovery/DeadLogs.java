@@ -9,6 +9,7 @@ import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
@@ -45,6 +46,9 @@ public final class DeadLogs {
 
   /** Tries until it succeeds: nothing may happen to the server's shards before. */
   private void fence(ClusterState state, Incarnation server, int attempt) {
+    if (!needsFence(state, server)) {
+      return;
+    }
     boolean mustExist = holdsWantedEdits(state, server);
     var path = new StoragePath(StorageLayout.serverLog(server.value()));
     term.inBackground(
@@ -62,6 +66,11 @@ public final class DeadLogs {
         });
   }
 
+  /** It no longer does once an operator has given the log up. */
+  private static boolean needsFence(ClusterState state, Incarnation server) {
+    return state.servers().recoveryOf(server).filter(Recovery::needsLog).isPresent();
+  }
+
   /**
    * A server is given shards only once it has a log. One that died sooner may never have made it.
    */
@@ -76,7 +85,7 @@ public final class DeadLogs {
     } else if (Integer.bitCount(attempt) == 1) {
       alarm(
           "The log {} is missing, and may have held acknowledged writes. Its shards stay offline"
-              + " until it is restored, or their tables are dropped",
+              + " until it is restored, or given up with 'refloat lost abandon'",
           path);
     }
   }
@@ -110,6 +119,9 @@ public final class DeadLogs {
 
   private void bequeath(
       Transaction<ClusterState, Change, Effect> transaction, Incarnation server, FencedLog fenced) {
+    if (!needsFence(transaction.state(), server)) {
+      return;
+    }
     List<ShardId> orphans =
         transaction.state().servers().recoveryOf(server).orElseThrow().orphans();
     leases.fenced(orphans);

@@ -53,6 +53,9 @@ public sealed interface Change {
   record LogBequeathed(Incarnation server, List<Span> spans, List<Long> weights, long micros)
       implements OfServer {}
 
+  /** An operator has given up a dead log's entries from this one on. */
+  record TailCut(Incarnation server, long entry) implements OfServer {}
+
   record RecoveryEnded(Incarnation server, long micros) implements OfServer {}
 
   /** Adds a table that clients cannot see yet, with shards that are to be opened. */
@@ -106,6 +109,10 @@ public sealed interface Change {
 
   /** Storage has moved the copies of a file that the shard has. */
   record FileMoved(ShardId shard, String path, Locator locator) implements OfShards {}
+
+  /** An operator has given up these files of the shard, and its bequests from these servers. */
+  record ContentsLost(ShardId shard, List<String> files, List<Incarnation> servers)
+      implements OfShards {}
 
   /** Files that no record names, and that nobody can report any more. */
   record GarbageFound(List<String> paths) implements Change {}

@@ -284,6 +284,10 @@ public final class ClusterState {
     }
   }
 
+  void cutTail(Incarnation server, long entry) {
+    deadLogs.computeIfPresent(server, (_, log) -> log.until(entry));
+  }
+
   /** Forgets each dead log to which {@code released} held the last reference. */
   void forgetUnneededLogsOf(Contents released) {
     for (Bequest bequest : released.bequests()) {

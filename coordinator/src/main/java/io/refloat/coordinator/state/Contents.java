@@ -9,8 +9,9 @@ import java.util.stream.Stream;
  * All of a shard's data, apart from what its current owner has logged and not flushed.
  *
  * @param bequests in any order
+ * @param filesLostThrough the latest epoch of which an operator may have given up flushed edits
  */
-public record Contents(List<SortedFile> files, List<Bequest> bequests) {
+public record Contents(List<SortedFile> files, List<Bequest> bequests, Epoch filesLostThrough) {
   public static final Contents EMPTY = new Contents(List.of(), List.of());
 
   /** However short the tail, an heir must open runs, and meet a backlog with nothing cached. */
@@ -19,6 +20,11 @@ public record Contents(List<SortedFile> files, List<Bequest> bequests) {
   public Contents {
     files = List.copyOf(files);
     bequests = List.copyOf(bequests);
+  }
+
+  /** Of a shard that has lost nothing. */
+  public Contents(List<SortedFile> files, List<Bequest> bequests) {
+    this(files, bequests, Epoch.NONE);
   }
 
   /** Roughly the work of opening the shard, as so many bytes of log to replay. */
@@ -41,7 +47,21 @@ public record Contents(List<SortedFile> files, List<Bequest> bequests) {
   }
 
   Contents withFiles(List<SortedFile> others) {
-    return new Contents(others, bequests);
+    return new Contents(others, bequests, filesLostThrough);
+  }
+
+  Contents withoutBequests() {
+    return new Contents(files, List.of(), filesLostThrough);
+  }
+
+  /**
+   * Less some files, which hold no edit after the epoch {@code latest}, and some servers' bequests.
+   */
+  Contents without(List<String> paths, List<Incarnation> servers, Epoch latest) {
+    return new Contents(
+        files.stream().filter(file -> !paths.contains(file.path())).toList(),
+        bequests.stream().filter(bequest -> !servers.contains(bequest.server())).toList(),
+        paths.isEmpty() ? filesLostThrough : latest);
   }
 
   Contents withLocator(String path, Locator locator) {
@@ -50,7 +70,8 @@ public record Contents(List<SortedFile> files, List<Bequest> bequests) {
   }
 
   Contents with(Bequest latest) {
-    return new Contents(files, Stream.concat(bequests.stream(), Stream.of(latest)).toList());
+    return new Contents(
+        files, Stream.concat(bequests.stream(), Stream.of(latest)).toList(), filesLostThrough);
   }
 
   /** What the child of a split inherits. */
@@ -61,7 +82,8 @@ public record Contents(List<SortedFile> files, List<Bequest> bequests) {
             .toList(),
         bequests.stream()
             .flatMap(it -> it.range().clippedTo(child).map(it::withRange).stream())
-            .toList());
+            .toList(),
+        filesLostThrough);
   }
 
   /**
@@ -73,7 +95,10 @@ public record Contents(List<SortedFile> files, List<Bequest> bequests) {
     upper.files.forEach(file -> join(joined, file));
     var bequeathed = new ArrayList<>(bequests);
     upper.bequests.forEach(bequest -> join(bequeathed, bequest));
-    return new Contents(joined, bequeathed);
+    return new Contents(
+        joined,
+        bequeathed,
+        new Epoch(Math.max(filesLostThrough.value(), upper.filesLostThrough.value())));
   }
 
   private static void join(List<SortedFile> files, SortedFile upper) {

@@ -29,6 +29,16 @@ public record DeadLog(Incarnation server, List<Span> tail) {
             .toList());
   }
 
+  /** Without the entries from {@code entry} on. */
+  DeadLog until(long entry) {
+    return new DeadLog(
+        server,
+        tail.stream()
+            .filter(span -> span.first() < entry)
+            .map(span -> span.end() > entry ? span.part(span.first(), entry) : span)
+            .toList());
+  }
+
   public long tailBytes() {
     return tail.stream().mapToLong(Span::bytes).sum();
   }

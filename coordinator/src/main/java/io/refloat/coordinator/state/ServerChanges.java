@@ -19,6 +19,7 @@ record ServerChanges(ClusterState state) {
       case ManifestRecorded recorded -> state.manifests().record(recorded);
       case ServerDied died -> die(died);
       case LogBequeathed bequeathed -> bequeath(recoveryOf(bequeathed.server()), bequeathed);
+      case Change.TailCut(var server, long entry) -> state.cutTail(server, entry);
       case RecoveryEnded(var server, long micros) -> put(recoveryOf(server).ended(micros));
     }
   }

@@ -9,6 +9,8 @@ import io.refloat.coordinator.state.Change.ShardsAssigned;
 import io.refloat.coordinator.state.Change.ShardsMerged;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What the changes of single shards do to the state. */
 record ShardChanges(ClusterState state) {
@@ -24,6 +26,7 @@ record ShardChanges(ClusterState state) {
         Shard shard = state.shard(id);
         state.update(shard.with(shard.contents().withLocator(path, locator)));
       }
+      case Change.ContentsLost lost -> giveUp(state.shard(lost.shard()), lost);
       case FilesChanged changed -> changeFiles(state.shard(changed.shard()), changed);
     }
   }
@@ -94,7 +97,7 @@ record ShardChanges(ClusterState state) {
     if (changed.inheritanceFlushed()) {
       kept.unflushedPaths().forEach(state.files()::release);
       state.forgetUnneededLogsOf(kept);
-      kept = Contents.EMPTY;
+      kept = kept.withoutBequests();
     }
     state.update(shard.with(kept.withFiles(files)).with(assignment));
   }
@@ -125,6 +128,16 @@ record ShardChanges(ClusterState state) {
       }
     }
     return false;
+  }
+
+  private void giveUp(Shard shard, Change.ContentsLost lost) {
+    Contents before = shard.contents();
+    Contents after =
+        before.without(lost.files(), lost.servers(), new Epoch(state.counters().epoch()));
+    Set<String> kept = after.paths().collect(Collectors.toSet());
+    before.paths().filter(path -> !kept.contains(path)).forEach(state.files()::release);
+    state.forgetUnneededLogsOf(before);
+    state.update(shard.with(after));
   }
 
   private Shard atRest(ShardId id) {

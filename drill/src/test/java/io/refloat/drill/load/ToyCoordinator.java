@@ -94,6 +94,7 @@ final class ToyCoordinator {
           DRAIN_SERVER,
           UNDRAIN_SERVER,
           SWITCH_AUTOMATION,
+          ABANDON_LOST,
           KIND_NOT_SET ->
           throw new IllegalArgumentException("not a toy's operation");
     }

@@ -50,6 +50,10 @@ final class CatalogMetrics {
             "Those of them that have none.",
             () -> (double) repair.missing().unreadable()),
         metrics.gauge(
+            "refloat_lost_segments",
+            "Files and segments of logs that cannot be read, and whose nodes are no longer waited for.",
+            repair::lostSegments),
+        metrics.gauge(
             "refloat_repair_missing_copies",
             "The copies that repair has yet to make, or is waiting for.",
             () -> (double) repair.missing().copies()),

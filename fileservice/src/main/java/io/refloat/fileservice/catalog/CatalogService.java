@@ -88,6 +88,10 @@ public final class CatalogService {
     read(routes, CatalogGrpc.getLookupMethod(), CatalogService::lookup);
     read(routes, CatalogGrpc.getLookupFilesMethod(), CatalogService::lookupFiles);
     read(routes, CatalogGrpc.getListMethod(), CatalogService::list);
+    add(
+        routes,
+        CatalogGrpc.getListLostMethod(),
+        (leader, request) -> leader.listLost(request.getAfter(), limitOf(request)));
     read(routes, CatalogGrpc.getGenerationMethod(), CatalogService::generation);
 
     write(
@@ -221,14 +225,18 @@ public final class CatalogService {
     return reply.build();
   }
 
-  private static ListReply list(CatalogState state, ListRequest request) {
+  private static int limitOf(ListRequest request) {
     if (request.getLimit() < 0 || request.getLimit() > MAX_LISTED) {
       throw new IllegalArgumentException("at most " + MAX_LISTED + " names are listed at a time");
     }
+    return request.getLimit();
+  }
+
+  private static ListReply list(CatalogState state, ListRequest request) {
     var reply = ListReply.newBuilder();
     state
         .namespace()
-        .list(request.getPrefix(), request.getAfter(), request.getLimit())
+        .list(request.getPrefix(), request.getAfter(), limitOf(request))
         .forEach(entry -> reply.addPaths(entry.getKey()));
     return reply.build();
   }

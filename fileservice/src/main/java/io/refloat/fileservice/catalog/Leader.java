@@ -14,6 +14,7 @@ import io.refloat.fileservice.repair.Repair;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.NodeHeartbeat;
 import io.refloat.protocol.files.NodeHeartbeatReply;
 import io.refloat.protocol.files.NodesReply;
@@ -139,6 +140,12 @@ final class Leader implements AutoCloseable {
         .setRepair(repair.describe(progress.missing()))
         .setSurveying(progress.surveying())
         .build();
+  }
+
+  ListLostReply listLost(String after, int limit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    confirmedState();
+    return repair.listLost(after, limit);
   }
 
   RepairSettings setRepair(RepairSettings change)

@@ -3,6 +3,8 @@ package io.refloat.fileservice.client;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
@@ -15,6 +17,7 @@ import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.LostData;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -180,12 +183,32 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public List<LostData> listLost(String after, int limit) {
+    return names.listLost(after, limit).stream()
+        .map(
+            name ->
+                new LostData(
+                    new StoragePath(name.getPath()),
+                    name.getSegmentsList().stream().map(FileService::entriesOf).toList()))
+        .toList();
+  }
+
+  private static LostData.Entries entriesOf(Segment segment) {
+    return segment.hasSealed()
+        ? new LostData.Entries(segment.getSealed().getFirst(), segment.getSealed().getEnd())
+        : LostData.Entries.ALL;
+  }
+
+  @Override
   public void delete(StoragePath path) {
     EntryReply entry = names.lookUp(path);
     if (entry.hasFile()) {
       names.delete(path, entry.getFile().getId());
     } else if (entry.hasLog()) {
       var chain = new SegmentChain(path, entry.getLog());
+      if (!chain.isFinal()) {
+        dropLostSegments(chain);
+      }
       SegmentChain fenced = chain.isFinal() ? chain : retries.call(() -> fenceOnce(path));
       names.delete(path, fenced.log().getId());
     }
@@ -211,6 +234,22 @@ public final class FileService implements SharedStorage {
     List.copyOf(writers).forEach(LogWriter::close);
     nodes.close();
     closed.complete(null);
+  }
+
+  /** No fence could get past them. The mark comes first, lest their writer go on in another. */
+  private void dropLostSegments(SegmentChain doomed) {
+    String name = doomed.path().name();
+    List<Segment> empty =
+        names.listLost(name.substring(0, name.length() - 1), Names.MAX_PAGE).stream()
+            .filter(lost -> lost.getPath().equals(name))
+            .flatMap(lost -> lost.getSegmentsList().stream())
+            .filter(doomed.open()::contains)
+            .map(it -> OpenSegment.sealed(SegmentId.of(it.getId()), FrameRange.EMPTY, List.of()))
+            .toList();
+    if (!empty.isEmpty()) {
+      names.fence(doomed.path(), nodes.newId().toProto());
+      names.seal(doomed.ref(), empty);
+    }
   }
 
   private SegmentChain fenceOnce(StoragePath path) {

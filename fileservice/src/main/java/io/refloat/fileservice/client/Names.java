@@ -12,6 +12,7 @@ import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.FenceRequest;
 import io.refloat.protocol.files.GenerationRequest;
 import io.refloat.protocol.files.Id;
+import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.ListRequest;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.LookupFilesRequest;
@@ -71,6 +72,11 @@ record Names(CatalogClient catalog, Duration patience) {
     return call(CatalogGrpc.getListMethod(), request.build()).getPathsList().stream()
         .map(StoragePath::new)
         .toList();
+  }
+
+  List<ListLostReply.Name> listLost(String after, int limit) {
+    var request = ListRequest.newBuilder().setAfter(after).setLimit(Math.clamp(limit, 0, MAX_PAGE));
+    return call(CatalogGrpc.getListLostMethod(), request.build()).getNamesList();
   }
 
   void commitFile(StoragePath path, Segment file) {

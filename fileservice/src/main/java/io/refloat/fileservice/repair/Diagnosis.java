@@ -43,6 +43,13 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keep
     return sound().size();
   }
 
+  /** Whether each of its nodes is gone, or has tried in vain to mend its copy. */
+  boolean isLost() {
+    return !segment.frames().isEmpty()
+        && segment.nodes().stream()
+            .allMatch(node -> fleet.isGone(node) || (keepsFailing && suspects.contains(node)));
+  }
+
   /** Nothing if all is well, or if nothing can be done until the fleet changes. */
   Optional<Remedy> remedy(RandomGenerator random) {
     if (segment.frames().isEmpty() || alive().isEmpty()) {

@@ -38,6 +38,7 @@ final class Mender {
   private final Copier copier;
   private final CopysetKeeper copysets;
   private final DiskBalancer balancer;
+  private final LostSegments lost;
   private final Signal wake;
   private final Queue<Runnable> notes = new ConcurrentLinkedQueue<>();
   private final Set<SegmentId> inHand = ConcurrentHashMap.newKeySet();
@@ -56,6 +57,7 @@ final class Mender {
       FleetWatch watch,
       CopysetKeeper copysets,
       DiskBalancer balancer,
+      LostSegments lost,
       Copier copier,
       Signal wake) {
     this.namespace = namespace;
@@ -63,6 +65,7 @@ final class Mender {
     this.copier = copier;
     this.copysets = copysets;
     this.balancer = balancer;
+    this.lost = lost;
     this.environment = copier.environment();
     this.wake = wake;
     this.commits = new TokenBucket(environment, COPIES_A_SECOND);
@@ -152,6 +155,9 @@ final class Mender {
       remedy = diagnose(sealed);
     } else {
       backlog.remove(id);
+      if (segment == null) {
+        lost.remove(id);
+      }
     }
     if (remedy.isPresent()) {
       queue.add(id, remedy.get().urgency(), remedy.get().target().name());
@@ -173,6 +179,11 @@ final class Mender {
     var diagnosis =
         new Diagnosis(segment, fleet, suspects.getOrDefault(id, Set.of()), keepsFailing);
     backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
+    if (diagnosis.isLost()) {
+      lost.add(id);
+    } else {
+      lost.remove(id);
+    }
     // The same draw each time, so that its turn at one node is not a reason to queue at another.
     return diagnosis
         .remedy(new SplittableRandom(id.random() + failed))

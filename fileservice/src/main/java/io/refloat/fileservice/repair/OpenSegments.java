@@ -5,6 +5,7 @@ import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.state.Entry.StoredLog;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.StoredSegment.Open;
+import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.catalog.state.Wire;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.fileservice.segment.SegmentId;
@@ -34,6 +35,7 @@ final class OpenSegments {
 
   private final Namespace namespace;
   private final FleetWatch watch;
+  private final LostSegments lost;
   private final Supplier<FileService> connector;
   private final Set<SegmentId> damaged = ConcurrentHashMap.newKeySet();
   private Set<SegmentId> stuckLastRound = Set.of();
@@ -43,12 +45,14 @@ final class OpenSegments {
   OpenSegments(
       Namespace namespace,
       FleetWatch watch,
+      LostSegments lost,
       Address catalog,
       Timeouts timeouts,
       Network network,
       Environment environment) {
     this.namespace = namespace;
     this.watch = watch;
+    this.lost = lost;
     this.connector =
         () ->
             FileService.connect(
@@ -67,10 +71,12 @@ final class OpenSegments {
   void sealStuck() {
     damaged.removeIf(id -> !(namespace.segment(id) instanceof Open));
     List<Stuck> overdue = stuck(stuckLastRound::contains);
-    stuckLastRound =
+    Set<SegmentId> stuckNow =
         stuck(_ -> true).stream()
             .flatMap(stuck -> stuck.segments().stream().map(Open::id))
             .collect(Collectors.toSet());
+    stuckLastRound.stream().filter(id -> !stuckNow.contains(id)).forEach(this::acquit);
+    stuckLastRound = stuckNow;
     if (!overdue.isEmpty()) {
       try (FileService files = connector.get()) {
         overdue.forEach(stuck -> seal(files, stuck));
@@ -78,12 +84,35 @@ final class OpenSegments {
     }
   }
 
-  private static void seal(FileService files, Stuck stuck) {
+  private void seal(FileService files, Stuck stuck) {
     try {
       List<Segment> segments = stuck.segments().stream().map(Wire::of).toList();
       files.seal(new StoragePath(stuck.path()), Wire.of(stuck.log()), segments);
     } catch (StorageException e) {
       log.debug("Cannot seal what is open in {} yet: {}", stuck.path(), e.getMessage());
+      stuck.segments().forEach(segment -> judge(segment, e));
+    }
+  }
+
+  private void judge(Open segment, StorageException failure) {
+    Fleet fleet = watch.current();
+    boolean awaited =
+        fleet.named(segment.nodes()).stream()
+            .anyMatch(it -> !it.alive() && !fleet.isGone(it.name()));
+    // A single copy is enough only if its node has run ever since, and then it would be sealed now.
+    boolean tooFew = segment.nodes().stream().filter(node -> !fleet.isGone(node)).count() < 2;
+    boolean hopeless = !awaited && (tooFew || failure.reason() == StorageException.Reason.CORRUPT);
+    if (hopeless && namespace.segment(segment.id()) instanceof Open) {
+      lost.add(segment.id());
+    } else {
+      acquit(segment.id());
+    }
+  }
+
+  /** Once a segment is sealed, it is for the mender to say whether it is lost. */
+  private void acquit(SegmentId id) {
+    if (!(namespace.segment(id) instanceof Sealed)) {
+      lost.remove(id);
     }
   }
 

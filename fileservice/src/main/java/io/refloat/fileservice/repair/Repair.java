@@ -14,6 +14,7 @@ import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.HeldCopy;
+import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.RepairStatus;
 import io.refloat.protocol.files.Retirement;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class Repair implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Repair.class);
 
+  private static final int NAMES_SHOWN = 5;
   private static final Duration SECOND = Duration.ofSeconds(1);
 
   private final CatalogState state;
@@ -36,6 +38,7 @@ public final class Repair implements AutoCloseable {
   private final Environment environment;
   private final Leadership leadership;
   private final DiskBalancer balancer;
+  private final LostSegments lost;
   private final Mender mender;
   private final Inventories inventories;
   private final OpenSegments openSegments;
@@ -76,16 +79,19 @@ public final class Repair implements AutoCloseable {
     this.environment = environment;
     this.leadership = leadership;
     this.balancer = new DiskBalancer(state, schedule.betweenRounds(), environment);
+    this.lost = new LostSegments(namespace);
     this.mender =
         new Mender(
             namespace,
             fleet,
             new CopysetKeeper(leadership, copysetsPerNode, environment),
             balancer,
+            lost,
             new Copier(leadership, nodes, schedule, rate, environment),
             menderHasWork);
     this.inventories = new Inventories(leadership, nodes, schedule, mender, environment);
-    this.openSegments = new OpenSegments(namespace, fleet, catalog, timeouts, network, environment);
+    this.openSegments =
+        new OpenSegments(namespace, fleet, lost, catalog, timeouts, network, environment);
     this.garbage = new Garbage(leadership.state(), nodes);
     namespace.watch(new Changes());
     repeat("repair", Duration.ofMillis(100), menderHasWork, mender::work);
@@ -136,6 +142,14 @@ public final class Repair implements AutoCloseable {
     }
   }
 
+  public int lostSegments() {
+    return lost.count();
+  }
+
+  public ListLostReply listLost(String after, int limit) {
+    return lost.list(after, limit);
+  }
+
   /** What balancing has planned, and not yet done. */
   public long bytesToMove() {
     return balancer.bytesToMove();
@@ -156,6 +170,11 @@ public final class Repair implements AutoCloseable {
         .setUnreadable(missing.unreadable())
         .setBytesPerSecond(bytesPerSecond())
         .setBytesToMove(bytesToMove())
+        .setLost(lostSegments())
+        .addAllFirstLost(
+            listLost("", NAMES_SHOWN).getNamesList().stream()
+                .map(ListLostReply.Name::getPath)
+                .toList())
         .setCopysets(state.copysets().all().size())
         .setSettings(settings())
         .build();

@@ -22,6 +22,7 @@ public final class AccessPolicy {
           entry("refloat.admin.Admin/Submit", ADMIN),
           entry("refloat.admin.Admin/Cancel", ADMIN),
           entry("refloat.admin.Admin/Check", ADMIN),
+          entry("refloat.admin.Admin/ListLosses", ADMIN),
           entry("refloat.inspection.Inspection/GetOverview", MONITOR),
           entry("refloat.inspection.Inspection/FindShards", READ_ONLY),
           entry("refloat.data.Data/Read", READ_ONLY),

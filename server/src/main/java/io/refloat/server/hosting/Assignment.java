@@ -18,4 +18,5 @@ record Assignment(
     KeyRange range,
     List<FileRef> files,
     List<Bequest> bequests,
+    long filesLostThroughEpoch,
     long serveFromNanos) {}

@@ -47,6 +47,7 @@ public final class ControlWire {
         range,
         open.getFilesList().stream().map(ControlWire::decodeFile).toList(),
         open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
+        open.getFilesLostThroughEpoch(),
         arrivedNanos + wait.toNanos());
   }
 

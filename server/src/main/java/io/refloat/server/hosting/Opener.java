@@ -126,7 +126,13 @@ public final class Opener {
   private void load(HostedShard shard, List<Inheritance> inheritances, long replayMemoryBytes) {
     Assignment given = shard.assignment();
     var opening =
-        new Opening(given.epoch(), given.range(), given.files(), inheritances, replayMemoryBytes);
+        new Opening(
+            given.epoch(),
+            given.range(),
+            given.files(),
+            inheritances,
+            replayMemoryBytes,
+            given.filesLostThroughEpoch());
     try {
       shard.load(Shard.open(context, opening, shard.newShardHost(), shard::isLeaving));
     } catch (RuntimeException e) {

@@ -88,6 +88,11 @@ public final class Namespace {
         : entry.segments().stream().filter(each -> each.id().equals(id)).findAny().orElse(null);
   }
 
+  /** The name of the file or log that has this segment. */
+  public synchronized @Nullable String pathOf(SegmentId id) {
+    return ids.pathOf(id);
+  }
+
   /** Whether no copy of this segment can ever be needed. */
   public synchronized boolean isGarbage(SegmentId id) {
     return ids.isGarbage(id);

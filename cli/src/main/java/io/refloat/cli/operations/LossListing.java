@@ -1,0 +1,64 @@
+package io.refloat.cli.operations;
+
+import io.refloat.cli.frame.Escapes;
+import io.refloat.cli.frame.TextTable;
+import io.refloat.protocol.admin.ListLossesReply;
+import io.refloat.protocol.admin.LostFile;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The files and logs that shards need and storage has lost, with the keys that they may have held.
+ */
+public record LossListing(int total, List<File> files) {
+  /** {@code moreKeys} says that some ranges are left out. */
+  public record File(String path, String kind, int shards, List<Keys> keys, boolean moreKeys) {
+    static File of(LostFile file) {
+      return new File(
+          file.getPath(),
+          file.getKind().name().toLowerCase(Locale.ROOT),
+          file.getShards(),
+          file.getKeysList().stream().map(Keys::of).toList(),
+          file.getMoreKeys());
+    }
+  }
+
+  /** An empty start or end is that of the table. */
+  public record Keys(String table, String start, String end) {
+    static Keys of(LostFile.Keys keys) {
+      return new Keys(
+          keys.getTable(),
+          Escapes.escape(keys.getRange().getStart()),
+          Escapes.escape(keys.getRange().getEnd()));
+    }
+  }
+
+  public static LossListing of(ListLossesReply reply) {
+    return new LossListing(reply.getTotal(), reply.getFirstList().stream().map(File::of).toList());
+  }
+
+  /** With at most {@code lines} in its table. */
+  public String text(int lines) {
+    if (total == 0) {
+      return "No shard needs anything that is lost.";
+    }
+    var table = new TextTable("PATH", "KIND", "TABLE", "START", "END");
+    int rows = 0;
+    for (File file : files) {
+      for (Keys keys : file.keys) {
+        if (rows++ < lines) {
+          table.row(file.path, file.kind, keys.table, keys.start, keys.end);
+        }
+      }
+    }
+    boolean cut = rows > lines || total > files.size() || files.stream().anyMatch(File::moreKeys);
+    return """
+        LOST files and logs that shards need: %d. They may have held these keys%s:
+
+        %s
+
+        Start any dead file node that still has its disk. If none has, 'refloat lost abandon' goes on without them.\
+        """
+        .formatted(total, cut ? ", among others" : "", table);
+  }
+}

@@ -1,0 +1,68 @@
+package io.refloat.cli.operations;
+
+import io.refloat.cli.frame.ClientCommand;
+import io.refloat.cli.frame.CommandFailure;
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatClient;
+import io.refloat.protocol.admin.LostFile;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code refloat lost}. */
+@Command(
+    name = "lost",
+    description = "See which data has lost all of its copies, or go on without it.",
+    footer = "refloat lost list",
+    subcommands = {LostCommand.Listing.class, LostCommand.Abandon.class})
+public final class LostCommand {
+  @Command(
+      name = "list",
+      description = "List the lost files and logs that shards need, with their tables and keys.",
+      footer = "refloat lost list --json")
+  static final class Listing extends ClientCommand {
+    @Override
+    protected void run(RefloatClient client) {
+      output().progress("looking");
+      var listing = LossListing.of(client.admin().losses(true));
+      output().result(listing, () -> listing.text(Integer.MAX_VALUE));
+    }
+  }
+
+  @Command(
+      name = "abandon",
+      description = {
+        "Give up lost files and logs for good, so that their shards can serve what is left.",
+        "Acknowledged writes are lost, and rows that they had changed or deleted may show as they were"
+            + " before. First try every dead file node's disk, and keep the output of 'lost list'."
+      },
+      footer = {"refloat lost abandon sorted/812/3 --yes", "refloat lost abandon --all --yes"})
+  static final class Abandon extends OperationCommand {
+    @Parameters(paramLabel = "PATH", description = "As 'refloat lost list' shows it.")
+    private List<String> paths = List.of();
+
+    @Option(names = "--all", description = "All that is lost just now.")
+    private boolean all;
+
+    @Option(names = "--yes", description = "Confirm that the data is to be given up.")
+    private boolean confirmed;
+
+    @Override
+    OperationRequest request(Admin admin) {
+      if (all != paths.isEmpty()) {
+        throw new CommandFailure("name what is to be given up, or else give --all");
+      }
+      if (!confirmed) {
+        throw new CommandFailure("this gives up acknowledged writes for good; confirm with --yes");
+      }
+      List<String> lost =
+          all ? admin.losses(true).getFirstList().stream().map(LostFile::getPath).toList() : paths;
+      if (lost.isEmpty()) {
+        throw new CommandFailure("no shard needs anything that is lost");
+      }
+      return OperationRequest.abandonLost(lost);
+    }
+  }
+}

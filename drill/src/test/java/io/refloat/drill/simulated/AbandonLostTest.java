@@ -1,0 +1,159 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.admin.LostFile;
+import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.storage.StoragePath;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Storage loses one part of a shard, and an operator goes on without it. The shard has one row in
+ * each of its parts, and all but the lost ones must survive.
+ */
+class AbandonLostTest {
+  private static final List<String> ROWS = List.of("1-old-file", "2-new-file", "3-run", "4-tail");
+
+  @Test
+  void withoutItsNewestFileAShardStillReplaysTheLogThatFollowsOnIt() {
+    PlainCluster.run(
+        cluster -> {
+          ServerLocation owner = fill(cluster);
+          StoragePath file = cluster.storage.list(StorageLayout.SORTED_FILES, "", 9).getLast();
+          cluster.kill(owner.getName());
+          cluster.storage.delete(file);
+          cluster.sleep(Duration.ofSeconds(10));
+          // It takes the shard's lock, and waits for it to open.
+          cluster.client.admin().submit(OperationRequest.splitShard("t", copyFromUtf8("3")));
+
+          LostFile lost = abandonAll(cluster, LostFile.Kind.SORTED_FILE).getFirst();
+
+          assertThat(lost.getPath()).isEqualTo(file.name());
+          assertThat(lost.getKeysList())
+              .singleElement()
+              .satisfies(
+                  keys -> {
+                    assertThat(keys.getTable()).isEqualTo("t");
+                    assertThat(keys.getRange().getEnd().toStringUtf8()).isEqualTo("80000000");
+                  });
+          assertSurvivors(cluster, "1-old-file", "3-run", "4-tail");
+        });
+  }
+
+  @Test
+  void aShardThatIsOpenIsReopenedWithoutTheFileAndKeepsWhatItHadInMemory() {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster);
+          cluster.storage.delete(
+              cluster.storage.list(StorageLayout.SORTED_FILES, "", 9).getFirst());
+
+          abandonAll(cluster, LostFile.Kind.SORTED_FILE);
+
+          assertThat(cluster.status().getRecoveriesList()).isEmpty();
+          assertSurvivors(cluster, "2-new-file", "3-run", "4-tail");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostLogCostsOnlyTheWritesSinceItWasLastSplitAhead(boolean wholeLog) {
+    PlainCluster.run(
+        cluster -> {
+          ServerLocation owner = fill(cluster);
+          var log = new StoragePath(StorageLayout.serverLog(owner.getIncarnation()));
+          cluster.kill(owner.getName());
+          if (wholeLog) {
+            cluster.storage.delete(log);
+          } else {
+            cluster.storage.loseEnd(log, cluster.storage.fenceLog(log).first());
+          }
+          cluster.sleep(Duration.ofSeconds(10));
+
+          abandonAll(cluster, LostFile.Kind.LOG);
+
+          assertSurvivors(cluster, "1-old-file", "2-new-file", "3-run");
+        });
+  }
+
+  @Test
+  void lostRunsCostAllThatTheDeadServerHadNotFlushed() {
+    PlainCluster.run(
+        cluster -> {
+          ServerLocation owner = fill(cluster);
+          cluster.kill(owner.getName());
+          cluster
+              .storage
+              .list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
+              .forEach(cluster.storage::delete);
+          cluster.sleep(Duration.ofSeconds(10));
+
+          abandonAll(cluster, LostFile.Kind.RUNS);
+
+          assertSurvivors(cluster, "1-old-file", "2-new-file");
+        });
+  }
+
+  @Test
+  void whatIsNotLostCannotBeGivenUp() {
+    PlainCluster.run(
+        cluster -> {
+          fill(cluster);
+          List<String> all =
+              cluster.storage.list("", "", 99).stream().map(StoragePath::name).toList();
+
+          assertThatThrownBy(() -> cluster.client.admin().run(OperationRequest.abandonLost(all)))
+              .isInstanceOf(RefloatException.class)
+              .hasMessageContaining("none of that is both lost and needed");
+
+          assertSurvivors(cluster, ROWS.toArray(String[]::new));
+        });
+  }
+
+  /** Returns the server of the shard that has the rows. */
+  private static ServerLocation fill(PlainCluster cluster) throws InterruptedException {
+    Table table = cluster.create("t", 2);
+    for (String row : ROWS) {
+      table.write(RowChange.of(row).put("f", "q", "x".repeat(row.endsWith("run") ? 2 << 20 : 1)));
+      if (row.endsWith("file")) {
+        cluster.client.admin().run(OperationRequest.flushTable("t"));
+      }
+      cluster.sleep(Duration.ofMillis(row.endsWith("run") ? 20_000 : 500));
+    }
+    return cluster.ownerOf("t");
+  }
+
+  private static List<LostFile> abandonAll(PlainCluster cluster, LostFile.Kind kind) {
+    Admin admin = cluster.client.admin();
+    List<LostFile> lost = admin.losses(true).getFirstList();
+    assertThat(lost).isNotEmpty().allMatch(file -> file.getKind() == kind);
+    assertThat(admin.check().getViolationsList()).isNotEmpty();
+    admin.run(OperationRequest.abandonLost(lost.stream().map(LostFile::getPath).toList()));
+    return lost;
+  }
+
+  /** Also after a restart of everything, with nothing left over. */
+  private static void assertSurvivors(PlainCluster cluster, String... rows)
+      throws InterruptedException {
+    for (int round = 0; round < 2; round++) {
+      Table table = cluster.client.table("t");
+      assertThat(ROWS.stream().filter(row -> table.get(row).isPresent())).containsExactly(rows);
+      table.write(RowChange.of("5-later").put("f", "q", "x"));
+      cluster.await("all is done", () -> cluster.status().getRunningOperations() == 0);
+      assertThat(cluster.client.admin().check().getViolationsList()).isEmpty();
+      cluster.restartAll(cluster.storage);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.refloat.drill.simulated.files;
+
+import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.storage.LostData;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** More is lost than the file service can bear, and it must say what. */
+class LostSegmentsTest {
+  @TempDir Path scratch;
+
+  @Test
+  void aFileIsLostOnlyOnceItsNodesAreNoLongerAwaitedAndUntilOneReturns() {
+    RepairScenario.run(
+        scratch,
+        6,
+        6,
+        it -> {
+          it.write(40, 1_000);
+          List<String> holders = it.holdersOf(it.files.getFirst());
+          List<StoragePath> doomed =
+              it.files.stream().filter(file -> holders.containsAll(it.holdersOf(file))).toList();
+          for (String holder : holders) {
+            it.node(holder).kill();
+          }
+          it.await(5, status -> status.getRepair().getUnreadable() == doomed.size());
+          assertThat(it.client.listLost("", 100)).isEmpty();
+
+          it.await(30, status -> status.getRepair().getLost() > 0 && !status.getSurveying());
+          it.restartLeader();
+          it.await(5, status -> !status.getSurveying());
+          assertThat(it.client.listLost("", 100)).map(LostData::path).hasSameElementsAs(doomed);
+
+          it.node(holders.getFirst()).start();
+          it.await(
+              30, status -> status.getRepair().getLost() == 0 && RepairScenario.isWhole(status));
+        });
+  }
+
+  @Test
+  void soIsOneWhoseNodesAllComeBackWithEmptyDisks() {
+    RepairScenario.run(
+        scratch,
+        4,
+        4,
+        it -> {
+          it.write(1, 1_000);
+          StoragePath file = it.files.removeFirst();
+          for (String holder : it.holdersOf(file)) {
+            it.node(holder).kill();
+            it.node(holder).files().wipe();
+            it.node(holder).start();
+          }
+
+          it.await(
+              15, status -> status.getRepair().getFirstLostList().equals(List.of(file.name())));
+          it.client.delete(file);
+          it.await(
+              5, status -> status.getRepair().getLost() == 0 && RepairScenario.isWhole(status));
+        });
+  }
+
+  @Test
+  void aLogThatCanNeverBeFencedIsLostAndCanStillBeDeleted() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          var log = new StoragePath("log");
+          it.service.connect().createLog(log).append(new byte[1]).join();
+          it.driver.sleep(SECOND);
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+
+          it.await(40, status -> status.getRepair().getLost() > 0);
+          assertThat(it.client.listLost("", 100))
+              .singleElement()
+              .matches(
+                  lost -> lost.path().equals(log) && lost.entries().contains(LostData.Entries.ALL));
+
+          it.client.delete(log);
+          assertThat(it.client.list("", "", 1)).isEmpty();
+          it.await(5, status -> status.getRepair().getLost() == 0);
+        });
+  }
+}

@@ -1,0 +1,20 @@
+package io.refloat.storage;
+
+import java.util.List;
+
+/**
+ * A file, or some entries of a log, of which storage has no copy left that it can reach or still
+ * waits for. It is not lost for good while a disk that held one may yet come back.
+ *
+ * @param entries for a log; those of a part that could not be sealed are unknown, and so are all
+ */
+public record LostData(StoragePath path, List<Entries> entries) {
+  public LostData {
+    entries = List.copyOf(entries);
+  }
+
+  /** From {@code first} up to but not including {@code end}. */
+  public record Entries(long first, long end) {
+    public static final Entries ALL = new Entries(0, Long.MAX_VALUE);
+  }
+}
