@@ -51,7 +51,8 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 ## Servers, shards and the client
 
 - [Finding another way to a peer](relay.md)
-- [Why chaos on two cores still fails](starved-backlog.md)
+- [Chaos on two cores, first attempt: four causes, and no slack](starved-backlog.md)
+- [Chaos on two cores, second attempt: count the calls, and start a backlog slowly](starved-restart.md)
 - [A time that no single machine decides](cluster-time.md)
 - [Raising a family's limits brings nothing back](raising-limits.md)
 - [Rows that do not fit in one reply](wide-rows.md)

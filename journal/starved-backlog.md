@@ -1,4 +1,4 @@
-# Why chaos on two cores still fails
+# Chaos on two cores, first attempt: four causes, and no slack
 
 ## The problem
 
@@ -15,7 +15,7 @@ load share two processors there, so anything that turns slowness into more work,
 | `c7109c5` | the fourth cause | 2 of 6 | one shard took 61 s, and in three runs single requests took over 60 s |
 | `9515bbb` | [the independent check](promise-check-overload.md) | 4 of 5 | one shard took 67 s |
 
-**It is not cured.** Machines differ more than commits do, so we last ran three trees side by side on one machine, with one seed. These are the longest waits in seconds:
+**That did not cure it**, and [the second attempt](starved-restart.md) goes on from here. Machines differ more than commits do, so we last ran three trees side by side on one machine, with one seed. These are the longest waits in seconds:
 
 | seed | `21b7a56`, the scheduler alone | `9515bbb` | `9515bbb` without the table of the data model |
 |---|---|---|---|
