@@ -71,9 +71,8 @@ final class EmptyShard {
               .setPath(StorageLayout.sortedFile(epoch, ++written))
               .setRange(range)
               .setBytes(StandIns.FILE_BYTES)
-              .setLocator(LOCATOR)
               .build());
-      change.addAdded(files.getLast());
+      change.addAdded(files.getLast().toBuilder().setLocator(LOCATOR));
     }
     return Optional.of(change.build());
   }
