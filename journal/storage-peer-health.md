@@ -30,7 +30,7 @@ pauses between tries, and the timing of Raft's own calls.
 ## Readers learn where copies have gone
 
 A reader asked the catalog again only when every copy that it knew had failed. Once repair had replaced two of a file's three copies, the silence of the third cost a whole timeout, though three good copies
-existed. A reader now asks in the background, at most once a second, as soon as a copy is missing, or when it has asked every copy and one is silent or has failed. A read that is waiting takes in the answer
+existed. A reader now asks in the background, at most once a second, as soon as a copy is missing, or when it has asked every copy and one is silent or has failed. (That has [since been narrowed](recovery-recorded-locators.md).) A read that is waiting takes in the answer
 (`CopyLocations`). We did not make readers ask whenever a holder is dead. After the loss of a rack that would be a lookup for most open files, just when the catalog is needed for fences.
 
 `MovedCopiesTest` has the case for a file and for a log, in virtual time. With the lookup disabled a read takes 6 s, and with it the test demands under 0.25 s.
