@@ -56,22 +56,23 @@ class NewOwnerTest {
   }
 
   @Test
-  void theBacklogOfALongOutageBeginsWithItsOldestFewAndSpeedsUpWithTheAnswers() {
+  void theBacklogOfALongOutageBeginsWithItsOldestFewAndSpeedsUpWithoutAnyAnswer() {
     run(
         scene -> {
           List<CompletableFuture<WriteResult>> backlog = scene.saveUp(10_000);
           scene.pass(ofSeconds(10));
           scene.heir.requests.clear();
-          scene.heir.node.pause();
+          scene.heir.answers = new CompletableFuture<>();
           scene.finishOpening();
           scene.cluster.opened();
-          scene.pass(ofSeconds(1));
-          scene.heir.node.resume();
-          scene.pass(ofMillis(200));
 
-          int first = scene.heir.requests.get(0).getChangesCount();
-          assertThat(first).isBetween(100, 200);
-          assertThat(scene.heir.requests.get(1).getChangesCount()).isEqualTo(2 * first);
+          scene.pass(ofMillis(900));
+          assertThat(scene.heir.changes()).hasSizeBetween(100, 200);
+          scene.pass(ofSeconds(3));
+          assertThat(scene.heir.changes()).hasSizeBetween(800, 1_600);
+
+          scene.heir.answers.complete(true);
+          scene.pass(ofMillis(200));
           assertThat(backlog).allMatch(write -> write.resultNow().applied());
         });
   }

@@ -137,6 +137,10 @@ final class ScriptedCluster {
     final List<WriteRequest> requests = new ArrayList<>();
     Function<Change, Outcome> onChange = _ -> Outcome.getDefaultInstance();
     int creditBytes;
+
+    /** Answers to writes are held until this is complete. */
+    CompletableFuture<Boolean> answers = completedFuture(true);
+
     Function<ScanRequest, ScanReply> onScan = _ -> ScanReply.getDefaultInstance();
 
     private Server(long incarnation) {
@@ -145,7 +149,9 @@ final class ScriptedCluster {
       node = simulation.node(address.host());
       Routes routes =
           new Routes()
-              .add(DataGrpc.getWriteMethod(), request -> completedFuture(write(request)))
+              .add(
+                  DataGrpc.getWriteMethod(),
+                  request -> completedFuture(write(request)).thenCombine(answers, (it, _) -> it))
               .add(DataGrpc.getScanMethod(), request -> completedFuture(onScan.apply(request)));
       node.network().listen(address, routes);
       published.addServers(

@@ -27,11 +27,17 @@ final class Lane {
   private static final long PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
 
   /**
-   * The backlog of an outage begins with this much in flight, and doubles that with each round of
-   * answers. Its server is cold and still opening shards. Given all at once, it would work on
-   * everything together, and the requests that have waited longest would end with the rest.
+   * The backlog of an outage begins with this much in flight. Its server is cold and still opening
+   * shards. Given all at once, it would work on everything together, and the requests that have
+   * waited longest would end with the rest.
    */
   private static final long FIRST_WINDOW_BYTES = 64 << 10;
+
+  /**
+   * The window grows with time and not with answers. Otherwise a slow server would keep it small,
+   * and a small window would keep every request waiting until it was too late to answer.
+   */
+  private static final long DOUBLING_NANOS = Limits.CALL_TIMEOUT.toNanos() / 5;
 
   final Key key;
   final WaitEstimate estimate = new WaitEstimate();
@@ -43,7 +49,8 @@ final class Lane {
   private int unanswered;
   private long unansweredBytes;
   private long creditBytes = FULL_BATCH_BYTES;
-  private long windowBytes = FIRST_WINDOW_BYTES;
+  private boolean startingSlowly;
+  private long slowStartNanos;
   private boolean heldBack;
   private long heldBackUntilNanos;
 
@@ -75,6 +82,7 @@ final class Lane {
     while (!queue.isEmpty() && !queue.element().counts()) {
       queuedBytes -= queue.remove().request.bytes;
     }
+    startingSlowly &= !queue.isEmpty() || unansweredBytes >= FIRST_WINDOW_BYTES;
     heldBack &= nowNanos - heldBackUntilNanos < 0;
     boolean full = queue.size() >= key.kind().maxBatch || queuedBytes >= FULL_BATCH_BYTES;
     boolean heldUp = nowNanos - lastSentNanos > PATIENCE_NANOS * (calls - 1);
@@ -124,21 +132,16 @@ final class Lane {
   }
 
   private boolean hasRoom(long nowNanos) {
-    return unansweredBytes < creditBytes
-        && (unansweredBytes < windowBytes
-            || nowNanos - queue.element().request.admittedNanos < Limits.CALL_TIMEOUT.toNanos());
-  }
-
-  /** The server has done what an attempt asked. */
-  void served(Attempt attempt) {
-    estimate.answered();
-    windowBytes += attempt.request.bytes;
-  }
-
-  /** A call is lost, so what was known of the server's speed is void. */
-  void lostCall() {
-    estimate.reset();
-    windowBytes = FIRST_WINDOW_BYTES;
+    if (unansweredBytes < FIRST_WINDOW_BYTES
+        || nowNanos - queue.element().request.admittedNanos < Limits.CALL_TIMEOUT.toNanos()) {
+      return unansweredBytes < creditBytes;
+    }
+    if (!startingSlowly) {
+      startingSlowly = true;
+      slowStartNanos = nowNanos;
+    }
+    long doublings = Math.min((nowNanos - slowStartNanos) / DOUBLING_NANOS, Integer.SIZE);
+    return unansweredBytes < Math.min(creditBytes, FIRST_WINDOW_BYTES << doublings);
   }
 
   /** A call has had its first reply, or has failed. */

@@ -55,7 +55,7 @@ final class SentCall {
   /** Nothing more will be heard. Returns the attempts that have had no answer. */
   List<Attempt> lose() {
     hear();
-    call.lanes().forEach(Lane::lostCall);
+    call.lanes().forEach(lane -> lane.estimate.reset());
     List<Attempt> lost = unanswered();
     answered.set(0, call.attempts().size());
     lost.forEach(attempt -> attempt.lane().ended(attempt));

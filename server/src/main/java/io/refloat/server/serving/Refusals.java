@@ -17,7 +17,16 @@ final class Refusals {
   static final Refusal OPENING = of(Reason.NOT_SERVING, "the shard is being opened", 10);
   static final Refusal OUTSIDE = of(Reason.NOT_SERVING, "the row is outside the shard", 50);
   static final Refusal BUSY = holdBack("the server has no memory for more requests", 20);
-  static final Refusal TOO_LATE = of(Reason.OVERLOADED, "it could not be done by its deadline", 20);
+
+  /**
+   * Sent again at once, it would be later still, and yet go before all that can be done in time.
+   */
+  static final Refusal TOO_LATE =
+      of(
+          Reason.OVERLOADED,
+          "it could not be done by its deadline",
+          (int) Limits.CALL_TIMEOUT.toMillis());
+
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);
