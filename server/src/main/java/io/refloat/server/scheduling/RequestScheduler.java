@@ -28,6 +28,7 @@ public final class RequestScheduler {
   private static final int STORAGE_SLOTS = 512;
 
   private static final int STORAGE_SLOTS_IN_RECOVERY = STORAGE_SLOTS / 4;
+  private static final int LEAST_STORAGE_SLOTS = 16;
 
   /** Several full batches, so that a client's calls overlap. More would only queue here. */
   private static final int MOST_CREDIT_BYTES = 4 << 20;
@@ -55,6 +56,11 @@ public final class RequestScheduler {
   /** How long a slot for storage has been held of late. */
   private final AtomicLong usualWaitNanos = new AtomicLong();
 
+  /** Large reads count only as far as they are small, since the rest has a budget of its own. */
+  private final AtomicLong usualReadBytes = new AtomicLong(MemoryMeter.SMALL_READ_BYTES / 2);
+
+  private volatile boolean recovering;
+
   // Guarded by this.
   private final Map<Long, Long> admittedByTable = new HashMap<>();
   private long lastTable = NO_TABLE;
@@ -66,7 +72,7 @@ public final class RequestScheduler {
     this.environment = environment;
     this.budget = budget;
     processors = new FairQueue("processor", environment, processorSlots(false), true);
-    storage = new FairQueue("storage", environment, STORAGE_SLOTS, false);
+    storage = new FairQueue("storage", environment, storageSlots(), false);
   }
 
   /**
@@ -159,7 +165,25 @@ public final class RequestScheduler {
 
   /** While shards are being recovered, fewer requests may wait for storage at once. */
   public void yieldToRecovery(boolean recovering) {
-    storage.resize(recovering ? STORAGE_SLOTS_IN_RECOVERY : STORAGE_SLOTS);
+    this.recovering = recovering;
+    storage.resize(storageSlots());
+  }
+
+  /** Notes the most memory that a read held while it had a slot for storage. */
+  public void noteWaitingRead(long peakBytes) {
+    long sample = Math.min(peakBytes, MemoryMeter.SMALL_READ_BYTES);
+    usualReadBytes.updateAndGet(usual -> usual + (sample - usual) / SMOOTHING);
+    storage.resize(storageSlots());
+  }
+
+  /**
+   * No more reads begin than can end. With more, each would hold a part of the memory that it needs
+   * and wait for the rest, and they would go on one at a time. A table takes half of the slots.
+   */
+  private int storageSlots() {
+    int most = recovering ? STORAGE_SLOTS_IN_RECOVERY : STORAGE_SLOTS;
+    return Math.clamp(
+        budget.capacity() * 3 / 4 / Math.max(usualReadBytes.get(), 1), LEAST_STORAGE_SLOTS, most);
   }
 
   /**

@@ -101,6 +101,7 @@ final class CallRunner<A, R> {
     ReadScope scope = ReadScope.waiting(group.meter);
     indexes.forEach(index -> group.add(index, operations.begin(index, scope)));
     scope.dropBlocks();
+    scheduler.noteWaitingRead(group.meter.reservedBytes());
     return group::finish;
   }
 

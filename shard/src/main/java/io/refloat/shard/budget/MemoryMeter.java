@@ -18,7 +18,7 @@ public final class MemoryMeter implements AutoCloseable {
   private static final long STEP_BYTES = 32 << 10;
 
   /** A read that holds more than this is a {@link Use#LARGE_READ}. */
-  private static final long SMALL_READ_BYTES = 512 << 10;
+  public static final long SMALL_READ_BYTES = 512 << 10;
 
   private final MemoryBudget budget;
   private final @Nullable Deadline deadline;
@@ -90,6 +90,16 @@ public final class MemoryMeter implements AutoCloseable {
     lock.lock();
     try {
       used -= bytes;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** The most that it has needed since it was last trimmed. */
+  public long reservedBytes() {
+    lock.lock();
+    try {
+      return reserved;
     } finally {
       lock.unlock();
     }
