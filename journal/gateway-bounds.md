@@ -20,11 +20,16 @@ own thread, and a large row piece by piece, for which the library gained a liste
 or for a processor, are evicted first, the oldest first. An evicted scan is told `UNAVAILABLE` and is resumed by its client. That status queues behind what the caller has not read, so if the memory is
 wanted a second time the stream is reset.
 
+Reading our own code again, we found a hole: a compressed request was counted by the bytes that had arrived, and could grow a thousandfold before anything saw it. It is now paid for piece by piece as it is unpacked.
+
 ## Regular expressions
 
 RE2/J matches in linear time, and we took that for the whole answer. It is not. Unlike RE2 it has no limit on a program's size, so `((a{1000}){1000}){1000}` fills any heap while it compiles.
 It recurses over the pattern. And linear time is still the pattern's size times the value's. So `RegexScreen` estimates the program's size first (a test holds the estimate against the real size on random patterns),
 a stack overflow is caught and is the caller's error, and the text that is matched counts the work as it is read. Every few milliseconds the call gives up its processor, and stops if its caller has gone.
+
+We first gave the processor up with `Thread.yield`. With sixteen costly patterns running, a plain write then got no answer for a minute. Our reading is that a carrier thread prefers the virtual threads that it already has to one that is
+handed in from outside. A sleep of no length comes back from outside too, and with it `HostileCallerTest` is served amid the same attack.
 
 ## Nothing is ignored
 

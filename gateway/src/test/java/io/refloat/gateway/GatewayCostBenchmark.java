@@ -37,8 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * What the same work costs with our client and with Google's through a gateway. Every answer is
- * checked. It is no part of the tests; see docs/benchmarks.md for the command.
+ * What the same work costs with our client and with Google's through a gateway. Every value that is
+ * read is checked. It is no part of the tests; see docs/benchmarks.md for the command.
  */
 class GatewayCostBenchmark {
   private static final Duration EACH = Duration.ofSeconds(5);
@@ -46,6 +46,14 @@ class GatewayCostBenchmark {
   private static final int BATCH = 500;
   private static final ByteString Q = copyFromUtf8("q");
   private static final Filter NEWEST = FILTERS.limit().cellsPerColumn(1);
+  private static final Tuning TUNING =
+      Tuning.DEFAULTS.withJvmOptions(
+          it -> it.role() == Role.GATEWAY || it.role() == Role.SERVER,
+          "-Xms1g",
+          "-Xmx1g",
+          "-XX:TieredStopAtLevel=4",
+          "-XX:ActiveProcessorCount=4",
+          "-Dio.netty.eventLoopThreads=2");
 
   private final AtomicLong fresh = new AtomicLong();
 
@@ -89,15 +97,7 @@ class GatewayCostBenchmark {
   @Test
   @Timeout(1_200)
   void measure() throws Exception {
-    var tuning =
-        Tuning.DEFAULTS.withJvmOptions(
-            it -> it.role() == Role.GATEWAY || it.role() == Role.SERVER,
-            "-Xms1g",
-            "-Xmx1g",
-            "-XX:TieredStopAtLevel=4",
-            "-XX:ActiveProcessorCount=4",
-            "-Dio.netty.eventLoopThreads=2");
-    try (var cluster = new GatewayCluster(new ClusterShape(3, 3, 3, 1), tuning)) {
+    try (var cluster = new GatewayCluster(new ClusterShape(3, 3, 3, 1), TUNING)) {
       for (String table : List.of("old", "new")) {
         cluster
             .direct
@@ -125,6 +125,36 @@ class GatewayCostBenchmark {
               run(cluster, work.threads, work.gateway));
         }
       }
+    }
+  }
+
+  /** An append makes the gateway read the row before it writes. */
+  @Test
+  void contendForOneRow() throws Exception {
+    try (var cluster = new GatewayCluster(new ClusterShape(3, 3, 3, 1), TUNING)) {
+      cluster
+          .direct
+          .admin()
+          .run(OperationRequest.createTable("hot", List.of(Family.named("f")), List.of()));
+      var acknowledged = new AtomicLong();
+      var rules =
+          ReadModifyWriteRow.create(TableId.of("hot"), "r")
+              .increment("f", Q, 1)
+              .append("f", "x", "\0");
+      for (int gateways : List.of(1, 1, 2)) {
+        Step step =
+            () -> {
+              cluster
+                  .clients
+                  .get(ThreadLocalRandom.current().nextInt(gateways))
+                  .readModifyWriteRow(rules);
+              acknowledged.incrementAndGet();
+              return 1;
+            };
+        System.out.printf("32 on one row | %d gateways | %s%n", gateways, run(cluster, 32, step));
+      }
+      assertThat(cluster.direct.table("hot").increment(copyFromUtf8("r"), "f", Q, 0))
+          .isEqualTo(acknowledged.get());
     }
   }
 

@@ -1,13 +1,12 @@
 package io.refloat.cli.run;
 
 import io.refloat.cli.frame.CommandFailure;
-import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.gateway.GatewayPlugin;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code refloat run gateway}. */
@@ -23,13 +22,7 @@ final class GatewayCommand extends NodeCommand {
   /** The rest is for the client library's copies of what is in flight, and for garbage. */
   private static final int HEAP_PER_BYTE_FOR_CALLS = 3;
 
-  @Option(
-      names = "--coordinators",
-      required = true,
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "Every coordinator, active or not.")
-  private List<Address> coordinators;
+  @Mixin private CoordinatorsOption coordinators;
 
   @Option(
       names = "--instance",
@@ -43,7 +36,7 @@ final class GatewayCommand extends NodeCommand {
     long memory = Runtime.getRuntime().maxMemory() / HEAP_PER_BYTE_FOR_CALLS;
     var settings =
         new GatewayPlugin.Settings(
-            name, rack, listen, coordinators, Optional.ofNullable(instance), memory);
+            name, rack, listen, coordinators.all, Optional.ofNullable(instance), memory);
     process.own(GatewayPlugin.load().start(settings, network, process.environment()));
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.StorageOption;
-import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Pace;
 import io.refloat.server.Identity;
@@ -14,7 +13,6 @@ import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,13 +30,7 @@ final class ServerCommand extends NodeCommand {
   @Mixin private StorageOption shared;
   @Mixin private ClusterIdOption clusterId;
 
-  @Option(
-      names = "--coordinators",
-      required = true,
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "Every coordinator, active or not.")
-  private List<Address> coordinators;
+  @Mixin private CoordinatorsOption coordinators;
 
   @Option(
       names = "--lease-ms",
@@ -105,7 +97,7 @@ final class ServerCommand extends NodeCommand {
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
-    network.useControlLoopFor(coordinators);
+    network.useControlLoopFor(coordinators.all);
     network.usePortLoops();
     ServerSettings settings = settings();
     SharedStorage storage =
@@ -122,7 +114,8 @@ final class ServerCommand extends NodeCommand {
 
   private ServerSettings settings() {
     try {
-      var usual = ServerSettings.of(new Identity(name, rack, listen, advertised()), coordinators);
+      var usual =
+          ServerSettings.of(new Identity(name, rack, listen, advertised()), coordinators.all);
       if (flushMemoryMib != null) {
         // Whoever sizes the memory tables also chooses the slack of a small heap.
         usual = usual.withHeap(Runtime.getRuntime().maxMemory());
