@@ -151,7 +151,10 @@ class GatewayCostBenchmark {
               acknowledged.incrementAndGet();
               return 1;
             };
-        System.out.printf("32 on one row | %d gateways | %s%n", gateways, run(cluster, 32, step));
+        for (int callers : List.of(32, 512)) {
+          System.out.printf(
+              "%d on one row | %d gateways | %s%n", callers, gateways, run(cluster, callers, step));
+        }
       }
       assertThat(cluster.direct.table("hot").increment(copyFromUtf8("r"), "f", Q, 0))
           .isEqualTo(acknowledged.get());
