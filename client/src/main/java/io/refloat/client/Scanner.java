@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scanner implements Iterable<Row> {
   private static final int MAX_PAGE_ROWS = 10_000;
+  private static final int SHORT_PAGE_BYTES = 64 << 10;
 
   /** Of a row that is returned whole, which it must be held in memory to be. */
   private static final long MAX_ROW_BYTES = 256 << 20;
@@ -47,6 +48,7 @@ public final class Scanner implements Iterable<Row> {
   private @Nullable CutRow cut;
   private long rowsLeft;
   private int failedTries;
+  private boolean lastPageWasShort;
 
   /** The row at the position has been fetched in part. */
   private static final class CutRow {
@@ -126,6 +128,7 @@ public final class Scanner implements Iterable<Row> {
         ScanRequest.newBuilder()
             .setRange(KeyRange.newBuilder().setStart(from).setEnd(scan.end()))
             .setSelection(scan.cells().selection)
+            .setFollowsShortPage(lastPageWasShort)
             .setMaxRows((int) Math.min(rowsLeft, MAX_PAGE_ROWS));
     if (cut != null) {
       request.getRangeBuilder().setEnd(Scan.keyAfter(from));
@@ -139,6 +142,7 @@ public final class Scanner implements Iterable<Row> {
   }
 
   private List<Row> advance(ByteString from, ScanReply reply) {
+    lastPageWasShort = reply.getSerializedSize() < SHORT_PAGE_BYTES;
     if (reply.getRowChanged()) {
       beginRowAgain(from);
       return List.of();

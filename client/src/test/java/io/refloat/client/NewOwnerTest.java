@@ -5,15 +5,19 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.refloat.client.ScriptedCluster.Server;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** How a backlog reaches a shard's new owner. */
@@ -74,6 +78,36 @@ class NewOwnerTest {
           scene.heir.answers.complete(true);
           scene.pass(ofMillis(200));
           assertThat(backlog).allMatch(write -> write.resultNow().applied());
+        });
+  }
+
+  @Test
+  void aScanThatCrossesAShardDoesNotWaitOutTheBacklogTwice() {
+    run(
+        scene -> {
+          var starts = new ArrayList<String>();
+          scene.heir.onScan =
+              scan -> {
+                String start = scan.getRange().getStart().toStringUtf8();
+                starts.add(start);
+                return start.equals("a")
+                    ? ScanReply.newBuilder().setResumeAt(ByteString.copyFromUtf8("m")).build()
+                    : ScanReply.getDefaultInstance();
+              };
+          scene.cluster.opened();
+          scene.pass(ofMillis(20));
+
+          Stream.concat(Stream.of("a"), Stream.generate(() -> "z").limit(2_000))
+              .forEach(
+                  start ->
+                      scene
+                          .table
+                          .scan(Scan.range(ByteString.copyFromUtf8(start), ByteString.EMPTY))
+                          .nextPageAsync());
+          scene.pass(ofSeconds(10));
+
+          assertThat(starts).hasSize(2_002);
+          assertThat(starts.indexOf("m")).isLessThan(200);
         });
   }
 

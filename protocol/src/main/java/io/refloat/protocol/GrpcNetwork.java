@@ -26,11 +26,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.grpc.util.MutableHandlerRegistry;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.paths.PeerPaths;
@@ -174,8 +170,12 @@ public final class GrpcNetwork implements Network {
   private NettyServerBuilder serverFor(Address address) {
     NettyServerBuilder port =
         guardedServerFor(new InetSocketAddress(address.host(), address.port()));
-    return (portHasOwnLoops ? PortLoops.serve(port) : port)
-        .directExecutor()
+    if (portHasOwnLoops) {
+      port.bossEventLoopGroup(EventLoops.Port.GROUP)
+          .workerEventLoopGroup(EventLoops.Port.GROUP)
+          .channelType(EventLoops.Port.SOCKET);
+    }
+    return port.directExecutor()
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
@@ -210,17 +210,10 @@ public final class GrpcNetwork implements Network {
     portHasOwnLoops = true;
   }
 
-  /** Made on first use, and shared by the process. */
-  private static final class ControlLoop {
-    static final EventLoopGroup GROUP =
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("control-loop", true), NioIoHandler.newFactory());
-  }
-
   private ManagedChannel openChannel(Address socket, Address peer) {
     NettyChannelBuilder builder = channelFor(socket, tls);
     if (controlPeers.contains(peer)) {
-      builder.eventLoopGroup(ControlLoop.GROUP).channelType(NioSocketChannel.class);
+      builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
     }
     return builder
         .directExecutor()

@@ -1,12 +1,16 @@
 package io.refloat.client.routing;
 
+import io.refloat.protocol.data.ScanRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One try of a request on one shard. Its fields may be read without the router's lock. */
 final class Attempt {
   final Request request;
+
+  /** The lowest leaves its lane first. */
   final long number;
+
   final long shardId;
   final long stamp;
 
@@ -17,7 +21,10 @@ final class Attempt {
 
   Attempt(Request request, long shardId) {
     this.request = request;
-    this.number = request.number;
+    this.number =
+        request.body instanceof ScanRequest scan && scan.getFollowsShortPage()
+            ? Long.MIN_VALUE + request.number
+            : request.number;
     this.shardId = shardId;
     this.stamp = request.stamp;
     this.route = request.route;

@@ -1,6 +1,5 @@
 package io.refloat.server.scheduling;
 
-import io.refloat.environment.Deadline;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import java.util.ArrayList;
@@ -39,11 +38,11 @@ final class FairQueue {
     }
   }
 
-  private record Waiting(Table table, Task task, long sinceNanos, long deadlineNanos, long number)
+  private record Waiting(Table table, Task task, long sinceNanos, long dueNanos, long number)
       implements Comparable<Waiting> {
     @Override
     public int compareTo(Waiting other) {
-      long later = deadlineNanos - other.deadlineNanos;
+      long later = dueNanos - other.dueNanos;
       return later != 0 ? Long.signum(later) : Long.compare(number, other.number);
     }
   }
@@ -78,11 +77,11 @@ final class FairQueue {
   }
 
   /** Never blocks. */
-  void submit(long tableId, Deadline deadline, Task task) {
+  void submit(long tableId, long dueNanos, Task task) {
     Waiting entry;
     synchronized (this) {
       Table table = tables.computeIfAbsent(tableId, Table::new);
-      entry = new Waiting(table, task, environment.nanos(), deadline.nanos(), submitted++);
+      entry = new Waiting(table, task, environment.nanos(), dueNanos, submitted++);
       if (!table.waiting.isEmpty() || !hasSlotFor(table)) {
         table.waiting.add(entry);
         waiting++;

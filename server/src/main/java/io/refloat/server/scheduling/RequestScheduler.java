@@ -136,8 +136,8 @@ public final class RequestScheduler {
   }
 
   /** Runs work that never waits, in its table's turn, and then the rest that it returns. */
-  public void compute(long table, Deadline deadline, Supplier<Runnable> work) {
-    processors.submit(table, deadline, _ -> work.get());
+  public void compute(long table, long dueNanos, Supplier<Runnable> work) {
+    processors.submit(table, dueNanos, _ -> work.get());
   }
 
   /**
@@ -145,10 +145,11 @@ public final class RequestScheduler {
    * comes too late for it to end by {@code deadline}, runs {@code tooLate} instead: a queue that
    * served whatever had a moment left would work flat out, and answer nobody in time.
    */
-  public void await(long table, Deadline deadline, Supplier<Runnable> work, Runnable tooLate) {
+  public void await(
+      long table, long dueNanos, Deadline deadline, Supplier<Runnable> work, Runnable tooLate) {
     storage.submit(
         table,
-        deadline,
+        dueNanos,
         queued -> {
           // One that did not queue always runs, so that the estimate cannot get stuck.
           long needed = queued ? 2 * usualWaitNanos.get() : 0;

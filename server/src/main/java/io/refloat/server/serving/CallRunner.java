@@ -46,9 +46,9 @@ final class CallRunner<A, R> {
     this.arrivedNanos = environment.nanos();
   }
 
-  /** That of the first item, which in a client's batch is the oldest. */
-  Deadline firstDeadline() {
-    return new Deadline(environment, operations.count() == 0 ? arrivedNanos : deadlineNanos(0));
+  /** When its turn is due: by the deadline of the first item, which is a batch's oldest. */
+  long dueNanos() {
+    return operations.count() == 0 || operations.goesFirst() ? arrivedNanos : deadlineNanos(0);
   }
 
   /** Never waits. Returns the rest of the work, which waits for the log or the lease. */
@@ -91,8 +91,9 @@ final class CallRunner<A, R> {
           indexes.forEach(group::refuseAsLate);
           group.finish();
         };
+    long due = operations.goesFirst() ? arrivedNanos : deadline.nanos();
     scheduler.await(
-        table, deadline, () -> call.isOver() ? drop : beginWaiting(indexes, deadline), drop);
+        table, due, deadline, () -> call.isOver() ? drop : beginWaiting(indexes, deadline), drop);
   }
 
   /** They are all of one row, so they share the blocks that the first of them has fetched. */

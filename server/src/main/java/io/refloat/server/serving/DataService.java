@@ -145,7 +145,7 @@ public final class DataService {
     call.endWithTheCallerOf(reply);
     call.keepCallerWaiting();
     var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
-    scheduler.compute(table, runner.firstDeadline(), runner::beginFromMemory);
+    scheduler.compute(table, runner.dueNanos(), runner::beginFromMemory);
     return reply;
   }
 

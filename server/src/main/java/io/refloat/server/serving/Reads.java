@@ -209,6 +209,11 @@ public final class Reads {
     }
 
     @Override
+    public boolean goesFirst() {
+      return request.getFollowsShortPage();
+    }
+
+    @Override
     public Supplier<ScanReply> begin(int index, ReadScope scope) {
       ScanReply page = page(request, scope);
       return () -> page;

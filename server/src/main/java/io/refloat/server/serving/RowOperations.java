@@ -30,6 +30,11 @@ interface RowOperations<A, R> {
 
   Item item(int index);
 
+  /** Whether it goes on with work that has already waited its turn. */
+  default boolean goesFirst() {
+    return false;
+  }
+
   /**
    * Does all of an item that needs a processor or storage. The result gives the answer, and may be
    * asked for it only by {@link #finish}.

@@ -3,7 +3,6 @@ package io.refloat.server.scheduling;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.environment.Deadline;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ class FairQueueTest {
           var served = new ArrayList<String>();
           long now = node.nanos();
           for (String task : List.of("9a", "3b", "9c", "1d", "3e")) {
-            var deadline = new Deadline(node, now + ofSeconds(task.charAt(0) - '0').toNanos());
+            long deadline = now + ofSeconds(task.charAt(0) - '0').toNanos();
             queue.submit(
                 1,
                 deadline,

@@ -1,0 +1,40 @@
+package io.refloat.protocol;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/**
+ * Network threads apart from the one set that gRPC would use for everything. Each set is made on
+ * first use, and shared by the process.
+ */
+final class EventLoops {
+  private EventLoops() {}
+
+  /** For the calls that a process answers. */
+  static final class Port {
+    static final EventLoopGroup GROUP =
+        new MultiThreadIoEventLoopGroup(
+            new DefaultThreadFactory("port-loop", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    static final Class<? extends ServerChannel> SOCKET =
+        Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+
+    private Port() {}
+  }
+
+  /** For heartbeats. */
+  static final class Control {
+    static final EventLoopGroup GROUP =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("control-loop", true), NioIoHandler.newFactory());
+
+    private Control() {}
+  }
+}
