@@ -61,6 +61,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Counting a request before it is parsed](requests-before-parsing.md)
 - [Large values outside their blocks, and an index that is a tree](shard-file-format-2.md)
 - [A cache that is large enough, and warm on an heir](server-warm-heirs.md)
+- [Where the time of YCSB's reads and scans goes](ycsb-profile.md)
 - [A backlog that never drained](server-backlog-collapse.md)
 - [Reads that wait for storage without holding memory](server-small-reads.md)
 - [A server gives up rather than repairs](server-incarnations.md)

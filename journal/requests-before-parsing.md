@@ -42,3 +42,8 @@ With the limit in place, the old attack is simply refused, and proves little. So
 With three drills at once on eight cores, 32 attackers and 5 s for each attack, the old code had eight evictions in three runs. With requests refused before they are parsed, six such runs had two. Those said that the server
 could not write its log for 3 s: on a crowded machine it has one network thread, which read the flood and also carried the appends. So a server now answers calls on threads of their own. We ran both ways in turn, six times each,
 with the eight attacks that had caused evictions. There were two evictions with one thread and none with two. That is weak evidence, and we kept the change because it is small and removes a cause that we can name.
+
+## What it shows
+
+On eight cores, with heaps of 256 MB and values of 10 MB, the final code went through all twenty attacks eight times: three at once with `--each 5s`, three at once with `--each 0s --attackers 12 --seed 2117954713`,
+once with `--each 10s` and once with `--each 3s --tls`. No process ended, nobody was evicted, and every answer was right. Under floods of the largest values a server's whole process reached 800 MB.
