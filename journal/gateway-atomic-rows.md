@@ -26,6 +26,20 @@ Such a loop can starve. Three things keep that rare.
 - A predicate that only asks whether some cell exists is written with `onlyIfAny`, which no put can upset. Increments do not read first at all.
 - One gateway's transactions on a row take turns.
 
+We measured the last, with callers that all append to one row through one gateway, on an eight-core machine (`./dev mvn -pl gateway -am package -Dtest='GatewayCostBenchmark#contend*'`).
+Each cell is changes a second and the p99 in milliseconds, from one warm run of 5 s.
+
+| transactions at once on a row | 32 callers | 512 callers | 512, over two gateways |
+|---|---|---|---|
+| any number | 682, 241 | 190, 7,045 | 217, 6,619 |
+| four | 744, 75 | 759, 819 | 656, 1,319 |
+| **one** | 679, 60 | 734, 762 | 685, 1,614 |
+
+A first comparison, with 32 callers only, had said the opposite: 141 a second with turns, and 497 without. That slow run shared its machine with a second, idle cluster, and did not repeat, but we did not find its cause.
+Without turns every success makes all the others begin again, which shows only with many callers. Four at once gains too little to be worth a constant.
+
+With the condition taken out of the write, all four races in `MutationsTest` fail, so they do test it.
+
 ## Timestamps
 
 A gateway's clock is never used. One wrong machine would otherwise write cells that hide every later put, or that expire at once, which [the cluster's time](cluster-time.md) exists to prevent.

@@ -377,19 +377,4 @@ public final class GrpcNetwork implements Network {
       }
     }
   }
-
-  private record GrpcListener(Address address, Server server, Duration draining)
-      implements Listener {
-    @Override
-    public void close() {
-      try {
-        if (!draining.isZero()) {
-          server.shutdown().awaitTermination(draining.toMillis(), TimeUnit.MILLISECONDS);
-        }
-        server.shutdownNow().awaitTermination(5, TimeUnit.SECONDS);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-    }
-  }
 }
