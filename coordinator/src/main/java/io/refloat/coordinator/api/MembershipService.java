@@ -203,7 +203,8 @@ public final class MembershipService {
     if (servers.get(server).stage() == Server.Stage.JOINING && !clock.isAwaitedBy(report)) {
       transaction.change(new Change.ServerReady(server));
     }
-    if (!shards.isEmpty()) {
+    // Most heartbeats have no report, and a server that has been emptied never sends one.
+    if (!shards.isEmpty() || transaction.state().shardsOn(server).isEmpty()) {
       loads.report(server, shards);
     }
     return true;

@@ -48,14 +48,15 @@ final class Drainer {
       Optional<Server> server = state.servers().named(drain.server());
       if (drain.undoing()) {
         undo(transaction, drain, server);
+      } else if (server.isEmpty()) {
+        // It was stopped for good, and has been forgotten.
+        transaction.change(new Change.DrainEnded(drain.server()));
       } else {
-        server.ifPresent(
-            it ->
-                state.shardsOn(it.incarnation()).stream()
-                    .sorted()
-                    .map(state::shard)
-                    .filter(Shard::isSettled)
-                    .forEach(leaving::add));
+        state.shardsOn(server.get().incarnation()).stream()
+            .sorted()
+            .map(state::shard)
+            .filter(Shard::isSettled)
+            .forEach(leaving::add);
       }
     }
     List<Server> targets = leaving.isEmpty() ? List.of() : targets(state);
