@@ -72,6 +72,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} operations keep failing and cannot roll back"}
+      - alert: RefloatUnbalanced
+        expr: min(refloat_balancer_least_share) < 0.75
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "A server has only {{ $value | humanizePercentage }} of its share of shards"}
       - alert: RefloatClockSkew
         expr: abs(refloat_clock_skew_seconds) > 5
         for: 15m

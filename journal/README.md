@@ -46,6 +46,9 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The coordinator under 600 and 2,000 servers](coordinator-at-scale.md)
 - [Opens that take long: what the coordinator sends, and when it gives up](coordinator-slow-opens.md)
 - [A burst of splits: admitting operations](coordinator-admission.md)
+- [The balancer: counts first, and load that lasts](balancer.md)
+- [Splitting and merging unasked](automatic-splits.md)
+- [Draining a server, and restarting every node](drain.md)
 - [The coordinator's state](coordinator-state.md)
 
 ## Servers, shards and the client
