@@ -3,10 +3,17 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DrainTest {
   @Test
@@ -93,6 +100,52 @@ class DrainTest {
           assertThat(cluster.awaitEnd(drain).getState()).isEqualTo(Operation.State.ROLLED_BACK);
           assertThat(cluster.shardCounts().getFirst()).isEqualTo(before.getFirst());
           assertThat(cluster.status().getServers(0).getDrained()).isFalse();
+        });
+  }
+
+  /**
+   * The cluster's own checks, at the end of the run, find any write lost and any work left half
+   * done.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void drainsEndWhateverElseHappensMeanwhile(int seed) {
+    SimulatedCluster.run(
+        seed,
+        2,
+        5,
+        cluster -> {
+          var random = new Random(seed);
+          long lastDrain = cluster.submit(Ask.drain("s0"));
+          for (int i = 0; i < 60; i++) {
+            cluster.sleep(Duration.ofMillis(random.nextInt(400)));
+            int server = random.nextInt(5);
+            String key = (char) ('a' + random.nextInt(24)) + "m";
+            try {
+              switch (random.nextInt(8)) {
+                case 0, 1 -> lastDrain = cluster.submit(Ask.drain("s" + server));
+                case 2 ->
+                    cluster.call(
+                        AdminGrpc.getCancelMethod(),
+                        CancelRequest.newBuilder().setId(lastDrain).build());
+                case 3 -> cluster.submit(Ask.undrain("s" + server));
+                case 4 -> cluster.restartServer(server);
+                case 5 -> cluster.restartCoordinator(random.nextInt(2));
+                case 6 -> cluster.submit(Ask.split("t", key));
+                default -> cluster.submit(Ask.merge("t", key));
+              }
+            } catch (StatusRuntimeException refused) {
+              assertThat(refused.getStatus().getCode())
+                  .isIn(Status.Code.INVALID_ARGUMENT, Status.Code.NOT_FOUND);
+            }
+          }
+          cluster.restartServer(0);
+          cluster.complete(Ask.balancing(false));
+          cluster.await(
+              "the drained are empty",
+              () ->
+                  cluster.status().getServersList().stream()
+                      .noneMatch(it -> it.getDrained() && it.getShards() > 0));
         });
   }
 }
