@@ -57,7 +57,7 @@ public final class OperationCheck {
       if (call.ending() != Ending.COMPLETED || call.action() instanceof TableCall.Move) {
         continue;
       }
-      if (call.invoked() > first.deadline()) {
+      if (call.invoked() >= first.deadline()) {
         all.add(call);
         reshaping.add(each);
       } else {

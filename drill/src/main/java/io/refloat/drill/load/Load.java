@@ -236,20 +236,26 @@ public final class Load implements AutoCloseable {
    * once, and only if nothing else runs operations on the table.
    */
   public void startOperations(Duration pause) {
+    watched.add(new WatchedTable(client, plan.table(), false, crew, ledger));
+    // Before any fault can hold them up. Whatever the cluster began between a first look and a
+    // first
+    // listing may or may not have been seen by that look, and the check must try both for each.
+    watched.getFirst().lookOnce();
+    unasked.list();
     crew.start("unasked-operations", () -> unasked.follow(crew));
-    startOperations(plan.table(), plan.shards(), false, pause);
+    startOperations(watched.getLast(), plan.shards(), false, pause);
     for (int side = 1; side <= SIDE_TABLES; side++) {
-      startOperations(plan.table() + "-side-" + side, SIDE_TABLE_SHARDS, true, pause);
+      String name = plan.table() + "-side-" + side;
+      watched.add(new WatchedTable(client, name, true, crew, ledger));
+      startOperations(watched.getLast(), SIDE_TABLE_SHARDS, true, pause);
     }
   }
 
-  private void startOperations(String name, int shards, boolean side, Duration pause) {
-    var table = new WatchedTable(client, name, side, crew, ledger);
-    watched.add(table);
-    var chooser = new OperationChooser(name, shards, side, spread, random.split());
+  private void startOperations(WatchedTable table, int shards, boolean side, Duration pause) {
+    var chooser = new OperationChooser(table.name(), shards, side, spread, random.split());
     var stream = new OperationStream(environment, client.admin(), crew, ledger, table);
     SplittableRandom own = random.split();
-    crew.start("operations-" + name, () -> stream.run(chooser, pause, own));
+    crew.start("operations-" + table.name(), () -> stream.run(chooser, pause, own));
   }
 
   /** Starts sending straight to a server for shards that it has now, whatever becomes of them. */

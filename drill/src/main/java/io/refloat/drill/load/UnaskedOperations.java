@@ -51,7 +51,7 @@ final class UnaskedOperations {
     }
   }
 
-  private void list() {
+  void list() {
     long asked = ledger.now();
     List<Operation> listed =
         admin.operationsAfter(live.isEmpty() ? highestId : live.first() - 1, false);

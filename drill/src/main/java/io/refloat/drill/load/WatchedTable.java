@@ -44,6 +44,10 @@ final class WatchedTable {
     this.ledger = ledger;
   }
 
+  String name() {
+    return name;
+  }
+
   List<TableCall> calls() {
     return List.copyOf(calls);
   }
