@@ -1,7 +1,7 @@
 // The top of the overview: one sentence, and then what died, what is coming back, and what is blocked.
 
 import {h} from './dom.js';
-import {SECOND, ago, bytes, count, duration, number, some, sum} from './format.js';
+import {ago, bytes, count, duration, number, some, sum} from './format.js';
 import {live} from './live.js';
 import {link, mark, meter, sentence} from './widgets.js';
 
@@ -168,12 +168,10 @@ function quarantine({quarantined_shards}) {
   return item('bad', title, 'Servers die while they open these. Start an empty server with a larger heap.');
 }
 
+/** It gives no time to the end, because repair first waits for dead nodes, and yields to recoveries. */
 function repairing({under_replicated, repair = {}}) {
   const {bytes_missing: missing, bytes_per_second: rate, single_copy: endangered} = repair;
-  const pace =
-    rate > 0
-      ? ` at ${bytes(rate)}/s, about ${duration((SECOND * missing) / rate)} to go`
-      : '; none is being copied just now';
+  const pace = rate > 0 ? `, at ${bytes(rate)}/s just now` : '; none is being copied just now';
   return item(
     endangered > 0 ? 'warning' : 'busy',
     `${count(under_replicated, 'file')} to be copied again`,
