@@ -39,7 +39,30 @@ The tests drive Chromium through a dozen WebDriver commands, with the JDK's HTTP
 Until the first request none of the console's classes is loaded, which `jcmd PID VM.class_hierarchy` shows. The first page then takes 66 ms, and the first answer as long again.
 
 Long lists are read in pages of 250 operations or 4,000 shards, so that the core does its own work between them. Searching, and working out who blocks whom, is done on the console's threads.
-All viewers share each answer for half a second, or for 100 ms for each call that it took. So 10,000 queued operations are read once in four seconds.
+All viewers share each answer for half a second, or for 100 ms for each call that it took. So 10,000 queued operations are read once in four seconds, and their list can be that old, or fourteen seconds during a recovery.
+
+We measured it at 600 servers and 240,000 shards, with 10,000 operations queued. One eight-core virtual machine ran the coordinators, the file service, the stand-in
+servers and the viewers, and was saturated during the recovery. Each viewer asks each second for everything that the four most costly pages need. The runs alternated.
+
+    ./refloat drill fleet --queued 10000 --viewers 10 --operate 1s --snapshots 0 --json
+
+| | nobody looks | ten viewers |
+|---|---|---|
+| first version: from detection until every orphan was reassigned, s | 1.15, 1.77, 1.35, 1.53 | 1.63, 1.70, 1.82, 1.43 |
+| first version: until all clients knew, s | 2.13, 2.27, 2.58, 2.45 | 2.74, 2.83, 2.96, 2.77 |
+| now: until every orphan was reassigned, s | 1.62, 1.77, 2.28, 1.36, 1.61 | 1.14, 1.73, 1.83, 2.36, 1.55 |
+| now: until all clients knew, s | 2.19, 2.88, 3.65, 1.99, 2.89 | 2.12, 3.06, 2.86, 3.14, 2.85 |
+| now: the core's processor time in the first 5 s of looking, s | 1.08, 1.11, 1.04, 0.99, 1.01 | 1.40, 1.55, 1.49, 1.24, 1.32 |
+| now: the longest wait of any query in those seconds, ms | 66, 102, 90, 112, 153 | 161, 333, 232, 283, 131 |
+| now: the overview's answer, median and worst, ms | | 22 to 115, and 450 to 800 |
+| now: the operations' answer, median and worst, ms | | 27 to 53, and 1,000 to 3,900 |
+
+The first version did lengthen the recovery, by about 0.4 s. So each answer is now encoded once for all viewers, and a long list is not read again while any server is suspect or being recovered,
+for ten seconds at most. Since then we can see no difference, but these runs vary by more than the old difference, so a small one may remain. Looking is not free: while its code is cold it takes 5 to 9% of the core, and about half a processor in all.
+The worst answer is probably the first reading of the 10,000 operations, in forty calls that each wait for the log.
+
+With real servers (`drill rack-loss --shape small --log-mb 64 --writes-per-s 5000`) and the first version, the blackout was 1.47, 0.92, 1.14 and 1.38 s with nobody looking,
+and 1.15, 1.47, 1.23 and 1.45 s with three viewers on each coordinator. At 240,000 shards Chromium showed the overview, the operations and the shards 0.5 to 0.6 s after it was sent there.
 
 ## Security
 

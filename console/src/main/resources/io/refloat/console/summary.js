@@ -11,11 +11,12 @@ const MOST_ITEMS = 4;
 export function verdict(cluster) {
   const {overview, status, nodes, recoveries, catalog, catalogError} = cluster;
   const loss = lossIn(cluster);
-  const unreadable = catalog?.repair?.unreadable;
+  const {lost, unreadable} = catalog?.repair ?? {};
   const offline = `${number(status.offline_shards)} of ${count(status.shards, 'shard')} ${status.offline_shards === 1 ? 'is' : 'are'} offline`;
   const serving = status.offline_shards === 0 ? 'Every shard is serving' : offline;
   const but = status.offline_shards === 0 ? `${serving}, but` : `${offline}, and`;
   const suspects = nodes.filter(node => node.state === 'suspect');
+  if (lost > 0) return ['bad', `Storage has lost ${count(lost, 'file')}: see “refloat lost list”`];
   if (status.offline_shards > 0 && recoveries.some(it => it.running))
     return ['bad', loss ? `${offline}: ${loss}` : offline];
   if (unreadable > 0) return ['bad', `${count(unreadable, 'file has', 'files have')} no copy on a live node`];
