@@ -75,7 +75,8 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     var tails = new TailPlans(detector, settings.shortTailBytes());
     assignments = new Assignments(term, detector, muster, loads, leases, tails, clock);
     balancer =
-        new Balancer(term, settings.balancer(), loads, assignments::isFit, detector::slowdown);
+        new Balancer(
+            term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
     deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
     checks = new CheckService(term);

@@ -54,6 +54,28 @@ class AdmissionTest {
   }
 
   @Test
+  void aSplitWaitsWhileASlowClusterWorksOffARecoveryButNotForEver() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.servers.forEach(server -> server.logStalled = Duration.ofMillis(200));
+          cluster.sleep(Duration.ofSeconds(3));
+          cluster.restartServer(0);
+          cluster.sleep(Duration.ofSeconds(2));
+
+          long split = cluster.submit(Ask.split("t", "bb"));
+          cluster.sleep(Duration.ofSeconds(20));
+          assertThat(cluster.operation(split).getEndedMicros()).isZero();
+          assertThat(cluster.status().getOfflineShards()).isZero();
+
+          assertThat(cluster.await("it ends", () -> cluster.operation(split).getEndedMicros() > 0))
+              .isLessThan(Duration.ofSeconds(10));
+        });
+  }
+
+  @Test
   void operationsWhoseFlushesNeverEndHoldUpOthersOnlyForSeconds() {
     SimulatedCluster.run(
         1,

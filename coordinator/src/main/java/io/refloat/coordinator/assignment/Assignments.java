@@ -60,7 +60,7 @@ public final class Assignments {
     this.book = new OrderBook(loads);
     this.patience = new Patience(term, book, detector);
     this.commands = new Commands(term, book, leases, patience, tails);
-    this.admission = new OperationAdmission(term);
+    this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.probation = new Probation(term);
     this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine, clock);

@@ -3,6 +3,7 @@ package io.refloat.coordinator.assignment;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.coordinator.core.Term;
+import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
@@ -34,7 +35,7 @@ import java.util.TreeSet;
  *
  * <p>On a server that is short of processors each shard is offline the longer, the more are busy.
  * So a server's limit falls while its shards are slow to come back, and rises again when they are
- * quick.
+ * quick. And while a slow cluster works off the backlog of a recovery, none is let in.
  */
 final class OperationAdmission {
   static final int MOST_PER_SERVER = 16;
@@ -51,6 +52,9 @@ final class OperationAdmission {
   private final Environment environment;
   private final Duration slowAfter;
   private final Duration stuckAfter;
+  private final Duration longestBacklog;
+  private final FailureDetector detector;
+  private long backlogEndsNanos;
 
   /** Oldest first. */
   private final SequencedMap<ShardId, Busy> busy = new LinkedHashMap<>();
@@ -79,7 +83,10 @@ final class OperationAdmission {
 
   private record Busy(Incarnation server, long sinceNanos) {}
 
-  OperationAdmission(Term term) {
+  OperationAdmission(Term term, FailureDetector detector) {
+    this.detector = detector;
+    longestBacklog = term.timeouts().lastResort();
+    backlogEndsNanos = term.nanos();
     environment = term.environment();
     slowAfter = term.timeouts().heartbeat();
     stuckAfter = term.timeouts().openGrace();
@@ -99,6 +106,9 @@ final class OperationAdmission {
   boolean holdsBack(Shard shard) {
     ShardId id = shard.id();
     stopWaiting(id);
+    if (shard.phase() == Phase.RECOVERING) {
+      backlogEndsNanos = environment.nanos() + longestBacklog.toNanos();
+    }
     if (shard.isSettled() || shard.phase() == Phase.RECOVERING) {
       forget(id);
       return false;
@@ -138,7 +148,8 @@ final class OperationAdmission {
     }
     int most = Math.max(shardsInCluster / SHARDS_PER_BUSY_ONE, LEAST_IN_CLUSTER);
     var admitted = new ArrayList<ShardId>();
-    while (busy.size() < most && !toLookAt.isEmpty()) {
+    boolean yields = detector.isClusterBehind() && environment.nanos() - backlogEndsNanos < 0;
+    while (!yields && busy.size() < most && !toLookAt.isEmpty()) {
       Incarnation server = toLookAt.removeFirst();
       NavigableSet<Long> queue = queues.get(server);
       if (queue != null && queue.isEmpty()) {

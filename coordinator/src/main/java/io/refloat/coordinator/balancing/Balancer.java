@@ -22,7 +22,7 @@ import io.refloat.protocol.control.HostingGrpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.DoubleSupplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -32,17 +32,11 @@ import org.slf4j.LoggerFactory;
 public final class Balancer {
   private static final Logger log = LoggerFactory.getLogger(Balancer.class);
 
-  /**
-   * When most servers are behind, as with the backlog after an outage, there is nowhere better for
-   * a shard, and moving or splitting it only adds work. An operator's drain goes on all the same.
-   */
-  private static final double SLOWDOWN_THAT_HOLDS_BACK = 2;
-
   private final Term term;
   private final BalancerSettings settings;
   private final Loads loads;
   private final Fitness fitness;
-  private final DoubleSupplier slowdown;
+  private final BooleanSupplier clusterIsBehind;
   private final Probation probation = new Probation();
   private final RecentMoves recentMoves = new RecentMoves();
   private final ProposalQueue queue;
@@ -68,8 +62,12 @@ public final class Balancer {
   private record Plans(List<Proposal> proposals, List<SplitPlanner.Question> questions) {}
 
   public Balancer(
-      Term term, BalancerSettings settings, Loads loads, Fitness fitness, DoubleSupplier slowdown) {
-    this.slowdown = slowdown;
+      Term term,
+      BalancerSettings settings,
+      Loads loads,
+      Fitness fitness,
+      BooleanSupplier clusterIsBehind) {
+    this.clusterIsBehind = clusterIsBehind;
     this.term = term;
     this.settings = settings;
     this.loads = loads;
@@ -106,7 +104,8 @@ public final class Balancer {
   public void tick(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
     boolean recovering = isRecovering(state);
-    boolean isHeldBack = recovering || slowdown.getAsDouble() >= SLOWDOWN_THAT_HOLDS_BACK;
+    // With most servers behind there is nowhere better for a shard. An operator's drain goes on.
+    boolean isHeldBack = recovering || clusterIsBehind.getAsBoolean();
     wasHeldBack |= isHeldBack;
     enabled =
         Sets.complementOf(

@@ -173,6 +173,11 @@ public final class FailureDetector {
     return slowdown;
   }
 
+  /** Whether most servers are kept waiting, as by the backlog after an outage. */
+  public boolean isClusterBehind() {
+    return slowdown >= 2;
+  }
+
   /** False while any server's failure to do its work is more likely not its own fault. */
   public boolean canBlameServers() {
     return spreadOf(LOG_STALLED).spares(HALF);
