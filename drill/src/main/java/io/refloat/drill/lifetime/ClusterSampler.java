@@ -1,5 +1,6 @@
 package io.refloat.drill.lifetime;
 
+import io.refloat.drill.stage.Automatic;
 import io.refloat.drill.stage.Session;
 import io.refloat.drill.stage.Units;
 import io.refloat.localcluster.CatalogView;
@@ -81,6 +82,11 @@ final class ClusterSampler implements AutoCloseable {
             !samples.isEmpty()
                 && samples.getLast().atS() > fromS
                 && isBalanced(samples.getLast(), servers));
+  }
+
+  /** A shard that moved between the choice of the probes and the fault would not be timed. */
+  boolean awaitNoMoves(Duration patience) throws InterruptedException {
+    return await(patience, () -> Automatic.pending(session.admin().status()) == 0).isPresent();
   }
 
   private static boolean isBalanced(Sample sample, int servers) {

@@ -150,6 +150,8 @@ public final class LifetimeDrill implements Drill {
       DrillRun run, Venue venue, ClusterSampler sampler, String rack, int servers)
       throws IOException, InterruptedException, ExecutionException {
     Team team = venue.session().team();
+    team.fromFirst(
+        "a map at rest", Boolean.class, () -> sampler.awaitNoMoves(plan.warmUp().multipliedBy(3)));
     RackOutage outage = venue.saboteur().lose(rack);
     run.step("waiting for three copies of everything without " + rack);
     Optional<Long> repaired =

@@ -67,7 +67,7 @@ final class BulkRows {
         "fill",
         Math.min(writers.threads(), batches),
         batches,
-        batch -> written.sendBatch(part, batch, writers.batchRows()));
+        batch -> written.sendBatch(part, batch, writers));
     written.settle(team.gather("the end of a fill", Sent.class, List.of(written.sent())));
     return (long) written.fill.size() - written.failed.cardinality();
   }
@@ -135,11 +135,12 @@ final class BulkRows {
       this.format = new RowFormat(rowBytes);
     }
 
-    void sendBatch(Fill.Part part, int batch, int batchRows) {
+    void sendBatch(Fill.Part part, int batch, Writers writers) {
+      int batchRows = writers.batchRows();
       long from = (long) batch * batchRows;
       int[] numbers =
           LongStream.range(from, Math.min(from + batchRows, part.size()))
-              .mapToInt(part::numberAtTurn)
+              .mapToInt(writers.inKeyOrder() ? part::numberAt : part::numberAtTurn)
               .toArray();
       List<RowChange> changes =
           Arrays.stream(numbers)

@@ -138,9 +138,13 @@ final class Fill {
 
     /** The row to send in this turn. Successive turns jump across all the ranges. */
     int numberAtTurn(long turn) {
-      int place = (int) (turn * stride % size());
-      int at = floor(rowsBefore, place);
-      return firstNumbers[indexes[at]] + place - rowsBefore[at];
+      return numberAt(turn * stride % size());
+    }
+
+    /** The row at this place in the order of keys. */
+    int numberAt(long place) {
+      int at = floor(rowsBefore, (int) place);
+      return firstNumbers[indexes[at]] + (int) place - rowsBefore[at];
     }
   }
 }

@@ -19,6 +19,11 @@ public final class DataAtRest {
   /** Each is more than all that follow, so that no compaction is due to merge them. */
   private static final List<Double> PARTS = List.of(0.56, 0.25, 0.11, 0.049, 0.022, 0.009);
 
+  /**
+   * A shard then gets all of a fill at once, and flushes it as one file however short memory is.
+   */
+  private static final Writers SHARD_BY_SHARD = new Writers(32, 250, true);
+
   private DataAtRest() {}
 
   public static void requireSize(int mbPerServer) {
@@ -45,7 +50,7 @@ public final class DataAtRest {
     for (double part : PARTS) {
       long rows = (long) Math.ceil(rowsEach * part);
       run.step("putting %,d rows at rest on each of %d servers".formatted(rows, shares.size()));
-      session.load().fill(shares, rows, rowBytes, Writers.BATCHED);
+      session.load().fill(shares, rows, rowBytes, SHARD_BY_SHARD);
       session.team().fromFirst("the flush", Long.class, () -> flush(session));
     }
   }
