@@ -28,7 +28,11 @@ public record LifetimePlan(
     NodeOptions options) {
   private static final int LEAST_RACKS = 5;
   private static final int MOST_LOSSES = 100;
-  private static final int TIDEWELLS_ORPHANS_PER_HEIR = 29;
+
+  static final int TIDEWELLS_ORPHANS_PER_HEIR = 29;
+
+  /** With more, shards that fit one disk together would be too small to keep five files each. */
+  static final int ORPHANS_PER_HEIR_ON_ONE_MACHINE = 8;
 
   /** A quarter of the reads are scans, which meet old rows in every file. */
   private static final int WRITES_PER_READ = 10;
@@ -51,11 +55,11 @@ public record LifetimePlan(
     return new ClusterShape(racks, servers, servers, 2);
   }
 
-  /** With as many shards as give each heir Tidewell's share of a lost rack. */
-  LoadPlan load(long seed, int servers, int racks) {
+  /** With as many shards as give each heir that share of a lost rack. */
+  LoadPlan load(long seed, int servers, int racks, int orphansPerHeir) {
     LoadPlan usual = shape.load(seed, servers);
     int shards =
-        shape == Shape.TINY ? usual.shards() : TIDEWELLS_ORPHANS_PER_HEIR * servers * (racks - 1);
+        orphansPerHeir * servers * (racks - 1);
     return LoadPlan.of(seed, shards, writesPerSecond.orElse(usual.writesPerSecond()))
         .withRowBytes(usual.rowBytes())
         .withWritesPerRead(WRITES_PER_READ)

@@ -16,8 +16,8 @@ import java.util.SplittableRandom;
 public final class DataAtRest {
   private static final int MOST_MB = 1 << 20;
 
-  /** Each is more than all that follow, so that no compaction is due to merge them. */
-  private static final List<Double> PARTS = List.of(0.56, 0.25, 0.11, 0.049, 0.022, 0.009);
+  /** The first four are each well over all that follow, and three are too few for a compaction. */
+  private static final List<Double> PARTS = List.of(0.62, 0.245, 0.09, 0.033, 0.004, 0.004, 0.004);
 
   /**
    * A shard then gets all of a fill at once, and flushes it as one file however short memory is.
