@@ -99,6 +99,13 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [What clients waited for at `twentieth`: a machine that was already full](client-bystanders-and-backlog.md)
 - [Sixty-seven JVMs on 32 cores](localcluster-jvm-settings.md)
 
+## Age
+
+- [Letting go of logs and split-ahead files](age-releasing-logs.md)
+- [Flushes and compactions that do not all come at once](age-pacing.md)
+- [Months in virtual time, and what kept growing](age-simulated-months.md)
+- [Five racks lost from a cluster with data at rest](age-lifetime.md)
+
 ## At full size
 
 - [Thirty servers, then 120, then 600](scale-steps.md)

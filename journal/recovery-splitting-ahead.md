@@ -38,7 +38,7 @@ Every edit before the tail must be in a listed run or in a *recorded* flush.
 - **An heir's own death** adds a bequest and takes none away. A manifest lists only the runs of its server's own epochs,
   and its files last as long as that server's log.
 
-One quiet shard's run keeps a whole shared file. That is bounded, since a shard that holds on to old log is flushed.
+One quiet shard's run keeps a whole shared file. That is bounded, since a shard that holds on to old log is flushed. It [proved too loose a bound](age-releasing-logs.md).
 
 ## Checks
 

@@ -58,8 +58,7 @@ public record LifetimePlan(
   /** With as many shards as give each heir that share of a lost rack. */
   LoadPlan load(long seed, int servers, int racks, int orphansPerHeir) {
     LoadPlan usual = shape.load(seed, servers);
-    int shards =
-        orphansPerHeir * servers * (racks - 1);
+    int shards = orphansPerHeir * servers * (racks - 1);
     return LoadPlan.of(seed, shards, writesPerSecond.orElse(usual.writesPerSecond()))
         .withRowBytes(usual.rowBytes())
         .withWritesPerRead(WRITES_PER_READ)

@@ -48,6 +48,9 @@ public final class SimulatedRun {
   /** So does a cut that outlasts the limit on an outage. */
   private static final int SEEDS_PER_CATALOG_CUT = 4;
 
+  /** Few, since it leaves less unflushed for the recoveries to find. */
+  private static final int SEEDS_PER_MAINTENANCE = 5;
+
   private static final int SEEDS_PER_FULL_STORAGE = 4;
   private static final int SEEDS_PER_CLOCKS_SET_BACK = 4;
 
@@ -180,6 +183,11 @@ public final class SimulatedRun {
   /** Runs the load through the faults and their healing, and then stops it. */
   Suffered sufferFaults(Load load, LoadPlan plan) throws InterruptedException {
     startLoad(load);
+    if (seed % SEEDS_PER_MAINTENANCE == 0) {
+      driver.start(
+          "maintenance",
+          () -> MaintenanceLoad.runFor(FAULTS_FOR, driver, client.admin(), plan.table()));
+    }
     long from = load.now();
     var mischief = new Mischief(store, knobs, new Temptation(load, driver));
     store.wiretap.onClose(plan.table(), mischief::ambush);
