@@ -53,10 +53,12 @@ public final class MonthsSimulation implements Drill {
 
   /**
    * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries and its
-   * chart of shards offline, which reach their limits only after more days than most runs have.
+   * chart of shards offline, which reach their limits only after more days than most runs have. A
+   * recovery has an immutable list, and a leak of such lists would show in whatever holds them.
    */
   private static final Pattern NOT_COUNTED =
-      Pattern.compile("\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point)");
+      Pattern.compile(
+          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point|ImmutableCollections.List.*)");
 
   private final int days;
 
