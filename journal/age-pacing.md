@@ -36,7 +36,9 @@ A shard with 16 files lifts the limit anyway, since it may have brought its debt
 While requests queue for processors or storage, or a recovery is under way, and for a second after, only a shard with eight files or more starts
 a compaction. Flushes by age then wait for up to as long again. A compaction that has begun goes on, because it holds memory that those requests may be waiting for.
 
-STEADY
+Flat out, this and [the cleaning of split-ahead files](age-releasing-logs.md) together cost nothing that we could measure. On an eight-core machine,
+`./refloat drill steady --shape tiny --only batched --warm-up 20s --measure 30s --server-jvm-option=-Xmx512m` gave 183 and 176 thousand rows a second before, and 182 and 175 after, with 12.2 and 12.2 bytes on
+disk for each client byte against 12.1 and 11.8. Those runs are too short for a large merge. `UpkeepTest` shows the rate and its doubling, but we have not measured what it spares the clients of a large cluster.
 
 ## `table flush` and `table compact`
 

@@ -34,4 +34,18 @@ Dropping whole files by their range of timestamps would be cheaper, and is not b
 
 **A server kept the schema of every table that it had ever served.** It now forgets those with no shard when it learns of a new one.
 
-MONTHS
+## The runs
+
+Two runs of 180 days (seeds 1 and 2) then failed on one count, of immutable lists, which rose by two a day. We took those for the lists of orphans in each coordinator's 256 remembered recoveries.
+A run of 560 days, in which that history fills by the half-way mark, passed with those lists still counted, so they are now left out too.
+
+| seed 1, 560 days | highest in the second quarter | lowest in the last | highest of all |
+|---|---|---|---|
+| sorted files | 18 | 14 | 22 |
+| names in the catalog | 29 | 25 | 33 |
+| names of the procedure log | 4 | 3 | 4 |
+| files on all disks | 170 | 149 | 185 |
+| MB on all disks, without and with open segments | 7.2, 75 | 4.1, 32 | 7.4, 136 |
+| MB of heap | 13.1 | 11.7 | 13.1 |
+
+The tests run 16 days, in about half a minute.
