@@ -25,12 +25,12 @@ from the second run on `--writes-per-s 4000` in place of 8,333. The 27 JVMs stil
 | 1 | 1,160, 4.4 | 0.90; 2.50 | stopped by us, since the machine was saturated |
 | 2 | 1,160, 3.2 | 0.76; 1.54 | stopped by us, to go on with newer code |
 | 3 | 320, 3.2 | 0.83; 1.09, 1.11, 0.78, 1.24, **1.66** | no violation |
-SEED4
+| 4 | 320, 4.5 | 1.04; 1.15, **1.78**, **3.21**, 1.28, 1.25 | no violation |
 
 The first three ran before files' locators were recorded, when opening a shard still asked the catalog about each file. That probably explains the first two, in which opening took 1.3 and 1.0 s.
 [The benchmarks](../docs/benchmarks.md#a-cluster-that-has-lived) have the other figures of the two whole runs.
 
-No loss had the steps of 5 s that the independent run met. The slower ones were slower in every phase, even the fence, and so was the live load before them. We take that for the full machine, but have not shown it.
-Once data was at rest, the clients' first reads were the longest phase in most losses. The live load also adds a third to the data in one run, so the small files are merged away, and **the target of five files a shard was missed**. The usual heaps make shards twice as large, which should help, and has not been run.
+No loss had the steps of 5 s that the independent run met. Those of 1.66 and 3.21 s were slower in every phase, even the fence. We take that for the full machine, but have not shown it. In the fourth run the disks were also being evened out between the losses.
+With data at rest, opening took 0.25 to 1.25 s and the clients' first answers 0.2 to 1.1 s. The live load adds more than the smaller files hold, so they are merged away, and **the target of five files a shard was missed**. The usual heaps make shards twice as large, which should help, and has not been run.
 
 The way of running with faults from outside has been tried only in small form, with two members on one machine and a script that froze the racks. The hour on separate machines has not been run.
