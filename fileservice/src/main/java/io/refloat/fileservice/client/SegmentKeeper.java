@@ -64,9 +64,13 @@ final class SegmentKeeper {
     this.onFenced = onFenced;
   }
 
-  /** Makes the first spares on the calling thread, if it can, and goes on in the background. */
+  /**
+   * Makes the first segment on the calling thread, if it can, and the spares in the background. A
+   * takeover and a server's join wait for this, and a rival steps over a taker that is too slow.
+   */
   void start() {
-    tryRound();
+    tryRound(1);
+    work.raise();
     environment.start("keeper of " + owner, this::run);
   }
 
@@ -94,7 +98,7 @@ final class SegmentKeeper {
     try {
       while (!stopping) {
         work.await(CHECK_EVERY);
-        if (!stopping && !tryRound()) {
+        if (!stopping && !tryRound(MAX_SPARES_A_ROUND)) {
           environment.sleep(PAUSE_AFTER_FAILURE);
           work.raise();
         }
@@ -106,11 +110,11 @@ final class SegmentKeeper {
     }
   }
 
-  private boolean tryRound() {
+  private boolean tryRound(int mostSpares) {
     try {
       spares.takeStale().forEach(spare -> seal(spare, FrameRange.EMPTY));
       try {
-        replenish();
+        replenish(mostSpares);
       } finally {
         recordSeals();
       }
@@ -124,8 +128,8 @@ final class SegmentKeeper {
     }
   }
 
-  private void replenish() {
-    for (int made = 0; made < MAX_SPARES_A_ROUND && !stopping; made++) {
+  private void replenish(int mostSpares) {
+    for (int made = 0; made < mostSpares && !stopping; made++) {
       Optional<Spares.Need> need = spares.need();
       if (need.isEmpty()) {
         return;
