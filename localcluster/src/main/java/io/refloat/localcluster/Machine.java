@@ -78,19 +78,30 @@ public record Machine(int cores, long memoryMib) {
     return options;
   }
 
-  /** For a deployed machine, whose memory is all for its nodes and is touched before they serve. */
+  /** For a deployed machine, whose memory is all for its nodes and is touched as they start. */
   List<String> jvmOptions(Role role, MachinePlan plan, Path collectorLog) {
     int nodes = plan.nodes().size();
     int processors = Math.min(cores, Math.max(2 * cores / nodes, 4));
     var options = commonOptions(processors, Math.clamp(cores / nodes, 2, 8));
     options.addAll(g1Options(role));
     long heapMib = heapMib(role, plan);
-    options.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m", "-XX:+AlwaysPreTouch"));
+    options.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
+    if (!touchesHeapsLater()) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
     // By another thread, or a busy disk would lengthen the very pause that is being logged.
     options.add("-Xlog:async");
     options.add("-Xlog:gc:file=\"" + collectorLog + "\":time:filecount=3,filesize=4m");
     options.addAll(plan.crew(role).jvmOptions());
     return options;
+  }
+
+  /** Whether this kernel lets a node touch its heap while it serves, rather than before. */
+  static boolean touchesHeapsLater() {
+    Matcher version = Pattern.compile("(\\d+)\\.(\\d+)").matcher(System.getProperty("os.version"));
+    return System.getProperty("os.name").equals("Linux")
+        && version.lookingAt()
+        && Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2)) >= 5_014;
   }
 
   /** Touched heaps that do not fit would have the kernel kill nodes, or anything else. */

@@ -2,6 +2,7 @@ package io.refloat.localcluster;
 
 import io.refloat.protocol.Address;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,7 +106,11 @@ sealed interface Site {
 
     @Override
     public List<String> arguments(Node node) {
-      return plan.crew(node.role()).arguments();
+      var words = new ArrayList<>(plan.crew(node.role()).arguments());
+      if (Machine.touchesHeapsLater()) {
+        words.add("--touch-heap");
+      }
+      return words;
     }
 
     @Override

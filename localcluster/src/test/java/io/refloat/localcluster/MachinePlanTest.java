@@ -27,8 +27,13 @@ class MachinePlanTest {
 
   @Test
   void heapsAreFixedAndTouchedAndShareFiveEighthsOfTheMemory() {
-    assertThat(optionsOf(Role.SERVER, STORE))
-        .contains("-Xms2048m", "-Xmx2048m", "-XX:+AlwaysPreTouch");
+    assertThat(optionsOf(Role.SERVER, STORE)).contains("-Xms2048m", "-Xmx2048m");
+    boolean touchedFirst = optionsOf(Role.SERVER, STORE).contains("-XX:+AlwaysPreTouch");
+    boolean touchedLater =
+        new Site.Deployed(STORE, new ClusterFolder(Path.of("/data")))
+            .arguments(STORE.nodes().getLast())
+            .contains("--touch-heap");
+    assertThat(touchedLater).isEqualTo(Machine.touchesHeapsLater()).isNotEqualTo(touchedFirst);
     assertThat(optionsOf(Role.FILE_NODE, STORE)).contains("-Xms512m", "-Xmx512m");
     assertThat(optionsOf(Role.SERVER, plan("d", Map.of(Role.SERVER, Crew.of(1)))))
         .contains("-Xmx4096m");

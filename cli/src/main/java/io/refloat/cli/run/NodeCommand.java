@@ -84,6 +84,13 @@ abstract class NodeCommand extends Subcommand {
           "Do not serve /metrics, /health, /ready and the console on the port 1000 above its own.")
   private boolean noHttp;
 
+  @Option(
+      names = "--touch-heap",
+      description =
+          "Once started, have Linux (5.14 or later) back the whole heap with memory. Needs -Xms"
+              + " equal to -Xmx.")
+  private boolean touchHeap;
+
   @Mixin TimeoutOptions timeouts;
 
   /** Starts the node's parts, handing each to {@code process} to be closed, and returns. */
@@ -137,6 +144,9 @@ abstract class NodeCommand extends Subcommand {
     start(process.own(new GrpcNetwork(tls, metrics)), process);
     http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics, process.pages())));
     tls.ifPresent(credentials -> CertificateRenewal.start(credentials, process.environment()));
+    if (touchHeap) {
+      HeapToucher.start(process.environment());
+    }
     process.serveUntilSignalled();
   }
 
