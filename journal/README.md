@@ -56,6 +56,7 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [Finding another way to a peer](relay.md)
 - [Chaos on two cores, first attempt: four causes, and no slack](starved-backlog.md)
 - [Chaos on two cores, second attempt: count the calls, and start a backlog slowly](starved-restart.md)
+- [From a power cut to the last shard open](cold-start.md)
 - [A time that no single machine decides](cluster-time.md)
 - [Raising a family's limits brings nothing back](raising-limits.md)
 - [Rows that do not fit in one reply](wide-rows.md)

@@ -25,7 +25,7 @@ changes before it is read (`FreezableMap`). Every block has a checksum, and the 
 **Catching up.** Ratis does not sync a snapshot that it installs, and then purges the log. A member that
 the log has left behind instead copies the leader's files, by the code that rejoining needs anyway.
 
-Timeouts are 250-450 ms, and [longer while members are slow](catalog-elections.md). A client does not wait for one of its own: after 50 ms it asks every member
+Timeouts are 250-450 ms, and [longer while members are slow](catalog-elections.md). A client does not wait for one of its own: after 50 ms, or four times as long as its calls usually take, it asks every member
 who leads, and sends the call again as soon as the answer changes ([held calls](catalog-among-600.md) keep that cheap). Whenever Ratis stops, for whatever
 reason, the member rejoins and starts it again.
 

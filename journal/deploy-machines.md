@@ -22,6 +22,7 @@ was whole, and coordinators 70 s before; all joined within about 3 s of the coor
 
 The two shipped runs differ by more than any option does, probably because the second got memory that the host had just backed. So this does not
 say what the cache is worth. We keep the touch: untouched, that cost would come inside the collector's pauses, when a recovery first fills the heap.
+It has since [moved into the background](cold-start.md#touching-the-heap).
 
 **The start-up cache is recorded where the archive is unpacked.** It is 86 MB beside an archive of 41 MB, and fits one build of the JDK. It also
 fits only one order of the class path, and `lib/*` has the file system's order, so **one jar names the others**. The JVM drops a cache that does not fit

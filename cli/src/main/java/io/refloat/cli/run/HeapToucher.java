@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,7 @@ final class HeapToucher {
   /** One huge page, since nothing else can be mapped or unmapped during a step. */
   private static final long STEP_BYTES = 2 << 20;
 
-  /** It rests this many times as long as it works, and so leaves most of its core to the start. */
+  /** It rests this many times as long as it works, and so leaves most of a core to the requests. */
   private static final int REST_FACTOR = 3;
 
   private static final Pattern ANONYMOUS =
@@ -48,8 +49,10 @@ final class HeapToucher {
 
   private HeapToucher() {}
 
-  static void start(Environment environment) {
-    environment.startDedicated("heap-toucher", () -> touchOrWarn(environment));
+  /** Begins after {@code delay}, since it would slow a recovery that follows the start at once. */
+  static void start(Environment environment, Duration delay) {
+    environment.after(
+        delay, () -> environment.startDedicated("heap-toucher", () -> touchOrWarn(environment)));
   }
 
   /** The heap among the lines of a process's map, if it is all committed. */

@@ -87,7 +87,7 @@ abstract class NodeCommand extends Subcommand {
   @Option(
       names = "--touch-heap",
       description =
-          "Once started, have Linux (5.14 or later) back the whole heap with memory. Needs -Xms"
+          "Soon after the start, have Linux (5.14 or later) back the whole heap with memory. Needs -Xms"
               + " equal to -Xmx.")
   private boolean touchHeap;
 
@@ -145,7 +145,7 @@ abstract class NodeCommand extends Subcommand {
     http.ifPresent(address -> process.own(new HttpPort(address, tls, metrics, process.pages())));
     tls.ifPresent(credentials -> CertificateRenewal.start(credentials, process.environment()));
     if (touchHeap) {
-      HeapToucher.start(process.environment());
+      HeapToucher.start(process.environment(), timeouts.get().lastResort());
     }
     process.serveUntilSignalled();
   }

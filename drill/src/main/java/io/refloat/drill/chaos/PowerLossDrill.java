@@ -154,7 +154,7 @@ public record PowerLossDrill(
 
   private static Map<String, Double> cpuSeconds(Stage stage) {
     var spent = new LinkedHashMap<String, Double>();
-    for (Role role : Role.values()) {
+    for (Role role : Role.ESSENTIAL) {
       spent.put(
           role.label(), seconds(Usage.of(stage, stage.cluster().layout().withRole(role)).cpu()));
     }
