@@ -6,6 +6,8 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Takeover<S, C, E> {
   private static final Logger log = LoggerFactory.getLogger(Takeover.class);
+
+  /** A rival's calls take about as long as ours did. */
+  private static final int CALLS_TO_CLAIM = 4;
 
   private final Context<S, C, E> context;
   private final Archive<S, C, E> archive;
@@ -36,12 +41,15 @@ final class Takeover<S, C, E> {
   Optional<Claim<S, C, E>> attempt(long latest, Replica<S, C, E> replica)
       throws InterruptedException {
     for (long generation = latest + 1; ; generation++) {
+      long start = context.environment().nanos();
       Optional<LogWriter> created = createLog(generation);
       if (created.isPresent()) {
         return claim(generation, created.get(), replica);
       }
       // A rival made that log. If it does not raise the counter soon, we step over its generation.
-      context.environment().sleep(rivalsTurn);
+      Duration itsCalls = context.environment().since(start).multipliedBy(CALLS_TO_CLAIM);
+      Duration extra = Collections.min(List.of(itsCalls, rivalsTurn.multipliedBy(2)));
+      context.environment().sleep(rivalsTurn.plus(extra));
       if (!raiseCounterTo(generation)) {
         return Optional.empty();
       }
