@@ -107,6 +107,25 @@ class AbandonLostTest {
   }
 
   @Test
+  void soDoThoseThatAreLostUnderAnHeirWhichHasYetToFlushThem() {
+    PlainCluster.run(
+        cluster -> {
+          ServerLocation owner = fill(cluster);
+          cluster.kill(owner.getName());
+          cluster.client.table("t").get("4-tail");
+          cluster
+              .storage
+              .list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
+              .forEach(cluster.storage::delete);
+          cluster.sleep(Duration.ofSeconds(10));
+
+          abandonAll(cluster, LostFile.Kind.RUNS);
+
+          assertSurvivors(cluster, "1-old-file", "2-new-file");
+        });
+  }
+
+  @Test
   void whatIsNotLostCannotBeGivenUp() {
     PlainCluster.run(
         cluster -> {
