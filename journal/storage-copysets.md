@@ -22,7 +22,7 @@ The known cure (Cidon and others, 2013) is to use only a few fixed groups, calle
 | size of such a loss | a file | 45 GB | 22 GB | 11 GB |
 | repair of one node, after the wait | 49 s | 23 min | 13 min | 6 min |
 | repair of a rack | 19 min | 25 min | 25 min | 21 min |
-| groups in use after that | | 2,026 | 4,004 | 7,999 |
+| groups in use after that | | 2,007 | 4,000 | 7,999 |
 | and once the rack is back and filled | | 2,000 | 4,000 | 7,999 |
 | emptiest and fullest disk then, over the mean | the rack stays empty | 0.95, 1.04 | 0.96, 1.04 | 0.96, 1.04 |
 | busiest reader of the dead servers' logs, over the mean | 1.97 | 2.19 | 2.08 | 2.08 |
@@ -53,3 +53,5 @@ No promise rests on the table. A writer whose node is slow takes any other, as i
 - A few groups outside the table showed up just after each repair, and we blamed the planner. They were balancing moves half way, which had begun because a stand-in holds eleven copysets' data beside its neighbours' ten. Balancing now minds only disks that are far from the mean.
 - One simulated seed of 180 kept a writer waiting for 1.13 s. Copysets had only changed the draws. A node had been back from isolation for a second, but its last heartbeat was lost, so the catalog still took it for dead when the
   disk of the only other rack stalled. A log that has nowhere else to go now tries such a node (`UnheardNodeTest`).
+- Another seed, of some 550, waited 1.01 s, when a retirement took away a writer's segment six seconds after a power cut. The maker of its spare was still waiting for calls that the cut had lost. It repeats such calls, but the timeout of each repeat counted as news and began its wait again, so it never made a second. Our first guess, that nodes which had refused
+  were never asked again, was not the cause, but was true too. Both are mended.

@@ -138,10 +138,14 @@ final class CopyMaker {
     private final long startNanos = environment.nanos();
     private final Answers<Ask, CreateReply> answers = new Answers<>(environment);
     private final Set<String> asked = new HashSet<>();
+    private final Set<String> refused = new HashSet<>();
     private final List<Node> countedOn = new ArrayList<>();
     private final List<Grant> grants = new ArrayList<>();
     private Duration quickest = Duration.ZERO;
     private int repeats;
+
+    /** The failure of a repeat is no news, or it would put off the next repeat. */
+    private long newsNanos = startNanos;
 
     Creation(SegmentId id, Purpose purpose, Predicate<Node> allowed) {
       this.id = id;
@@ -179,7 +183,8 @@ final class CopyMaker {
 
     private void gather() {
       for (askMore(); grants.size() < Placement.COPIES && !answers.isExhausted(); askMore()) {
-        Optional<Answer<Ask, CreateReply>> answer = answers.next(patience());
+        Optional<Answer<Ask, CreateReply>> answer =
+            answers.next(patience().minus(environment.since(newsNanos)));
         if (answer.isPresent()) {
           take(answer.get());
         } else if (countedOn.isEmpty()
@@ -190,6 +195,7 @@ final class CopyMaker {
           if (grants.isEmpty() || countedOn.isEmpty()) {
             askAgain();
           }
+          newsNanos = environment.nanos();
           countedOn.forEach(nodes.health()::suspect);
           countedOn.clear();
         }
@@ -231,10 +237,14 @@ final class CopyMaker {
     /**
      * When nobody answers, or nobody is left to turn to, a call that was lost must not cost its
      * whole timeout. A node that is only slow refuses the repeat, since it has the copy, and its
-     * first answer still counts.
+     * first answer still counts. Those that refused may be back by now, and get another turn.
      */
     private void askAgain() {
       repeats++;
+      if (environment.since(startNanos).compareTo(nodes.timeouts().diskCall()) < 0) {
+        asked.removeAll(refused);
+        refused.clear();
+      }
       answers.awaited().stream()
           .filter(first -> first.repeat == 0 && !hasGranted(first.node))
           .forEach(first -> ask(new Ask(first.node, repeats)));
@@ -261,8 +271,10 @@ final class CopyMaker {
       if (hasGranted(node) || (reply == null && answer.from().repeat > 0)) {
         return;
       }
+      newsNanos = environment.nanos();
       countedOn.remove(node);
       if (reply == null) {
+        refused.add(node.name());
         nodes.health().suspect(node);
         return;
       }

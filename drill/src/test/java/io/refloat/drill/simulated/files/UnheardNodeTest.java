@@ -3,9 +3,11 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,27 @@ class UnheardNodeTest {
           it.driver.sleep(SECOND);
 
           assertThat(appended).isCompletedWithValue(1L);
+        });
+  }
+
+  @Test
+  void nodesThatRefusedANewSegmentAreAskedAgainWhileALostCallIsAwaited() {
+    RepairScenario.run(
+        scratch,
+        4,
+        4,
+        it -> {
+          List<FileNodeHost> restarted = it.service.fileNodes.subList(1, 4);
+          it.service.simulation.links().isolate(it.service.fileNodes.getFirst().name);
+          for (FileNodeHost node : restarted) {
+            node.kill();
+          }
+          it.driver.after(SECOND.dividedBy(4), () -> restarted.forEach(FileNodeHost::start));
+          long start = it.driver.nanos();
+
+          it.client.createLog(new StoragePath("log")).append(new byte[1]).join();
+
+          assertThat(it.driver.since(start)).isLessThan(Timeouts.DEFAULT.diskCall());
         });
   }
 }
