@@ -70,11 +70,12 @@ Now, when most shards are orphans, a log goes to the fewest of the emptiest serv
 
 ## Checking it under faults
 
-The simulation and chaos run with rounds of 50 to 250 ms and tiny thresholds, and report what the cluster did as `unasked`. Their check of operations used to explain each table by the load's own operations alone.
+The simulation and `drill chaos --eager-balancer` run with rounds of 50 to 250 ms and tiny thresholds, and report what the cluster did as `unasked`. Their check of operations used to explain each table by the load's own operations alone.
 It now reads the cluster's from the list of operations, and demands that each of those shows too. A moved shard may be elsewhere only if one of them touched that very shard meanwhile.
 
 The first two failures were the checker's. When its listing was held up for ten seconds it learned of dozens of splits at once, and could not try every order. It now takes the coordinator's word for which had ended before
 another began. That failed once more, in a form that a clock going back would explain, so the order is now also kept from going back with it. A third time, the very first listing was held up, so that nobody knew which splits the first look had seen. Both are now made before the faults.
 
 In 150 seeds the cluster made 4,604 moves, 2,034 splits and 93 merges by itself, with no violation. All 29 planted bugs that the store's simulation is to catch were still caught, though `writes-into-the-reserve` took four minutes.
-Chaos splits shards at 1 MB, so in a long run its table grows from 24 shards to over a hundred, and its late storms are heavier than they used to be.
+With that option chaos splits shards at 1 MB, so in a long run its table grows from 24 shards to over a hundred, and its late storms are heavier. It was at first the default, and
+[failed on two cores](starved-restart.md#the-long-runs). Plain chaos has the balancer on with its shipped thresholds, so that its load is what it has always been.

@@ -22,7 +22,7 @@ and recorded each reply as the client saw it.
 | change | where | what we saw |
 |---|---|---|
 | A shard that refuses as absent, or whose server cannot be reached, gets one *scout*. The other requests wait in the client until the scout is taken. Shards that are opening already worked so | `Route` | In 10 s, 1,000 waiting writes are sent at most 1,050 times (`NewOwnerTest`) |
-| The backlog of an outage of over 5 s starts with 64 KB in flight, and doubles with each round of answers, as TCP's slow start does | `Lane` | See the last two rows of the next table |
+| The backlog of an outage of over 5 s starts with 64 KB in flight, and doubles. At first it doubled with each round of answers, as TCP's slow start does; see [below](#the-long-runs) | `Lane` | See the last two rows of the next table |
 | A table's queues on the server go by deadline, not by arrival | `FairQueue` | Nothing, by itself. We kept it, since without it the oldest request has no claim to go first |
 | The grace for a slow copy grows with the scatter between the *first two* copies, up to 1 s. The third is left out, or a node that slowed down gradually would raise its own limit | `PeerHealth` | Changes of segment in one restart fell from 44-53 to 21-24 |
 | The limits on servers, and on opening a shard, stretch up to threefold while the coordinator or the median server keeps waiting for its log or a processor | `FailureDetector` | No eviction in the 21 runs of the last row below |
@@ -63,7 +63,25 @@ The client gives up at 70 s, so that figure means "70 or more" in most runs. The
 One combination failed twelve runs of twelve, which was worse than where we began. It had the lesser inlining, and the new screening of requests, which loads protobuf's descriptors at the first large request. The start-up cache
 had never seen one. So each file node and server loaded some seventy classes on its network thread just as the flood arrived, and the catalog found them silent. The rehearsal that makes the cache now writes a large value.
 
+## The long runs
+
+The first storm now passed, so we ran the whole eight minutes. With two runs on each machine, two of six passed, and with three, four of twelve. The rest failed in late storms, when each server had more data than its cache.
+`drill power-loss --like-chaos --data-mb 30 --outage 35s` repeats that in four minutes. It showed four more faults, and the first was one that we had just made.
+
+1. **Slow start had two stable states.** After a long outage the oldest requests are about to run out of time. They filled the small window, were refused as too late, and were sent again 20 ms later. None was answered,
+   so the window never grew, and the next oldest became too late in their turn. The window now doubles each second whatever the answers, and what was too late is not sent again for 5 s.
+2. **Cold reads blocked each other for memory.** Up to 256 began at once. Each took a part of what it needed and waited for the rest, so they ended one at a time, and a server answered no read for 10 s.
+   The number that may begin is now the budget divided by what such reads have lately needed. In one pair of runs each, the time from the last open to the end of the backlog fell from 33 s to 15 and 23 s.
+3. **A short scan waited out the backlog once for each shard that it crossed**, since each page was a new request. A page that follows a short one now goes first.
+4. **Planned work competed with the backlog.** Splits took a shard offline for 10 to 17 s with its backlog behind it, and finding the middle of shards for automatic splits took a tenth of the servers' time.
+   While the limits are stretched twofold or more, the balancer now waits, and so do operators' splits, merges and moves for up to 30 s after a recovery.
+
+A standby that found a rival's new log also stepped over it after a fixed 1.5 s, which cost 3 s in most restarts. It now waits longer where its own calls are slow.
+
+**The drill had changed under us too.** When the balancer was built, chaos was given thresholds so low that its table grew to 110 shards, twice as many as before. All the long runs above had those.
+The target was chaos with its load unchanged, so they are now the option `--eager-balancer`, which the project's tests use. With it, and with the first, second and half of the fourth cure, three runs of eight had failed when we stopped them after about seven minutes.
+
 ## What is left
 
 A restart costs about 70 s of processor time, over half of it for compiling and interpreting, which two cores cannot do in under 35 s. A backlog is worked off at about 3,000 requests a second against 1,000 that arrive.
-So the slack is about a quarter on two ordinary cores, and a machine that is a third slower again still fails. The profile is flat, with gRPC's headers at a fifth. The next gain has to come from a cheaper call.
+Machines that look alike differ by a factor of two and more: the longest waits of one commit were 19 and 21 s on one, and over 60 s on two others. So the slack is thin, and a slow or busy machine can still fail. The profile is flat, with gRPC's headers at a fifth. The next gain has to come from a cheaper call.

@@ -26,8 +26,14 @@ final class ChaosCommand extends DrillSubcommand {
       description = "Send the recorded load through two Bigtable gateways, which no fault hits.")
   private boolean gateway;
 
+  @Option(
+      names = "--eager-balancer",
+      description = "Have the cluster itself move, split and merge shards all the time.")
+  private boolean eagerBalancer;
+
   @Override
   protected Drill drill() {
-    return new ChaosDrill(Duration.ofMillis(Math.round(minutes * 60_000)), gateway ? 2 : 0);
+    return new ChaosDrill(
+        Duration.ofMillis(Math.round(minutes * 60_000)), gateway ? 2 : 0, eagerBalancer);
   }
 }

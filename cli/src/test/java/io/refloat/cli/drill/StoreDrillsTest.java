@@ -96,7 +96,7 @@ class StoreDrillsTest {
 
   @Test
   void aMinuteOfChaosBreaksNoPromise() throws IOException {
-    JsonNode result = pass("drill chaos --minutes 1");
+    JsonNode result = pass("drill chaos --minutes 1 --eager-balancer");
     assertThat(result.get("faults").asInt()).isPositive();
     assertThat(result.get("operations").asInt()).isPositive();
   }

@@ -23,8 +23,11 @@ import java.util.List;
  * Storms of faults for {@code length}, on a cluster that is kept busy with traffic and operations.
  * After each it must become whole by itself. At the end the table is scanned, every node loses
  * power, the table is scanned again, and the whole record is checked.
+ *
+ * @param eagerBalancer whether the cluster's own moves, splits and merges happen all the time, on
+ *     top of the load's operations. Otherwise they have the shipped thresholds, and are rare.
  */
-public record ChaosDrill(Duration length, int gateways) implements Drill {
+public record ChaosDrill(Duration length, int gateways, boolean eagerBalancer) implements Drill {
   /** Five racks, so that the catalog has five members and two racks can be lost at once. */
   static final ClusterShape SHAPE = new ClusterShape(5, 4, 5, 2);
 
@@ -37,8 +40,8 @@ public record ChaosDrill(Duration length, int gateways) implements Drill {
 
   /**
    * Small JVMs that start quickly, so that several drills can share a machine, and limits so low
-   * that flushes, compactions, snapshots, trimming and the cluster's own moves, splits and merges
-   * happen all the time, and that many a dead log is long enough for splitters.
+   * that flushes, compactions, snapshots and trimming happen all the time, and that many a dead log
+   * is long enough for splitters.
    */
   static final Tuning TUNING =
       Tuning.DEFAULTS
@@ -57,12 +60,6 @@ public record ChaosDrill(Duration length, int gateways) implements Drill {
               node -> node.role() == Role.SERVER && !splitsAhead(node.name()), "--split-ahead-kb=0")
           .withArguments(
               node -> node.role() == Role.COORDINATOR, "--snapshot-every=300", "--short-tail-kb=16")
-          .withArguments(
-              node -> node.role() == Role.COORDINATOR,
-              "--balance-round-ms=100",
-              "--split-shard-kb=1024",
-              "--split-shard-rate=100",
-              "--merge-idle-s=2")
           .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
 
   public ChaosDrill {
@@ -77,7 +74,7 @@ public record ChaosDrill(Duration length, int gateways) implements Drill {
     if (cluster.layout().racks().size() < 3) {
       throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
     }
-    try (var hardware = startOnShim(run, cluster, tuningFor(run.seed()));
+    try (var hardware = startOnShim(run, cluster, withBalancer(tuningFor(run.seed())));
         var detour = GatewayDetour.ownGateways(gateways, cluster.layout().coordinators());
         var stage = new Stage(run, cluster, loadFor(run.seed()), detour::of);
         var client = RefloatClient.connect(stage.coordinators(), ClientOptions.DEFAULT);
@@ -114,6 +111,17 @@ public record ChaosDrill(Duration length, int gateways) implements Drill {
         List.of(client),
         plan,
         violation -> run.violations().add(violation.toString()));
+  }
+
+  private Tuning withBalancer(Tuning tuning) {
+    return eagerBalancer
+        ? tuning.withArguments(
+            node -> node.role() == Role.COORDINATOR,
+            "--balance-round-ms=100",
+            "--split-shard-kb=1024",
+            "--split-shard-rate=100",
+            "--merge-idle-s=2")
+        : tuning;
   }
 
   /** One server never does, so that its deaths leave wholly unsplit logs. */
