@@ -69,7 +69,9 @@ The first storm now passed, so we ran the whole eight minutes. With two runs on 
 `drill power-loss --like-chaos --data-mb 30 --outage 35s` repeats that in four minutes. It showed four more faults, and the first was one that we had just made.
 
 1. **Slow start had two stable states.** After a long outage the oldest requests are about to run out of time. They filled the small window, were refused as too late, and were sent again 20 ms later. None was answered,
-   so the window never grew, and the next oldest became too late in their turn. The window now doubles each second whatever the answers, and what was too late is not sent again for 5 s.
+   so the window never grew, and the next oldest became too late in their turn. What was too late is now not sent again for 5 s, and the window also doubles every 5 s whatever the answers.
+   In eight runs of the first storm each, that took a median of 54 s, and doubling each second with no regard to answers took 67 s (though always on the two cores that also take the interrupts).
+   Without [a server's second set of network threads](requests-before-parsing.md) it was 50 s, so a server with two processors does without them. These differences are within the noise.
 2. **Cold reads blocked each other for memory.** Up to 256 began at once. Each took a part of what it needed and waited for the rest, so they ended one at a time, and a server answered no read for 10 s.
    The number that may begin is now the budget divided by what such reads have lately needed. In one pair of runs each, the time from the last open to the end of the backlog fell from 33 s to 15 and 23 s.
 3. **A short scan waited out the backlog once for each shard that it crossed**, since each page was a new request. A page that follows a short one now goes first.

@@ -72,11 +72,12 @@ class NewOwnerTest {
 
           scene.pass(ofMillis(900));
           assertThat(scene.heir.changes()).hasSizeBetween(100, 200);
-          scene.pass(ofSeconds(3));
-          assertThat(scene.heir.changes()).hasSizeBetween(800, 1_600);
+          scene.pass(ofSeconds(18));
+          assertThat(scene.heir.changes().stream().map(Change::getNumber).distinct())
+              .hasSizeBetween(800, 1_600);
 
           scene.heir.answers.complete(true);
-          scene.pass(ofMillis(200));
+          scene.pass(ofSeconds(1));
           assertThat(backlog).allMatch(write -> write.resultNow().applied());
         });
   }

@@ -98,7 +98,10 @@ final class ServerCommand extends NodeCommand {
   @Override
   void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
     network.useControlLoopFor(coordinators.all);
-    network.usePortLoops();
+    // On fewer, a second set of threads only adds hand-offs.
+    if (Runtime.getRuntime().availableProcessors() > 2) {
+      network.usePortLoops();
+    }
     ServerSettings settings = settings();
     SharedStorage storage =
         clusterId.check(

@@ -34,10 +34,10 @@ final class Lane {
   private static final long FIRST_WINDOW_BYTES = 64 << 10;
 
   /**
-   * The window grows with time and not with answers. Otherwise a slow server would keep it small,
-   * and a small window would keep every request waiting until it was too late to answer.
+   * The window grows with each answer, and also with time. Otherwise a slow server would keep it
+   * small, and a small window would keep every request waiting until it was too late to answer.
    */
-  private static final long DOUBLING_NANOS = Limits.CALL_TIMEOUT.toNanos() / 5;
+  private static final long DOUBLING_NANOS = Limits.CALL_TIMEOUT.toNanos();
 
   final Key key;
   final WaitEstimate estimate = new WaitEstimate();
@@ -51,6 +51,7 @@ final class Lane {
   private long creditBytes = FULL_BATCH_BYTES;
   private boolean startingSlowly;
   private long slowStartNanos;
+  private long servedBytes;
   private boolean heldBack;
   private long heldBackUntilNanos;
 
@@ -138,10 +139,17 @@ final class Lane {
     }
     if (!startingSlowly) {
       startingSlowly = true;
+      servedBytes = 0;
       slowStartNanos = nowNanos;
     }
     long doublings = Math.min((nowNanos - slowStartNanos) / DOUBLING_NANOS, Integer.SIZE);
-    return unansweredBytes < Math.min(creditBytes, FIRST_WINDOW_BYTES << doublings);
+    return unansweredBytes < Math.min(creditBytes, (FIRST_WINDOW_BYTES << doublings) + servedBytes);
+  }
+
+  /** The server has done what an attempt asked. */
+  void served(Attempt attempt) {
+    estimate.answered();
+    servedBytes += attempt.request.bytes;
   }
 
   /** A call has had its first reply, or has failed. */

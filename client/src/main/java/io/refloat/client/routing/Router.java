@@ -226,7 +226,7 @@ public final class Router implements RowTransport, AutoCloseable {
       taken(attempt);
     }
     if (refusal.getReason() == Refusal.Reason.REASON_UNSPECIFIED) {
-      attempt.lane().estimate.answered();
+      attempt.lane().served(attempt);
       if (end(request)) {
         turns.afterwards(() -> request.result.complete(answer.reply()));
       }
