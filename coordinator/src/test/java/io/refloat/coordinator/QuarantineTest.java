@@ -9,6 +9,7 @@ import io.refloat.protocol.admin.FlushTable;
 import io.refloat.protocol.admin.SubmitRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,10 +72,11 @@ class QuarantineTest {
         });
   }
 
-  @Test
-  void everyEmptyServerGetsATurn() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void everyEmptyServerGetsATurn(long seed) {
     SimulatedCluster.run(
-        1,
+        seed,
         1,
         4,
         cluster -> {
@@ -82,14 +84,14 @@ class QuarantineTest {
           for (int deaths = 0; deaths < 4; deaths++) {
             cluster.restartServer(awaitHeir(cluster, poison));
           }
-          IntStream.range(1, 4).forEach(cluster::restartServer);
+          List<Integer> empty = emptyAllButOneServer(cluster);
           var tried = new ArrayList<Integer>();
-          while (tried.size() < 4) {
+          while (tried.size() < empty.size()) {
             tried.add(awaitHeir(cluster, poison));
             cluster.restartServer(tried.getLast());
           }
 
-          assertThat(tried.stream().distinct()).hasSizeGreaterThan(2);
+          assertThat(tried).containsExactlyInAnyOrderElementsOf(empty);
           cluster.world.stalling = _ -> false;
         });
   }
@@ -224,6 +226,22 @@ class QuarantineTest {
             assertThat(cluster.awaitRecovered(deaths)).isLessThan(Duration.ofSeconds(15));
           }
         });
+  }
+
+  /**
+   * Returns the others. They stay away until the one has all sound shards, since any that came back
+   * sooner would be given some.
+   */
+  private static List<Integer> emptyAllButOneServer(SimulatedCluster cluster)
+      throws InterruptedException {
+    cluster.await("only one is offline", () -> cluster.status().getOfflineShards() == 1);
+    var keeper = cluster.ownerOf("a");
+    List<Integer> others =
+        IntStream.range(0, 4).filter(it -> cluster.servers.get(it) != keeper).boxed().toList();
+    others.forEach(it -> cluster.servers.get(it).node.kill());
+    cluster.await("one server has the rest", () -> keeper.standIn().shardsServed() == 23);
+    others.forEach(cluster::restartServer);
+    return others;
   }
 
   /** Kills the owner of a shard whose opens never end from now on. */
