@@ -3,6 +3,7 @@ package io.refloat.fileservice.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.refloat.fileservice.copysets.CopysetPlanner;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.simulation.Simulation;
@@ -10,17 +11,25 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What repair and balancing make of changes among 60 nodes in 6 racks. */
+/**
+ * What repair and balancing make of changes among 60 nodes in 6 racks. With the shipped number of
+ * copysets they have the smallest table, and with 20 new nodes bring new ones, as in a large
+ * cluster.
+ */
+@ParameterizedClass
+@ValueSource(ints = {CopysetPlanner.USUAL_COPYSETS_PER_NODE, 20})
 class BalancingTest {
   private static final int NODES = 60;
-
-  /** So many that new nodes bring new copysets, as they do in a large cluster. */
-  private static final int COPYSETS_PER_NODE = 20;
-
+  private static final int FEWEST_COPYSETS = 512;
   private static final int FILES = 6_000;
   private static final long FILE_BYTES = 50 << 20;
   private static final double ONE_NODE = 3.0 * FILES * FILE_BYTES / NODES;
+
+  @Parameter private int copysetsPerNode;
 
   private interface Script {
     void play(ModelFleet fleet) throws InterruptedException;
@@ -59,7 +68,8 @@ class BalancingTest {
 
           assertEven(fleet);
           assertKeepsToCopysets(fleet);
-          assertThat(fleet.state().copysets().all()).hasSize(2 * NODES * COPYSETS_PER_NODE / 3);
+          assertThat(fleet.state().copysets().all())
+              .hasSize(Math.max(2 * NODES * copysetsPerNode / 3, FEWEST_COPYSETS));
           assertThat(fleet.fetches.takeBytes() / ONE_NODE).isLessThan(NODES / 2 * 1.5);
           assertThat(fleet.settle()).isZero();
         });
@@ -105,11 +115,11 @@ class BalancingTest {
         .containsAll(fleet.groupsInUse());
   }
 
-  private static void run(Script script) {
+  private void run(Script script) {
     Simulation.run(
         1,
         simulation -> {
-          try (var fleet = new ModelFleet(simulation.driver(), NODES, 6, COPYSETS_PER_NODE)) {
+          try (var fleet = new ModelFleet(simulation.driver(), NODES, 6, copysetsPerNode)) {
             fleet.write(FILES, FILE_BYTES);
             fleet.settle();
             fleet.fetches.takeBytes();
