@@ -87,3 +87,10 @@ The target was chaos with its load unchanged, so they are now the option `--eage
 
 A restart costs about 70 s of processor time, over half of it for compiling and interpreting, which two cores cannot do in under 35 s. A backlog is worked off at about 3,000 requests a second against 1,000 that arrive.
 Machines that look alike differ by a factor of two and more: the longest waits of one commit were 19 and 21 s on one, and over 60 s on two others. So the slack is thin, and a slow or busy machine can still fail. The profile is flat, with gRPC's headers at a fifth. The next gain has to come from a cheaper call.
+
+## The count of fixed durations
+
+None of the changes here adds a duration that is not derived from `Timeouts` or from the timeout of a call. This command counts the named durations and back-offs in the product. It gives 186 at `8b81dd5`, 137 at `39ee70d`, and 142 at `4f99bc03`,
+which also has the console, the gateway, the balancer and the new repair. (An independent review had counted 174 at `8b81dd5`, in another way.)
+
+    git grep -E 'static final.*(Duration\.of|Backoff\()' COMMIT -- '*.java' | grep -vcE '/test/|drill/|simulation/|localcluster/|fuzz'

@@ -79,6 +79,29 @@ class TakeoverTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void aProcessThatHasSurvivedAShortPauseIsForgivenALongerOneButNotForEver(long seed) {
+    Simulation.run(
+        seed,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          Member first = fleet.startActive("a");
+          Member standby = fleet.startStandby("b");
+          for (int pauseMillis : List.of(1_100, 2_200)) {
+            first.node().pause();
+            fleet.pass(Duration.ofMillis(pauseMillis));
+            first.node().resume();
+            fleet.pass(ofSeconds(1));
+          }
+          assertThat(standby.generation()).isEqualTo(1);
+
+          fleet.pass(ofSeconds(30));
+          first.node().pause();
+          simulation.await("a takeover", ofSeconds(2), standby::isActive);
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void aCoreThatHangsIsReplaced(long seed) {
     Simulation.run(
         seed,
