@@ -53,7 +53,11 @@ That leaves the question of what to do while there is no such majority, and no s
 | **Serve every table that has no limit on age, and let the others wait** | Chosen |
 
 After 10 s the coordinator gives out a *provisional* time, which is the earliest clock that it hears and that is not before the record. Servers pick timestamps by it, but do not pass it on, and take no schema that has a limit on age.
-So such a table stays offline, and an alteration that sets such a limit waits, until enough machines are up. If most are gone for good, the operator starts new ones, or vouches for the rest with `--trust-clocks`. The coordinator's log says so.
+So such a table stays offline, and an alteration that sets such a limit waits, until enough machines are up. If most are gone for good, the operator starts new ones, or vouches for the rest with `--trust-clocks`. The coordinator's log and `refloat status` say so.
+
+The independent check then found a seed of the simulation (1767654323, `--only wide`) that ended there for good. Every node had restarted, and all four machines' clocks had jumped to different times, which the simulation never put right.
+It demanded service within 60 s, and also expiry within 5 s of the true time, which nobody in that cluster could know. No store could pass both. So when the cluster says that the time is in doubt, *and* no majority of clocks really agrees,
+the simulation now sets them right as an operator or NTP would, within the same 60 s. **In that case the brief's 60 s holds only once the clocks are mended.** We prefer that to erasing cells.
 
 ## What it cannot do
 

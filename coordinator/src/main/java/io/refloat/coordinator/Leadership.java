@@ -80,7 +80,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
     checks = new CheckService(term);
-    admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks);
+    admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks, clock);
     inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());
   }

@@ -51,6 +51,10 @@ import picocli.CommandLine.Option;
     },
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
 public final class StatusCommand extends Subcommand {
+  private static final String TIME_IN_DOUBT =
+      "Too few machines agree on the time, so tables with a limit on age stay offline. Start more"
+          + " servers, mend wrong clocks, or restart the coordinators with --trust-clocks";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   @Option(
@@ -288,7 +292,10 @@ public final class StatusCommand extends Subcommand {
         catalog.map(leader -> RepairReport.of(leader.status())).orElse(null),
         catalog.isPresent() || waiting.isEmpty() ? losses(network, view) : null,
         status.map(ClusterStatus::getClusterId).orElse(null),
-        waiting,
+        Stream.concat(
+                waiting.stream(),
+                status.filter(ClusterStatus::getTimeInDoubt).map(_ -> TIME_IN_DOUBT).stream())
+            .toList(),
         view.console().orElse(null));
   }
 }

@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -268,6 +269,28 @@ public final class SimulatedRun {
     return live == knobs.servers() && status.getOfflineShards() == 0;
   }
 
+  /**
+   * A jump of a clock is the one fault that is never healed. But once nobody remembers the time and
+   * no majority shows any one time, nothing could both serve and expire rightly. So this does what
+   * the status asks of an operator, and allows no more time for it.
+   */
+  private void mendClocksIfNoMajorityAgrees() {
+    List<Long> clocks =
+        Stream.concat(store.servers.stream(), store.active().stream())
+            .map(member -> member.process().wallMicros())
+            .toList();
+    long skew = knobs.silenceLimit().toNanos() / 1_000;
+    for (long clock : clocks) {
+      if (2 * clocks.stream().filter(it -> Math.abs(it - clock) <= skew).count() > clocks.size()) {
+        return;
+      }
+    }
+    for (Member<?> member : store.all()) {
+      long behind = driver.wallMicros() - member.process().wallMicros();
+      member.process().jumpClock(Duration.ofNanos(behind * 1_000));
+    }
+  }
+
   private void awaitStatus(String what, Predicate<ClusterStatus> wanted)
       throws InterruptedException {
     Object last = "nothing";
@@ -278,6 +301,9 @@ public final class SimulatedRun {
           return;
         }
         last = status;
+        if (status.getTimeInDoubt()) {
+          mendClocksIfNoMajorityAgrees();
+        }
       } catch (RefloatException e) {
         last = e;
       }

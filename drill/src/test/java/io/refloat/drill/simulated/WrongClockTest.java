@@ -153,6 +153,7 @@ class WrongClockTest {
           ageless.write(RowChange.of("r").put("f", "q", "v"));
           assertThat(ageless.get("r").orElseThrow().cells().getFirst().timestampMicros())
               .isLessThanOrEqualTo(cluster.simulation.driver().wallMicros());
+          assertThat(cluster.client.admin().status().getTimeInDoubt()).isTrue();
           var again = counters.increment();
           cluster.sleep(Duration.ofSeconds(5));
           cluster.startServer("server-2", cluster.storage);

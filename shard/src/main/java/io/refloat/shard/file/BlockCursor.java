@@ -98,6 +98,10 @@ final class BlockCursor {
       throw new CorruptDataException("a cell has chunks that it cannot have");
     }
     cell.readValue(in, in.readVarInt());
+    // Each chunk takes at least a byte of the places.
+    if (bytes / BlockReader.ORDINARY_BYTES > cell.valueBytes()) {
+      throw new CorruptDataException("a value has too few chunks");
+    }
     cell.setChunked(values, bytes);
   }
 
