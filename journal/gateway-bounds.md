@@ -39,3 +39,11 @@ the gateway acts on. A list of the *unsupported* ones would have been shorter, b
 ## Its jars
 
 Google's messages are 3.5 MB of jars. They are an add-on, [as Hadoop's are](hdfs-time-and-jars.md#hadoops-jars), so no other node has them on its class path or in its start-up cache.
+
+## A full gateway in a long outage
+
+The independent check ran `drill chaos --minutes 8 --gateway --seed 927198385`. After the whole cluster had been away for 26 s, 84 of the probes that must be answered ended with an unknown outcome within milliseconds. The record keeps no status,
+so the cause is from reading: each waiting call holds 8 KB, the drill's gateways have 128 MB each, and a full gateway answered `UNAVAILABLE`, which "may have been applied".
+
+Refusing is right, since memory must be bounded. But the refusal said less than the gateway knew, so a caller could not safely send a check-and-put again. A new call is now refused before it can have any effect, in words that say so,
+and while an eighth of the memory is still free for the calls that have begun. The drill's transport sends only such calls again, within their first deadline, so the record also checks that they really had no effect.

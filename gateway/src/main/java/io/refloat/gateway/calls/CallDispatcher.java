@@ -138,6 +138,8 @@ public final class CallDispatcher {
       request = null;
       if (whole == null) {
         call.finish(Status.INVALID_ARGUMENT.withDescription("the call has no request"));
+      } else if (call.hasEnded()) {
+        whole.close();
       } else {
         call.noteArrived();
         environment.start(endpoint.name, () -> endpoint.serve(whole, call));

@@ -16,6 +16,10 @@ import java.util.Set;
  * that asks is refused.
  */
 public final class CallMemory {
+  /** What a call is told, with {@code UNAVAILABLE}, if it is certain to have had no effect. */
+  public static final String NOT_BEGUN =
+      "the gateway has no room for another call, and has not begun this one; try again";
+
   private final long limitBytes;
   private final Metrics.Counter evictions;
   private final Metrics.Counter refusals;
@@ -39,7 +43,7 @@ public final class CallMemory {
     return new Account(evict);
   }
 
-  private synchronized Account removeOldestStalled(Account asker) {
+  private synchronized Account removeOldestStalled(Account asker, String refusal) {
     for (Account account : stalledOldestFirst) {
       if (!account.equals(asker)) {
         stalledOldestFirst.remove(account);
@@ -48,7 +52,7 @@ public final class CallMemory {
       }
     }
     refusals.increment();
-    throw failure(Status.UNAVAILABLE, "the gateway has no memory to spare; try again");
+    throw failure(Status.UNAVAILABLE, refusal);
   }
 
   /** What one call holds. */
@@ -96,12 +100,21 @@ public final class CallMemory {
 
     /** Takes more, or throws the status that the call is to end with. Never blocks. */
     public void add(long more) {
-      while (!tryAdd(more)) {
-        removeOldestStalled(account).evict.run();
+      add(more, limitBytes, "the gateway has no memory to spare; try again");
+    }
+
+    /** The same for a new call, which leaves some room for those that have begun to end in. */
+    void admit(long bytes) {
+      add(bytes, limitBytes - limitBytes / 8, NOT_BEGUN);
+    }
+
+    private void add(long more, long mostUsed, String refusal) {
+      while (!tryAdd(more, mostUsed)) {
+        removeOldestStalled(account, refusal).evict.run();
       }
     }
 
-    private boolean tryAdd(long more) {
+    private boolean tryAdd(long more, long mostUsed) {
       synchronized (CallMemory.this) {
         if (closed) {
           throw failure(Status.CANCELLED, "the call has ended");
@@ -112,7 +125,7 @@ public final class CallMemory {
               "the call needs more than the %d MiB that this gateway's heap allows"
                   .formatted(limitBytes >> 20));
         }
-        if (usedBytes + more > limitBytes) {
+        if (usedBytes + more > mostUsed) {
           return false;
         }
         setTo(bytes + more);

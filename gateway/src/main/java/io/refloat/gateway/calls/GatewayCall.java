@@ -70,7 +70,7 @@ public final class GatewayCall {
       call.stream = stream;
     }
     call.caller = AccessControl.caller().map(CertificateHolder::name);
-    call.holdArriving(BYTES_OF_ANY_CALL);
+    call.holdArriving(() -> call.onStream.admit(BYTES_OF_ANY_CALL));
     return call;
   }
 
@@ -189,9 +189,13 @@ public final class GatewayCall {
     }
   }
 
-  private void holdArriving(long bytes) {
+  boolean hasEnded() {
+    return ended != null;
+  }
+
+  private void holdArriving(Runnable reserve) {
     try {
-      onStream.add(bytes);
+      reserve.run();
       account.setStalled(true);
     } catch (StatusRuntimeException e) {
       finish(e.getStatus());
@@ -210,7 +214,7 @@ public final class GatewayCall {
 
       @Override
       public void inboundWireSize(long bytes) {
-        holdArriving(bytes);
+        holdArriving(() -> onStream.add(bytes));
       }
 
       @Override

@@ -12,6 +12,9 @@ import io.grpc.stub.StreamObserver;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.routing.RequestFailure;
 import io.refloat.client.routing.RequestFailure.Reason;
+import io.refloat.environment.Backoff;
+import io.refloat.environment.Environment;
+import io.refloat.gateway.calls.CallMemory;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.RowTransport;
@@ -22,6 +25,7 @@ import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Row;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +33,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
- * Sends each request once, as Bigtable's, to the gateways in turn. It never retries, and takes from
- * an error only what docs/bigtable.md promises, so that a drill's record checks those promises.
+ * Sends each request once, as Bigtable's, to the gateways in turn. It takes from an error only what
+ * docs/bigtable.md promises, so that a drill's record checks those promises. So it sends a call
+ * again only if a full gateway says that it has not begun it, and within the time that the first
+ * had.
  */
 public final class BigtableTransport implements RowTransport {
   /** Few enough that a long scan is many calls, and enough that one call spans shards. */
   private static final int ROWS_PER_CALL = 2_000;
+
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(4));
 
   private final List<Address> gateways;
   private final GrpcNetwork network;
@@ -152,9 +160,19 @@ public final class BigtableTransport implements RowTransport {
   }
 
   private <Q, R> CompletableFuture<List<R>> call(MethodDescriptor<Q, R> method, Q request) {
-    Address gateway = gateways.get(Math.floorMod(turn.getAndIncrement(), gateways.size()));
-    var options = CallOptions.DEFAULT.withDeadlineAfter(ClientOptions.DEFAULT.timeout());
     var result = new CompletableFuture<List<R>>();
+    var options = CallOptions.DEFAULT.withDeadlineAfter(ClientOptions.DEFAULT.timeout());
+    attempt(method, request, options, 1, result);
+    return result;
+  }
+
+  private <Q, R> void attempt(
+      MethodDescriptor<Q, R> method,
+      Q request,
+      CallOptions options,
+      int number,
+      CompletableFuture<List<R>> result) {
+    Address gateway = gateways.get(Math.floorMod(turn.getAndIncrement(), gateways.size()));
     var responses = new ArrayList<R>();
     ClientCalls.asyncServerStreamingCall(
         network.channel(gateway).newCall(method, options.withWaitForReady()),
@@ -167,7 +185,15 @@ public final class BigtableTransport implements RowTransport {
 
           @Override
           public void onError(Throwable failure) {
-            result.completeExceptionally(failureOf(Status.fromThrowable(failure)));
+            Status status = Status.fromThrowable(failure);
+            if (CallMemory.NOT_BEGUN.equals(status.getDescription())) {
+              Environment environment = Environment.system();
+              environment.after(
+                  BACKOFF.after(number, environment.random()),
+                  () -> attempt(method, request, options, number + 1, result));
+            } else {
+              result.completeExceptionally(failureOf(status));
+            }
           }
 
           @Override
@@ -175,7 +201,6 @@ public final class BigtableTransport implements RowTransport {
             result.complete(responses);
           }
         });
-    return result;
   }
 
   private static Outcome outcomeOf(com.google.rpc.Status entry) {
