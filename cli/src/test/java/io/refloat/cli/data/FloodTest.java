@@ -47,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class FloodTest {
   private static final String HEAP = "-Xmx512m";
+  private static final String BUFFERS = "-XX:MaxDirectMemorySize=512m";
   private static final int CLIENTS = 8;
   private static final int VERSIONS = 3;
   private static final ByteString LARGEST = incompressible(Limits.MAX_VALUE_BYTES);
@@ -64,7 +65,8 @@ class FloodTest {
     throwaway = new ThrowawayCluster(scratch, new ClusterShape(3, 1, 3, 1));
     LocalCluster cluster = throwaway.cluster();
     cluster.tune(
-        Tuning.DEFAULTS.withJvmOptions(node -> node.role() == Role.SERVER, "-Xms64m", HEAP));
+        Tuning.DEFAULTS.withJvmOptions(
+            node -> node.role() == Role.SERVER, "-Xms64m", HEAP, BUFFERS));
     cluster.up(_ -> {});
     clients =
         Stream.generate(

@@ -46,7 +46,11 @@ public record ChaosDrill(Duration length, int gateways, boolean eagerBalancer) i
   static final Tuning TUNING =
       Tuning.DEFAULTS
           .withJvmOptions(
-              _ -> true, "-Xmx256m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1")
+              _ -> true,
+              "-Xmx256m",
+              "-XX:MaxDirectMemorySize=256m",
+              "-XX:ActiveProcessorCount=2",
+              "-XX:TieredStopAtLevel=1")
           .withArguments(
               node -> node.role() == Role.SERVER,
               "--flush-shard-mb=1",
