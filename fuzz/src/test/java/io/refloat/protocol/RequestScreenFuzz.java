@@ -25,20 +25,26 @@ public final class RequestScreenFuzz implements FuzzTarget {
   @Override
   public void decode(byte[] input) {
     for (MethodDescriptor<?, ?> method : methods) {
+      measure(method, input);
       try {
-        var kind = (PrototypeMarshaller<?>) method.getRequestMarshaller();
-        var prototype = (Message) Objects.requireNonNull(kind.getMessagePrototype());
-        // The screen would pass so short an input unmeasured.
-        var _ =
-            RequestShape.of(
-                CodedInputStream.newInstance(input),
-                input.length,
-                prototype.getDescriptorForType());
         var screen = RequestScreen.of(method, new RequestMemory(256 << 20));
         var _ = screen.parse(new ByteArrayInputStream(input)).request().get();
-      } catch (StatusRuntimeException | IOException _) {
+      } catch (StatusRuntimeException _) {
         // The caller is told.
       }
+    }
+  }
+
+  /** The screen would pass so short an input unmeasured. */
+  private static void measure(MethodDescriptor<?, ?> method, byte[] input) {
+    var kind = (PrototypeMarshaller<?>) method.getRequestMarshaller();
+    var prototype = (Message) Objects.requireNonNull(kind.getMessagePrototype());
+    try {
+      var _ =
+          RequestShape.of(
+              CodedInputStream.newInstance(input), input.length, prototype.getDescriptorForType());
+    } catch (IOException _) {
+      // The screen refuses it.
     }
   }
 
