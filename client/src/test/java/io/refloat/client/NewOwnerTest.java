@@ -77,7 +77,7 @@ class NewOwnerTest {
               .hasSizeBetween(800, 1_600);
 
           scene.heir.answers.complete(true);
-          scene.pass(ofSeconds(1));
+          scene.pass(ofMillis(200));
           assertThat(backlog).allMatch(write -> write.resultNow().applied());
         });
   }
