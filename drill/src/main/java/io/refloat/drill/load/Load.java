@@ -238,8 +238,7 @@ public final class Load implements AutoCloseable {
   public void startOperations(Duration pause) {
     watched.add(new WatchedTable(client, plan.table(), false, crew, ledger));
     // Before any fault can hold them up. Whatever the cluster began between a first look and a
-    // first
-    // listing may or may not have been seen by that look, and the check must try both for each.
+    // first listing may or may not have been seen by that look, and the check must try both.
     watched.getFirst().lookOnce();
     unasked.list();
     crew.start("unasked-operations", () -> unasked.follow(crew));
@@ -393,6 +392,10 @@ public final class Load implements AutoCloseable {
   /** Returns the load's own operations, and adds the cluster's to {@code ofCluster}. */
   private List<TableCall> checkOperations(List<UnaskedCall> ofCluster) throws InterruptedException {
     try {
+      if (!watched.isEmpty()) {
+        // Otherwise all that the cluster did during the last scan would overlap the last look.
+        unasked.list();
+      }
       watched.forEach(WatchedTable::lookOnce);
       ofCluster.addAll(watched.isEmpty() ? List.of() : unasked.awaitAll(crew));
     } catch (RefloatException e) {
