@@ -2,7 +2,7 @@
 
 A check that has never failed proves little. So we put 23 bugs into the system, one at a time, and ran the
 whole-system drills against each. All were caught in the end. Seven were not at first, and the work on those found a real bug.
-There are now 33; [the latest run](#again-after-the-work-on-overload-clocks-and-full-disks) is at the end.
+There are now 34; [the latest run](review-of-changed-checks.md#the-planted-bugs) caught them all.
 
     ./dev plant                  lists the bugs
     ./dev plant no-fence         patches a scratch copy, runs that bug's check, and succeeds if the check fails

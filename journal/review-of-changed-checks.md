@@ -81,3 +81,79 @@ We copied each to `8b81dd5`, changed only what did not compile there, and ran it
 | Full disks stop everything. | `FullStorageTest`, `FullDisksTest` | **Not run**: they need a storage that reports its space, and a refusal that did not exist. The planted bug `writes-into-the-reserve` stands in: with it two cases of `FullStorageTest` fail, because writes are taken until the reserve is used up. |
 | A stranger joins, or a lost log passes for an empty one. | `StrangersTest.aServerOnAnotherClustersStorageCannotJoin`, `LostLogTest` | The stranger joins, and the read gives no error. The case of a lost end could not be carried over. |
 | Wide rows | `CutRowTest`, its first three cases | A tombstone cuts the row, a family is skipped, and the pieces are of two instants. `StoreCommandsTest.aWideRowThatChangesWhileItIsPrintedIsOfOneInstant` runs `refloat get` itself, which there prints one cell of each change and exits 0. |
+
+## A second review, after the balancer, repair and the cold start
+
+Another independent review read every change to an existing test, drill, checker or planted bug from `39ee70d` to `b555d65`, and the later edits of most tests that were new in that time.
+It also read what the first review had left: four patches, eight files of the drills, and one change to `CutRowTest`.
+
+### Put back
+
+| what had been loosened | now | evidence |
+|---|---|---|
+| Every JVM may take 4 GB outside its heap, where it could take as much as its heap. That was [the cure](requests-before-parsing.md) for failures of `drill hostile`, and it is a shipped setting. But no drill could then notice buffers that pile up. | `FloodTest` and `drill chaos` have their old limits. `drill hostile` has the 500 MB that operators are told to leave, where it had 256. | `FloodTest` and two minutes of chaos pass. So do three runs of all attacks, and six of `large-writes,mixed-extremes` for 20 s each. Three more of those passed with 256 MB, though one evicted a server. Its author saw three failures in about ten runs with 256 MB, so we did not go back to that. |
+| The fuzzers' kept inputs were of the old formats. A sorted file's inputs must have their blocks where the seed has them, and no longer did. | Twelve samples are renewed. | The campaign on `sorted-file` found the bug below. The other eleven found nothing in a minute each. |
+| `RequestScreenFuzz` no longer gave the screen an input that could not be measured, which is most malformed ones. | It gets all. | No finding. |
+| `BalancingTest` kept 20 copysets for each node when the shipped number became 10. | It runs with both. | Both pass. Only the expected size of the table differs. |
+| `NewOwnerTest` gave a backlog 1 s to end rather than 200 ms. | 200 ms | It passes. |
+
+`./dev fuzz sorted-file` found, in under a minute, a file of 443 bytes that makes a read allocate 32 MB. The length of a value that lies in chunks is believed, up to 32 MB, before its chunks are counted.
+It takes a damaged block with a right checksum, and the read still ends in an error. The cure is to compare the length with the cell's list of chunks in `BlockCursor.readChunked`. The review changed no product code, so it left that to be done.
+
+### Two checks that were wrong
+
+**`QuarantineTest.everyEmptyServerGetsATurn`** restarted three servers, and wanted three different ones among the next four heirs. It assumed that those three were then empty, but they are usually given sound shards as they return.
+It failed for 77 of the seeds 1 to 100, and in each of those only one or two servers were empty at the end. So it had passed by luck, and any change to the schedule could fail it.
+The new test keeps the three away until the fourth has every sound shard. It then wants each of them exactly once in three tries, which is stricter. It passes for all 100 seeds.
+With the rule that the oldest empty server goes first taken out of `Quarantine`, it fails for all 100. The tests run five seeds.
+
+**The list of the cluster's own operations** was not read during a load's last scan. All splits of that time then overlapped the last look at the table, and in a run on separate machines the search for their order gave up.
+That counts as a failure, so nothing was hidden. The list is now read once more before the look, which only narrows the times that the order must agree with. We did not repeat that run.
+
+### Weaker, and left so
+
+- **`drill chaos` got an eager balancer, failed with it on two cores, and then lost it again.** Its load is now that of `39ee70d`, with the shipped balancer beside it, so it is no weaker than it was then. The eager drill lives on as `--eager-balancer`, with the same limits.
+  But taking a load away cures nothing: [that drill has failed on two cores](starved-restart.md#the-long-runs), and this review saw no run that shows otherwise.
+- **The simulated months leave more classes out of their count of objects** than at first, each after a failure: remembered recoveries, two kinds of id, and immutable lists. A run of 560 days passed with the lists counted, and the size of the heap is still checked.
+  A slow leak of those classes alone would be missed.
+- **`UpkeepTest` gives old edits 13 s rather than 12 s**, since flushes are now spread on purpose. It also checks that they are.
+- **`NewOwnerTest` gives an unanswered backlog 18 s rather than 3 s** to widen its window, which now doubles every 5 s by design.
+- **The gateway's `HostileCallerTest` lets a costly read end as unavailable**, and not only as too late. With the first answer it does not show that the read is stopped at its deadline.
+- **`FloodTest`'s new rows fell from 60 MB to 30 MB**, with twice the scans, since no read may take 60 MB on that heap. Its heap was halved for a while, and is again what it was at `39ee70d`.
+- **A move that the load asked for is not checked** if the cluster's own move, split or merge may have touched that shard before the next look. The excuse covers only that shard and that time.
+
+### Changed, and as strict
+
+| change | why it is no weaker |
+|---|---|
+| `OperationCheck` takes the cluster's own operations. | Each must end, and each split or merge that completed must be seen. The limit on the search is the same, and reaching it is still a failure. Their splits make the check of outages finer. |
+| The first look at a table is taken before the faults. | That followed a seed for which the search gave up. It leaves the checker fewer unknowns, and no fault has gone. |
+| `drill fleet`, `drill coordinator-restart`, `GarbageTest` and the fill of `drill rack-loss` switch the balancer off. | They were written when there was none. The racks of `fleet` and `rack-loss` are lost with it on. |
+| The simulation has a hasty balancer, and waits for a moment of rest before it looks for leftovers. | It must have come to rest within the old limit first. The file service's seeds gained two rounds of faults and an audit of copies. |
+| `ExcessTest` and `ReadScopeTest` no longer expect a large value to be refused or charged to its neighbour. | They now want it served, on a quarter of the heap or within a small budget. A read that could never fit is still stopped. |
+| The hostile drill's victim no longer shrinks a value that is refused. | It must now take 10 MB. There is one more attack. |
+| `SealChoiceTest` passes in the rule for enough copies. | Its cases are the same, and `LastRackTest` tests the real rule. |
+| Scripted coordinators ignore a file's locator when it is removed. | The path, range and size must still match. |
+| `RepairOrderTest` no longer counts the copies made until no file has only one. | It checks their order on each node instead. |
+| `OperationsTest` no longer expects the last family's drop to be refused. | That is now allowed. The upper limit took its place. |
+| Local nodes on a starved machine get the serial collector, and other options of the JVM changed. | Every local cluster gets these, and not only drills. No heap grew, and running out of one still ends the process. |
+| `StreamGuardTest`, the other fuzz targets and the remaining tests | They gained cases, or follow a changed signature. |
+| `CutRowTest`, in `53ba554` | A row that is read as of one instant must now report the change of schema. The old assertion stays for a read in pieces. |
+| `DrillRun`, `DrillSubcommand`, `MeasuringSubcommand`, `SimulationCommand`, `StorageDrillCommand`, `BenchCommand`, `ProcedureBench` and `StorageBench`, before `39ee70d` | They gained options whose defaults do all that was done before. An `Error`, or a cluster that cannot be removed, is now a violation. |
+| Eight patches were planted afresh or given another check, and one is new. | Each is the same bug. `no-fence` now fences a log that holds no wanted edits, which only makes it harder to catch. |
+
+### The planted bugs
+
+All 34 were run at `b9ef886`, each with its own check, and all were caught. We read what each catch said. Without a bug, the simulation's seeds 1 to 300 and `drill storage --shape small --seed 1` passed there.
+
+| first seed that failed | bugs |
+|---|---|
+| 1 | `ack-before-append`, `no-fence`, `raised-limits-bring-back`, `retries-forgotten-in-files`, `retries-forgotten-in-replay`, `shared-file-collected`, `takeover-without-fence`, `tombstone-cuts-row`, `trim-before-record` |
+| 2 | `lease-from-the-answer`, `lock-not-restored`, `retry-renumbered`, `writes-into-the-reserve` |
+| 3 to 8 | `tail-noted-after-seal`, `timestamp-forgotten`, `pieces-skip-a-family`, `wide-row-torn`, `manifest-before-record`, `merge-loses-bequests`, `replies-before-durable`, `silence-is-a-close`, `time-by-wall-clock`, `expiry-by-wall-clock`, `effects-before-durable` |
+| 15, 22 | `children-lose-bequests`, `manifest-of-the-dead` |
+| 59, 73, 222 | `no-read-lease`, `heir-does-not-wait`, `split-does-not-wait` |
+| 0, of the file service | `copy-listed-before-fetch`, `old-file-disk-trusted` |
+| in real processes | `seal-leaves-the-token` in 21 s, `old-catalog-disk-trusted` in 155 s, `ack-before-sync` in 511 s |
+
+Three bugs of leases are rare catches, and `split-does-not-wait` came at seed 222 of 300. Another schedule may miss it, so those need a fault that is aimed better.
