@@ -84,7 +84,7 @@ We copied each to `8b81dd5`, changed only what did not compile there, and ran it
 
 ## A second review, after the balancer, repair and the cold start
 
-Another independent review read every change to an existing test, drill, checker or planted bug from `39ee70d` to `b555d65`, and the later edits of most tests that were new in that time.
+Another independent review read every change to an existing test, drill, checker or planted bug from `39ee70d` to `e5d34b0`, and the later edits of most tests that were new in that time.
 It also read what the first review had left: four patches, eight files of the drills, and one change to `CutRowTest`.
 
 ### Put back
@@ -97,8 +97,8 @@ It also read what the first review had left: four patches, eight files of the dr
 | `BalancingTest` kept 20 copysets for each node when the shipped number became 10. | It runs with both. | Both pass. Only the expected size of the table differs. |
 | `NewOwnerTest` gave a backlog 1 s to end rather than 200 ms. | 200 ms | It passes. |
 
-`./dev fuzz sorted-file` found, in under a minute, a file of 443 bytes that makes a read allocate 32 MB. The length of a value that lies in chunks is believed, up to 32 MB, before its chunks are counted.
-It takes a damaged block with a right checksum, and the read still ends in an error. The cure is to compare the length with the cell's list of chunks in `BlockCursor.readChunked`. The review changed no product code, so it left that to be done.
+`./dev fuzz sorted-file` found, in under a minute, a file of 443 bytes that made a read allocate 32 MB. The length of a value that lies in chunks was believed, up to 32 MB, before its chunks were counted.
+It took a damaged block with a right checksum, and the read still ended in an error. Since `e5d34b0` the length is first compared with the cell's list of chunks, and the tests replay that file.
 
 ### Two checks that were wrong
 
@@ -114,6 +114,9 @@ That counts as a failure, so nothing was hidden. The list is now read once more 
 
 - **`drill chaos` got an eager balancer, failed with it on two cores, and then lost it again.** Its load is now that of `39ee70d`, with the shipped balancer beside it, so it is no weaker than it was then. The eager drill lives on as `--eager-balancer`, with the same limits.
   But taking a load away cures nothing: [that drill has failed on two cores](starved-restart.md#the-long-runs), and this review saw no run that shows otherwise.
+- **The simulation now mends the clocks** when the cluster says that the time is in doubt and no majority of them agrees. That followed [a failed seed](cluster-time.md), in which every clock was wrong in its own way and every node had restarted.
+  The old test wanted both service and exact expiry there, which no store can give, so no replacement could be quite as strict. This one is narrow. The drill counts the majority itself, so a cluster that doubts without cause still fails,
+  and the limit of 60 s and every check of answers are the same. But it records a smaller promise, not a cure: tables with a limit on age then stay offline until somebody acts.
 - **The simulated months leave more classes out of their count of objects** than at first, each after a failure: remembered recoveries, two kinds of id, and immutable lists. A run of 560 days passed with the lists counted, and the size of the heap is still checked.
   A slow leak of those classes alone would be missed.
 - **`UpkeepTest` gives old edits 13 s rather than 12 s**, since flushes are now spread on purpose. It also checks that they are.
@@ -155,5 +158,7 @@ All 34 were run at `b9ef886`, each with its own check, and all were caught. We r
 | 59, 73, 222 | `no-read-lease`, `heir-does-not-wait`, `split-does-not-wait` |
 | 0, of the file service | `copy-listed-before-fetch`, `old-file-disk-trusted` |
 | in real processes | `seal-leaves-the-token` in 21 s, `old-catalog-disk-trusted` in 155 s, `ack-before-sync` in 511 s |
+
+The eight changed or new patches that a simulation checks were caught again at `4f99bc0`, with this review's changes.
 
 Three bugs of leases are rare catches, and `split-does-not-wait` came at seed 222 of 300. Another schedule may miss it, so those need a fault that is aimed better.
