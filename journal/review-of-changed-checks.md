@@ -84,7 +84,7 @@ We copied each to `8b81dd5`, changed only what did not compile there, and ran it
 
 ## A second review, after the balancer, repair and the cold start
 
-Another independent review read every change to an existing test, drill, checker or planted bug from `39ee70d` to `e5d34b0`, and the later edits of most tests that were new in that time.
+Another independent review read every change to an existing test, drill, checker or planted bug from `39ee70d` to `d8cf727`, and the later edits of most tests that were new in that time.
 It also read what the first review had left: four patches, eight files of the drills, and one change to `CutRowTest`.
 
 ### Put back
@@ -135,6 +135,7 @@ That counts as a failure, so nothing was hidden. The list is now read once more 
 | The simulation has a hasty balancer, and waits for a moment of rest before it looks for leftovers. | It must have come to rest within the old limit first. The file service's seeds gained two rounds of faults and an audit of copies. |
 | `ExcessTest` and `ReadScopeTest` no longer expect a large value to be refused or charged to its neighbour. | They now want it served, on a quarter of the heap or within a small budget. A read that could never fit is still stopped. |
 | The hostile drill's victim no longer shrinks a value that is refused. | It must now take 10 MB. There is one more attack. |
+| Chaos through a gateway sends a call again if a full gateway says that it has not begun it. | That followed [a failure](gateway-bounds.md#a-full-gateway-in-a-long-outage), and came with a change to the gateway. The call keeps its first deadline, every other error counts as before, and a refused call that did take effect would show as one write too many. No unit test makes a gateway give that answer. |
 | `SealChoiceTest` passes in the rule for enough copies. | Its cases are the same, and `LastRackTest` tests the real rule. |
 | Scripted coordinators ignore a file's locator when it is removed. | The path, range and size must still match. |
 | `RepairOrderTest` no longer counts the copies made until no file has only one. | It checks their order on each node instead. |
