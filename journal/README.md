@@ -150,4 +150,5 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The promises, checked again after recovery was made fast](promise-check-fast-recovery.md)
 - [The promises, checked again after the work on scale](promise-check-scale.md)
 - [The promises, checked again after the work on overload](promise-check-overload.md)
+- [The promises, checked again after the work on balancing and repair](promise-check-balancing.md)
 - [The promises on separate machines](promise-separate-machines.md)
