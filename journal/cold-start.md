@@ -32,7 +32,8 @@ A start also does less:
 - The parser describes only the command that is named, and not its siblings too.
 - The start-up cache's rehearsal includes snapshots, a restart and a fence. A fence also used a message as a key, whose first hash code loaded 180 classes.
 - A local cluster maps the cache at its usual address. Otherwise each JVM rewrites it, which took 9,000 page faults. A deployed node keeps the random address.
-- A new log can be written after its first segment, and its spares are made meanwhile. On a slow machine a coordinator had taken so long over them that its rival stepped over it.
+- We let a new log be written after its first segment, with its spares made meanwhile, since a coordinator had taken so long over them that its rival stepped over it. **That was taken back.** A new log on a slow disk then had nowhere to go:
+  an append took 1.04 s in `drill simulation --file-service --seed 1057063470`, and over 24 seeds the 99.9th percentile was 571 ms against 117. A rival now [waits longer](starved-restart.md#the-long-runs) instead.
 
 ## Touching the heap
 

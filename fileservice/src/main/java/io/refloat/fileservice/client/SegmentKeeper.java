@@ -64,13 +64,9 @@ final class SegmentKeeper {
     this.onFenced = onFenced;
   }
 
-  /**
-   * Makes the first segment on the calling thread, if it can, and the spares in the background. A
-   * takeover and a server's join wait for this, and a rival steps over a taker that is too slow.
-   */
+  /** Makes the first spares on the calling thread, if it can, and goes on in the background. */
   void start() {
-    tryRound(1);
-    work.raise();
+    tryRound();
     environment.start("keeper of " + owner, this::run);
   }
 
@@ -98,7 +94,7 @@ final class SegmentKeeper {
     try {
       while (!stopping) {
         work.await(CHECK_EVERY);
-        if (!stopping && !tryRound(MAX_SPARES_A_ROUND)) {
+        if (!stopping && !tryRound()) {
           environment.sleep(PAUSE_AFTER_FAILURE);
           work.raise();
         }
@@ -110,11 +106,11 @@ final class SegmentKeeper {
     }
   }
 
-  private boolean tryRound(int mostSpares) {
+  private boolean tryRound() {
     try {
       spares.takeStale().forEach(spare -> seal(spare, FrameRange.EMPTY));
       try {
-        replenish(mostSpares);
+        replenish();
       } finally {
         recordSeals();
       }
@@ -128,8 +124,8 @@ final class SegmentKeeper {
     }
   }
 
-  private void replenish(int mostSpares) {
-    for (int made = 0; made < mostSpares && !stopping; made++) {
+  private void replenish() {
+    for (int made = 0; made < MAX_SPARES_A_ROUND && !stopping; made++) {
       Optional<Spares.Need> need = spares.need();
       if (need.isEmpty()) {
         return;
