@@ -59,6 +59,9 @@ The independent check then found a seed of the simulation (1767654323, `--only w
 It demanded service within 60 s, and also expiry within 5 s of the true time, which nobody in that cluster could know. No store could pass both. So when the cluster says that the time is in doubt, *and* no majority of clocks really agrees,
 the simulation now sets them right as an operator or NTP would, within the same 60 s. **In that case the brief's 60 s holds only once the clocks are mended.** We prefer that to erasing cells.
 
+On separate machines the same check found a livelock. With a rack destroyed and no majority of clocks, the restarted servers waited 10 s for the time, and until then counted for nothing. The only servers that did count were the dead rack's.
+So after those same 10 s the coordinator took itself for cut off and resigned, and the next began the wait again. Every table was offline for 83 s. A heartbeat from a server that is still joining now shows the coordinator that it can be reached.
+
 ## What it cannot do
 
 If every coordinator and every server starts afresh while most wall clocks are wrong alike, there is nothing left to say so. A provisional timestamp can be off, though it is never before the record and never below the shard's last one.

@@ -130,6 +130,9 @@ public final class FailureDetector {
    */
   public void heartbeat(
       Incarnation server, Duration logStalled, Duration catalogUnanswered, Duration overslept) {
+    if (servers.containsKey(server) && !isWatched(server)) {
+      isolation.heardJoiningServer(clock);
+    }
     update(server, health -> health.heartbeat(logStalled, catalogUnanswered, overslept, clock));
   }
 

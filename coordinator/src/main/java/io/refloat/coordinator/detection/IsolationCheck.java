@@ -22,6 +22,11 @@ final class IsolationCheck {
     hasLostAny = true;
   }
 
+  /** A server that is still joining may be kept waiting, but shows that we can be reached. */
+  void heardJoiningServer(long now) {
+    lastHeardAnybody = now;
+  }
+
   /** Called at every tick, with the number of servers that are heard and that should be. */
   boolean isCutOff(int heard, int live, long now) {
     if (2 * heard >= live) {

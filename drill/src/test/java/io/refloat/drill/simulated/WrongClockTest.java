@@ -162,6 +162,29 @@ class WrongClockTest {
         });
   }
 
+  /**
+   * The only servers that count as live are silent, while the one that is heard awaits the time.
+   */
+  @Test
+  void aCoordinatorThatHearsOnlyServersAwaitingTheTimeDoesNotThinkItselfCutOff() {
+    PlainCluster.run(
+        cluster -> {
+          Table ageless = cluster.create("ageless", 3);
+          cluster.sleep(Duration.ofSeconds(2));
+          cluster.kill("coordinator");
+          List.of("server-2", "server-3").forEach(name -> cluster.node(name).pause());
+          restartAhead(cluster, "server-1");
+          cluster.startCoordinator(cluster.storage);
+          long generation = cluster.client.admin().status().getGeneration();
+
+          cluster.sleep(Duration.ofSeconds(25));
+
+          assertThat(cluster.client.admin().status().getGeneration()).isEqualTo(generation);
+          assertThat(cluster.client.admin().status().getOfflineShards()).isZero();
+          ageless.write(RowChange.of("r").put("f", "q", "v"));
+        });
+  }
+
   @Test
   void aLimitOnAgeThatIsSetWhileTheTimeIsInDoubtTakesEffectOnceItIsKnown() {
     PlainCluster.run(
