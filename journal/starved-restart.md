@@ -82,11 +82,26 @@ A standby that found a rival's new log also stepped over it after a fixed 1.5 s,
 
 **The drill had changed under us too.** When the balancer was built, chaos was given thresholds so low that its table grew to 110 shards, twice as many as before. All the long runs above had those.
 The target was chaos with its load unchanged, so they are now the option `--eager-balancer`, which the project's tests use. With it, and with the first, second and half of the fourth cure, three runs of eight had failed when we stopped them after about seven minutes.
+With all four cures, three of four failed. **So the eager form still fails on two cores**, and passes on eight.
+
+## Where it ended
+
+**It is better, and it is not cured.** These are all the whole runs with the load unchanged.
+
+| commit | on | passed | longest waits, s |
+|---|---|---|---|
+| `52d83d06`, before the last change to the window | eight-core machines, one or two runs on each | 4 of 7 | 14, 16, 51 and 55 passed; 60.4, 65 and 70 failed |
+| `4f99bc03`, [the independent check](promise-check-balancing.md), five fresh seeds | a four-core machine each | 5 of 5 | 35, 40, 47, 48, 54 |
+| the same product, with the three seeds that first showed the fault | an eight-core machine each | 1 of 3 | 361161: 10. **1084549: 68.** **11627574: 48, and then the client refused a probe as overloaded** |
+
+In the failure at 70 s that we read through, every shard was open after 38 s. The storm before it had left 70 s of requests, and the servers then answered hardly faster than new ones came. Meanwhile a standby took over, and the catalog
+changed its leader twice, both only because of pauses. No run lost a write or gave a wrong answer.
 
 ## What is left
 
 A restart costs about 70 s of processor time, over half of it for compiling and interpreting, which two cores cannot do in under 35 s. A backlog is worked off at about 3,000 requests a second against 1,000 that arrive.
-Machines that look alike differ by a factor of two and more: the longest waits of one commit were 19 and 21 s on one, and over 60 s on two others. So the slack is thin, and a slow or busy machine can still fail. The profile is flat, with gRPC's headers at a fifth. The next gain has to come from a cheaper call.
+Machines that look alike differ by a half, and a storm without a loss of the whole cluster costs only 10 to 20 s. So the slack is thin, and a slow or busy machine can still fail.
+The profile is flat, with gRPC's headers at a fifth. The next gain has to come from a cheaper call, and from takeovers and elections that bear a pause of two seconds when everything is slow.
 
 ## The count of fixed durations
 

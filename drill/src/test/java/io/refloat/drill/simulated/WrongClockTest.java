@@ -173,9 +173,11 @@ class WrongClockTest {
           cluster.sleep(Duration.ofSeconds(2));
           cluster.kill("coordinator");
           List.of("server-2", "server-3").forEach(name -> cluster.node(name).pause());
-          restartAhead(cluster, "server-1");
+          cluster.node("server-1").pause();
           cluster.startCoordinator(cluster.storage);
           long generation = cluster.client.admin().status().getGeneration();
+          cluster.sleep(Duration.ofSeconds(2));
+          restartAhead(cluster, "server-1");
 
           cluster.sleep(Duration.ofSeconds(25));
 
