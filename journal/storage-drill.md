@@ -35,7 +35,7 @@ A killed process keeps what it had not synced, so this drill cannot catch a miss
 
 ## Which waits count
 
-Issue 2 lets waits be reported apart while the catalog has no quorum. Setting apart whatever overlaps a slow probe of
+The targets let waits be reported apart while the catalog has no quorum. Setting apart whatever overlaps a slow probe of
 the catalog would excuse the catalog for being slow. So **an outage begins only when the drill takes away the leader or
 a majority**, and ends at the first linearizable read that is answered (or, if the drill took every node, when all are
 back). An append that is still waiting when its log is fenced counts as a stall up to then. Waits are reported and not

@@ -88,31 +88,16 @@ class AbandonLostTest {
         });
   }
 
-  @Test
-  void lostRunsCostAllThatTheDeadServerHadNotFlushed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostRunsCostAllThatTheDeadServerHadNotFlushed(boolean anHeirHasOpenedThem) {
     PlainCluster.run(
         cluster -> {
           ServerLocation owner = fill(cluster);
           cluster.kill(owner.getName());
-          cluster
-              .storage
-              .list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
-              .forEach(cluster.storage::delete);
-          cluster.sleep(Duration.ofSeconds(10));
-
-          abandonAll(cluster, LostFile.Kind.RUNS);
-
-          assertSurvivors(cluster, "1-old-file", "2-new-file");
-        });
-  }
-
-  @Test
-  void soDoThoseThatAreLostUnderAnHeirWhichHasYetToFlushThem() {
-    PlainCluster.run(
-        cluster -> {
-          ServerLocation owner = fill(cluster);
-          cluster.kill(owner.getName());
-          cluster.client.table("t").get("4-tail");
+          if (anHeirHasOpenedThem) {
+            cluster.client.table("t").get("4-tail");
+          }
           cluster
               .storage
               .list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
