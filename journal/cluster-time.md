@@ -62,6 +62,20 @@ the simulation now sets them right as an operator or NTP would, within the same 
 On separate machines the same check found a livelock. With a rack destroyed and no majority of clocks, the restarted servers waited 10 s for the time, and until then counted for nothing. The only servers that did count were the dead rack's.
 So after those same 10 s the coordinator took itself for cut off and resigned, and the next began the wait again. Every table was offline for 83 s. A heartbeat from a server that is still joining now shows the coordinator that it can be reached.
 
+## Open: a cold start with all nodes on one host
+
+The independent check found wrong answers in chaos on 2 cores (seed 993923699, at d8cf7274). No server that knew the time was left when a coordinator took over. Its rack's clocks were 143 s ahead for 8 s, and that rack's server was heard first.
+The drill gives each node a clock of its own, but all of them the address 127.0.0.1, so they count as one machine with one vote. Those two nodes were therefore enough. The three right servers added no vote, and the correction waited its full minute.
+For 65 s, acknowledged cells were hidden as expired. By reading, the recorded count prevents this on separate machines, and a real cluster of one machine that starts with a wrong clock has the same fault.
+
+| option | what speaks against it |
+|---|---|
+| On one host, give each node a vote, and record that count | It cures the drill, but real nodes on one host share a clock. A local cluster that starts again with fewer servers would keep its age-limited tables offline |
+| Give each rack of a local cluster its own loopback address | The drill would then test what separate machines do. It changes a failed test, so it needs an independent check, and does nothing for a real cluster of one machine |
+| After a cold start on one machine, let age-limited tables wait until its clock has held for a minute, if it is far from the record | It covers a short jump on a real machine, but makes most such starts a minute longer for those tables |
+
+None has been built yet.
+
 ## What it cannot do
 
 If every coordinator and every server starts afresh while most wall clocks are wrong alike, there is nothing left to say so. A provisional timestamp can be off, though it is never before the record and never below the shard's last one.
