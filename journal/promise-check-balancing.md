@@ -3,12 +3,24 @@
 A reviewer who wrote none of the product read the documents afresh, brought [the list of promises](../docs/promises.md) up to date, and repeated
 [the check that had failed](promise-check-overload.md). There was one rehearsal, one check, and a repeat of some runs after the last fixes.
 
-**The check failed, at `4f99bc03`, in five places.** All five are about time. No run showed a lost write or a wrong answer.
-Chaos on two cores, which failed the last check, passed five runs of five, though one came within 6 s of the limit.
+**The check failed, and so did its repeat.** The check, at `4f99bc03`, failed in five places, all about time. Chaos on two cores passed all of its five runs there, but in the repeat it failed two of five,
+and **one of those gave wrong answers**. No run lost a write in a table that has no limit on age.
 
-Failures 1, 4 and 5 are open. For 2 the drill was changed, and for 3 both the gateway and the drill; [a second reviewer](review-of-changed-checks.md#a-second-review-after-the-balancer-repair-and-the-cold-start) judged those changes.
+| failure | where it stands at `26a3f8d2`, the last commit that we ran |
+|---|---|
+| [Wrong timestamps, and cells that expired early](#wrong-answers-after-a-cold-start), after a cold start on one machine | **open** |
+| [Chaos on two cores](#the-repeats) breaks the limit of 60 s | **open**: four of thirteen runs failed, counting the one above |
+| 1. Coordinators kept resigning | cured, and shown so on separate machines |
+| 2. A table with a limit on age waits for the clocks | **open as a limit**. The simulation now mends the clocks, and `status` gives the reason |
+| 3. Chaos through a gateway | **open**: after a change it failed two runs of two |
+| 4. `drill overload` | **open**: it failed two runs of two |
+| 5. A slow append in the file service | cured: the seed passes |
+
+[A second reviewer](review-of-changed-checks.md#a-second-review-after-the-balancer-repair-and-the-cold-start) judged the changes to the drills that followed 2 and 3.
 
 ## The failures
+
+These are the first check's. [The repeats](#the-repeats) have the later ones.
 
 **1. Every table was offline for 83 s after a power cut, because coordinators kept resigning.** After the run on separate machines, two of the five clocks were still wrong. We destroyed a machine whose clock was right,
 cut the power of the other four, and started them again. Two right clocks of five are no majority, so by [the design](cluster-time.md#a-majority-of-whom) a table with a limit on age must wait, and the others should serve after 10 s.
@@ -99,6 +111,43 @@ and submitted 558 moves, 348 splits and 3 merges by themselves.
 Beside the drill, `refloat put` wrote a row every few seconds to a table whose cells live for an hour. All 71 were there at the end, with timestamps within 5 s of the true time.
 They still were after the first failure above: that table came back by itself, within 4 s of one clock being put right.
 
+## The repeats
+
+`d8cf7274` changed how a full gateway refuses a call, what `status` says, and the simulation's clocks. `26a3f8d2` then cured failures 1 and 5. The seeds of the earlier failures were run again on purpose, and all others were new.
+
+| commit | run | seed | faults | acknowledged writes | longest wait | result |
+|---|---|---|---|---|---|---|
+| `d8cf7274` | starved chaos | 993923699 | 97 | 269,370 | 31.4 s | **failed, with [wrong answers](#wrong-answers-after-a-cold-start)** |
+| | | 1476067351 | 73 | 286,685 | 59.2 s | **failed**: some 9,500 requests waited over 60 s |
+| | | 856272451 | 70 | 295,362 | 45.9 s | passed |
+| | | 26110459 | 118 | 319,856 | 42.9 s | passed |
+| | | 1190501908 | 80 | 310,581 | 41.7 s | passed |
+| | chaos `--gateway` | 927198385 | 223 | 311,575 | 9.0 s | **failed**: one call of a canary ended as unknown |
+| | | 280174317 | 217 | 309,082 | 9.0 s | **failed**: eight did |
+| | `simulation` | 1767654323, and 210 from the base 1861719538 | 5,186 | 1,015,257 | | passed |
+| | its file service | 1057063470, and 120 from that base | 1,400 | 804,469 | | the old seed **failed** as before, and the others passed |
+| `26a3f8d2` | `simulation` | 1767654323, and 150 from the base 275964350 | 3,487 | 769,239 | | passed |
+| | its file service | 1057063470, and 80 from that base | 932 | 499,576 | | passed |
+| | failure 1 again, by hand | | | | 30 s | passed: no coordinator resigned. The table with a limit on age waited, and `status` said why |
+
+The simulation also ran at `d8cf7274` from the base 179642816, but that machine was lost before we had read it, so those seeds have no verdict.
+
+The gateway's calls now failed after 3 to 4 s, as the shards came back, and not at once. We do not know why, since the record has no error's text. From reading, a gateway also answers `UNAVAILABLE` when its own client
+is refused for overload, and when a call that has begun finds no memory.
+
+The product's authors ran starved chaos with the three seeds that had first shown the problem, at `b555d656`, whose product is that of `4f99bc03`. By their report 361161 passed, 1084549 **failed** with a wait of 68 s,
+and 11627574 **failed** because a canary was refused as overloaded. So our first five passes were partly luck.
+
+### Wrong answers after a cold start
+
+In seed 993923699 every node lost power. While they started again, the clocks of one rack of four were put 143 s ahead, for 8 s. That rack had the coordinator that took over, and the first server that it heard.
+The cluster took its time from those two, and **ran 143 s ahead for over a minute**, although the other three servers had right clocks and joined within seconds.
+Servers picked wrong timestamps, and reads did not show acknowledged cells whose age seemed to be past the limit. The model reported 50 violations: 32 of `TRUE_TIME`, 14 of `ATOMIC_ROW` and 4 of `LATEST_WRITE`.
+We read only some of them, and did not find out whether the cells were deleted or only hidden.
+
+From reading `ClusterClock`, all of chaos's nodes have one address, so they count as one machine with one vote. Whichever of its processes are heard first cast that vote, and the later ones add no backer, so the correction waits its whole minute.
+Separate machines should be safe from this, since most of the recorded number must agree, and our runs on them were. A cluster on one machine is not, and chaos does not excuse it.
+
 ## The rehearsal
 
 It was at `bf0687fd`, when the eager balancer was still chaos's default.
@@ -132,8 +181,9 @@ But the eager runs' [failure on two cores](starved-restart.md#the-long-runs) is 
 
 ## What the check does not show
 
-- That two cores have slack. The machines were otherwise idle, and their hosts took at most 3% of their time. The last check ran up to three at once on a machine, so some of the gain may be that.
-- That rare faults are gone. Each simulated failure was one seed in several hundred, and the worst failure was met by no drill, only by trying one case by hand.
-- That memory outside the heap stays small. In these runs chaos and the hostile drill allowed 4 GB of it, and the second reviewer put tighter limits back only afterwards.
+- That two cores do better than at the last check. Our machines were otherwise idle this time, and their hosts took at most 3% of their time.
+- That the last commit passes what the first did. Two cores, the gateway, the failover table, overload and the recorded run on separate machines were not run at `26a3f8d2`.
+- That rare faults are gone. Each simulated failure was one seed in several hundred, the wrong answers came in one run of ten, and the resigning coordinators were met by no drill, only by trying one case by hand.
+- That memory outside the heap stays small. Before `26a3f8d2`, chaos and the hostile drill allowed 4 GB of it.
 - HDFS, TLS between separate machines, a gateway that fails, or anything at the brief's size or with much data at rest.
 - Abandoning lost files, the console, the evenness of disks, `drill lifetime`, `rolling-restart`, `stuck-lock`, `coordinator-restart`, `rack-loss` and `storage`, the fuzzer, the planted bugs and the tests. Those promises rest on other people's runs.
