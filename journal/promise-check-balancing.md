@@ -129,6 +129,8 @@ They still were after the first failure above: that table came back by itself, w
 | `26a3f8d2` | `simulation` | 1767654323, and 150 from the base 275964350 | 3,487 | 769,239 | | passed |
 | | its file service | 1057063470, and 80 from that base | 932 | 499,576 | | passed |
 | | failure 1 again, by hand | | | | 30 s | passed: no coordinator resigned. The table with a limit on age waited, and `status` said why |
+| | chaos, on eight cores | 1447675052 | 241 | 316,691 | 10.1 s | passed |
+| | `hostile`, as in the check | 1813298041 and the next three | | 46,662 | | all passed |
 
 The simulation also ran at `d8cf7274` from the base 179642816, but that machine was lost before we had read it, so those seeds have no verdict.
 
