@@ -1,12 +1,10 @@
 package io.refloat.cli.run;
 
 import com.google.common.collect.Maps;
-import io.refloat.cli.frame.CommandFailure;
 import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.coordinator.state.Automation;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import picocli.CommandLine.Option;
 
 /** A coordinator's {@link BalancerSettings}. */
@@ -63,15 +61,11 @@ final class BalancerOptions {
   BalancerSettings get() {
     Map<Automation, Boolean> wanted =
         Map.of(Automation.BALANCE, balance, Automation.SPLIT, split, Automation.MERGE, merge);
-    try {
-      return new BalancerSettings(
-          Maps.filterValues(wanted, on -> !on).keySet(),
-          Duration.ofMillis(roundMillis),
-          (long) splitKib << 10,
-          splitRate,
-          Duration.ofSeconds(mergeIdleSeconds));
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-    }
+    return new BalancerSettings(
+        Maps.filterValues(wanted, on -> !on).keySet(),
+        Duration.ofMillis(roundMillis),
+        (long) splitKib << 10,
+        splitRate,
+        Duration.ofSeconds(mergeIdleSeconds));
   }
 }

@@ -1,8 +1,5 @@
 package io.refloat.cli.run;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.StorageOption;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Pace;
@@ -116,29 +113,24 @@ final class ServerCommand extends NodeCommand {
   }
 
   private ServerSettings settings() {
-    try {
-      var usual =
-          ServerSettings.of(new Identity(name, rack, listen, advertised()), coordinators.all);
-      if (flushMemoryMib != null) {
-        // Whoever sizes the memory tables also chooses the slack of a small heap.
-        usual = usual.withHeap(Runtime.getRuntime().maxMemory());
-      }
-      FlushThresholds flush = usual.flush();
-      return usual
-          .withTimeouts(timeouts.get())
-          .withLease(Duration.ofMillis(leaseMillis))
-          .withGather(Duration.ofMillis(gatherMillis))
-          .withAhead(new AheadPace((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))
-          .withFlush(
-              new FlushThresholds(
-                  bytes(flushMemoryMib, flush.memoryBytes()),
-                  bytes(flushLogMib, flush.logBytes()),
-                  bytes(flushShardMib, flush.shardBytes()),
-                  flushAgeSeconds == null ? flush.age() : Duration.ofSeconds(flushAgeSeconds),
-                  flushLogMib != null));
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure(requireNonNullElse(e.getMessage(), e.toString()));
+    var usual = ServerSettings.of(new Identity(name, rack, listen, advertised()), coordinators.all);
+    if (flushMemoryMib != null) {
+      // Whoever sizes the memory tables also chooses the slack of a small heap.
+      usual = usual.withHeap(Runtime.getRuntime().maxMemory());
     }
+    FlushThresholds flush = usual.flush();
+    return usual
+        .withTimeouts(timeouts.get())
+        .withLease(Duration.ofMillis(leaseMillis))
+        .withGather(Duration.ofMillis(gatherMillis))
+        .withAhead(new AheadPace((long) splitAheadKib << 10, Duration.ofMillis(splitAheadMillis)))
+        .withFlush(
+            new FlushThresholds(
+                bytes(flushMemoryMib, flush.memoryBytes()),
+                bytes(flushLogMib, flush.logBytes()),
+                bytes(flushShardMib, flush.shardBytes()),
+                flushAgeSeconds == null ? flush.age() : Duration.ofSeconds(flushAgeSeconds),
+                flushLogMib != null));
   }
 
   private static long bytes(@Nullable Integer mib, long otherwise) {

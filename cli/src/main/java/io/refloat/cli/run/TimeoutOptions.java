@@ -1,8 +1,5 @@
 package io.refloat.cli.run;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.refloat.cli.frame.CommandFailure;
 import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -55,16 +52,12 @@ final class TimeoutOptions {
   private long lag = Timeouts.DEFAULT.lag().toMillis();
 
   Timeouts get() {
-    try {
-      return new Timeouts(
-          Duration.ofMillis(silence),
-          Duration.ofMillis(takeover),
-          Duration.ofMillis(stall),
-          Duration.ofMillis(call),
-          Duration.ofMillis(open),
-          Duration.ofMillis(lag));
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure(requireNonNullElse(e.getMessage(), e.toString()));
-    }
+    return new Timeouts(
+        Duration.ofMillis(silence),
+        Duration.ofMillis(takeover),
+        Duration.ofMillis(stall),
+        Duration.ofMillis(call),
+        Duration.ofMillis(open),
+        Duration.ofMillis(lag));
   }
 }
