@@ -91,7 +91,7 @@ It also read what the first review had left: four patches, eight files of the dr
 
 | what had been loosened | now | evidence |
 |---|---|---|
-| Every JVM may take 4 GB outside its heap, where it could take as much as its heap. That was [the cure](requests-before-parsing.md) for failures of `drill hostile`, and it is a shipped setting. But no drill could then notice buffers that pile up. | `FloodTest` and `drill chaos` have their old limits. `drill hostile` has the 500 MB that operators are told to leave, where it had 256. | `FloodTest` and two minutes of chaos pass. So do three runs of all attacks, and six of `large-writes,mixed-extremes` for 20 s each. Three more of those passed with 256 MB, though one evicted a server. Its author saw three failures in about ten runs with 256 MB, so we did not go back to that. |
+| Every JVM may take 4 GB outside its heap, where it could take as much as its heap. That was [the cure](requests-before-parsing.md) for failures of `drill hostile`, and it is a shipped setting. But no drill could then notice buffers that pile up. | `FloodTest` and `drill chaos` have their old limits. `drill hostile` has the 500 MB that operators are told to leave, where it had 256. | `FloodTest` and two minutes of chaos pass. So do three runs of all attacks, and six of `large-writes,mixed-extremes` for 20 s each. Three more of those passed with 256 MB, though one evicted a server. Its author saw three failures in about ten runs with 256 MB, so we did not go back to that. The drill has [since gone back](requests-before-parsing.md). |
 | The fuzzers' kept inputs were of the old formats. A sorted file's inputs must have their blocks where the seed has them, and no longer did. | Twelve samples are renewed. | The campaign on `sorted-file` found the bug below. The other eleven found nothing in a minute each. |
 | `RequestScreenFuzz` no longer gave the screen an input that could not be measured, which is most malformed ones. | It gets all. | No finding. |
 | `BalancingTest` kept 20 copysets for each node when the shipped number became 10. | It runs with both. | Both pass. Only the expected size of the table differs. |

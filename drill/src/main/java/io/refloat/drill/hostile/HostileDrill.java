@@ -35,9 +35,6 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
   private static final int SHARDS = 8;
   private static final int WRITES_PER_SECOND = 200;
 
-  /** What operators are told to leave. Under the shipped limit, buffers could pile up unnoticed. */
-  private static final int BESIDE_A_HEAP_MB = 500;
-
   /**
    * What came of one attack.
    *
@@ -54,7 +51,7 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
         Tuning.DEFAULTS.withJvmOptions(
             _ -> true,
             "-Xmx" + heapMb + "m",
-            "-XX:MaxDirectMemorySize=" + Math.max(heapMb, BESIDE_A_HEAP_MB) + "m",
+            "-XX:MaxDirectMemorySize=" + heapMb + "m",
             "-XX:ActiveProcessorCount=2");
     LocalCluster cluster = run.startCluster(run.shapeOr(() -> SHAPE), tuning);
     LoadPlan plan = LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND).withWritesPerRead(3);
