@@ -18,6 +18,7 @@
   </licenses>
 
   <modules>
+    <module>knownbug</module>
     <module>environment</module>
     <module>storage</module>
     <module>protocol</module>
@@ -389,4 +390,24 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- As a plain dependency of this parent, it would depend on itself. -->
+      <id>modules-with-tests</id>
+      <activation>
+        <file>
+          <exists>${basedir}/src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.refloat</groupId>
+          <artifactId>refloat-knownbug</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -1,0 +1,30 @@
+package io.refloat.knownbug;
+
+import java.lang.reflect.Method;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
+import org.opentest4j.TestAbortedException;
+
+/** Turns around the verdict on a test's body. A failure in its set-up is still a failure. */
+final class ExpectedFailure implements InvocationInterceptor {
+  @Override
+  public void interceptTestMethod(
+      Invocation<Void> body, ReflectiveInvocationContext<Method> test, ExtensionContext context)
+      throws Throwable {
+    String id = test.getExecutable().getAnnotation(KnownBug.class).value();
+    try {
+      body.proceed();
+    } catch (TestAbortedException notRun) {
+      throw notRun;
+    } catch (AssertionError | Exception expected) {
+      System.out.println("The known bug " + id + " still shows: " + expected);
+      return;
+    }
+    throw new AssertionError(
+        "The known bug "
+            + id
+            + " no longer shows. If it is cured, take away its mark, and bring"
+            + " its page in the journal and the README's known issues up to date.");
+  }
+}

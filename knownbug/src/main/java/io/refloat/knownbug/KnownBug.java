@@ -1,0 +1,20 @@
+package io.refloat.knownbug;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Marks a {@code @Test} that shows a bug which is still open. The test runs, and passes as long as
+ * its body fails. Once the body passes the test fails, so that whoever cured the bug takes away
+ * this mark and the bug's line in the README.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.METHOD)
+@ExtendWith(ExpectedFailure.class)
+public @interface KnownBug {
+  /** The bug's id, as on its page in the journal. */
+  String value();
+}
