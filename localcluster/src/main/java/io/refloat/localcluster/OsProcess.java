@@ -47,10 +47,14 @@ public final class OsProcess {
         || (isInState("Z") && field("status", "Threads").orElse("1").equals("1"));
   }
 
-  /** Whether every thread has stopped or ended. One that is syncing a file takes a while to. */
+  /**
+   * Whether every thread has stopped or ended. One that is syncing a file takes a while to. Once
+   * the process is gone, its id may be any other thread's, which /proc would then describe.
+   */
   boolean isStill() {
     String[] threads = Path.of("/proc", Long.toString(pid()), "task").toFile().list();
     return threads == null
+        || !handle.isAlive()
         || Stream.of(threads)
             .flatMap(thread -> field("task/" + thread + "/status", "State").stream())
             .allMatch(state -> state.startsWith("T") || state.startsWith("Z"));
