@@ -13,6 +13,10 @@ public record Window(long from, long to) {
     return call.due() <= to && call.returned() >= from;
   }
 
+  public boolean overlaps(Window other) {
+    return other.from <= to && other.to >= from;
+  }
+
   @Override
   public String toString() {
     return Timed.interval(from, to);

@@ -17,6 +17,7 @@ import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.OwnerCheck;
 import io.refloat.drill.history.Promise;
 import io.refloat.drill.history.Recorder;
+import io.refloat.drill.history.RetryWaits;
 import io.refloat.drill.history.RowKeys;
 import io.refloat.drill.history.RowRange;
 import io.refloat.drill.history.TableCall;
@@ -384,9 +385,11 @@ public final class Load implements AutoCloseable {
       }
     }
     List<Window> notCounted = Stream.concat(excused.stream(), fullScans.stream()).toList();
-    Outage.longest(history, RowRange.cutAt(edges), notCounted, OUTAGE_TICK)
+    List<RowRange> ranges = RowRange.cutAt(edges);
+    Outage.longest(history, ranges, notCounted, OUTAGE_TICK)
         .forEach(outage -> outage.check(LONGEST_OUTAGE, ledger.violations));
     Outage.checkWaits(history, notCounted, LONGEST_OUTAGE, ledger.violations);
+    RetryWaits.check(history, ranges, notCounted, LONGEST_OUTAGE, ledger.violations);
   }
 
   /** Returns the load's own operations, and adds the cluster's to {@code ofCluster}. */
