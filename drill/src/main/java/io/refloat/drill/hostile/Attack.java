@@ -17,6 +17,8 @@ public enum Attack {
   MANY_SHARDS(ExtremeOperations::createLargestTable),
   RANDOM_FIELDS(MalformedRequests::sendRandomFields),
   DAMAGED_MESSAGES(MalformedRequests::sendDamagedMessages),
+  EVERY_METHOD(EveryPort::callEveryMethod),
+  RELAY_TARGETS(EveryPort::nameOddTargets),
   MANY_PARTS(MalformedRequests::sendManyParts),
   UNANNOUNCED_SIZES(TransportAbuse::sendUnannounced),
   COMPRESSION_BOMBS(TransportAbuse::sendCompressed),

@@ -2,16 +2,21 @@ package io.refloat.drill.hostile;
 
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.relay.RelayGrpc;
+import io.refloat.protocol.relay.TunnelChunk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -63,6 +68,34 @@ final class Attacker implements AutoCloseable {
             .newCall(
                 method.toBuilder(AS_IT_IS, AS_IT_IS).build(), options.withDeadlineAfter(timeout));
     return ClientCalls.futureUnaryCall(call, request);
+  }
+
+  /** Opens a tunnel through {@code relay}, sends it noise, and hangs up once it has connected. */
+  Future<ByteString> tunnel(Address relay, String target) {
+    var headers = new Metadata();
+    headers.put(Metadata.Key.of("refloat-tunnel-to", Metadata.ASCII_STRING_MARSHALLER), target);
+    var call =
+        network
+            .channel(relay)
+            .newCall(RelayGrpc.getTunnelMethod(), CallOptions.DEFAULT.withDeadlineAfter(timeout));
+    var greeting = new CompletableFuture<ByteString>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(TunnelChunk chunk) {
+            greeting.complete(chunk.getData());
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            greeting.completeExceptionally(status.asException());
+          }
+        },
+        headers);
+    call.request(1);
+    call.sendMessage(TunnelChunk.newBuilder().setData(noise(random.nextInt(40 << 10))).build());
+    greeting.thenRun(() -> call.cancel("it has connected", null));
+    return greeting;
   }
 
   /** Waits for each answer, and counts it. */

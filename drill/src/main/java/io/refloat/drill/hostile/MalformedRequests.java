@@ -70,10 +70,7 @@ final class MalformedRequests {
     var calls = new ArrayList<Future<?>>();
     for (int call = 0; call < CALLS; call++) {
       Entrance entrance = anyEntrance(attacker);
-      var parser =
-          (MethodDescriptor.PrototypeMarshaller<?>) entrance.method().getRequestMarshaller();
-      var kind = (Message) Objects.requireNonNull(parser.getMessagePrototype());
-      byte[] request = filled(kind.newBuilderForType(), attacker).toByteArray();
+      byte[] request = randomRequest(entrance.method(), attacker).toByteArray();
       // Damage that made it name another shard or table would make it a valid write to that.
       int length = damaged ? attacker.random.nextInt(request.length + 1) : request.length;
       ByteString sent = ByteString.copyFrom(request, 0, length);
@@ -82,7 +79,13 @@ final class MalformedRequests {
     attacker.await(calls);
   }
 
-  private static Future<?> send(Attacker attacker, Entrance entrance, ByteString request) {
+  static Message randomRequest(MethodDescriptor<?, ?> method, Attacker attacker) {
+    var parser = (MethodDescriptor.PrototypeMarshaller<?>) method.getRequestMarshaller();
+    var kind = (Message) Objects.requireNonNull(parser.getMessagePrototype());
+    return filled(kind.newBuilderForType(), attacker);
+  }
+
+  static Future<?> send(Attacker attacker, Entrance entrance, ByteString request) {
     return attacker.callPlainly(
         entrance.address(), entrance.method(), request, CallOptions.DEFAULT);
   }
@@ -127,6 +130,7 @@ final class MalformedRequests {
       case "table" -> attacker.victim.sideTable();
       case "token" -> Long.toHexString(attacker.random.nextLong());
       case "server" -> "server-1";
+      case "target" -> "/x:1";
       default -> Victim.FAMILY;
     };
   }

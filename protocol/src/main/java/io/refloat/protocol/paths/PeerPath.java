@@ -184,7 +184,7 @@ final class PeerPath extends Channel {
   }
 
   private void attempt(String name, Way way, PeerChannel silent, long signs) {
-    paths.environment.start(
+    paths.start(
         "find-path",
         () -> {
           try {

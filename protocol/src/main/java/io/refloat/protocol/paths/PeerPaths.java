@@ -16,9 +16,13 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A process's channels to its peers, each of which finds its own way. Safe for any thread. */
 public final class PeerPaths implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(PeerPaths.class);
+
   private static final int RELAYS_TRIED_AT_ONCE = 3;
 
   /** The first peers that a process calls are coordinators or catalog members. */
@@ -76,6 +80,19 @@ public final class PeerPaths implements AutoCloseable {
     return path;
   }
 
+  /** Starts work for one call or one connection, whose failure must not halt the process. */
+  Thread start(String name, Runnable work) {
+    return environment.start(
+        name,
+        () -> {
+          try {
+            work.run();
+          } catch (RuntimeException e) {
+            log.debug("The thread '{}' has failed", name, e);
+          }
+        });
+  }
+
   Duration tick() {
     return timeouts.heartbeat();
   }
@@ -130,13 +147,13 @@ public final class PeerPaths implements AutoCloseable {
   /**
    * Blocks. Whatever else listens at an address gets a ping from us, and none of a caller's bytes.
    */
-  boolean reachesMemberAt(Address target, Duration timeout) {
+  Echo pingDirectly(Address target, Duration timeout) {
     PeerPath known = byAddress.get(target);
     if (known != null && !known.isRelayed()) {
-      return known.channel().ping(timeout).join() == Echo.ANSWERED;
+      return known.channel().ping(timeout).join();
     }
     try (PeerChannel channel = direct(target)) {
-      return channel.ping(timeout).join() == Echo.ANSWERED;
+      return channel.ping(timeout).join();
     }
   }
 

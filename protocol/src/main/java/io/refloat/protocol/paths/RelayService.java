@@ -1,6 +1,5 @@
 package io.refloat.protocol.paths;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
@@ -9,64 +8,76 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.paths.PeerChannel.Echo;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
 import io.refloat.protocol.relay.TunnelChunk;
+import io.refloat.protocol.security.AccessControl;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 
 /** What a node does for others: answers pings, and carries tunnels to members of its cluster. */
 final class RelayService {
   static final Metadata.Key<String> TARGET =
       Metadata.Key.of("refloat-tunnel-to", Metadata.ASCII_STRING_MARSHALLER);
 
-  private static final int MAX_TUNNELS = 256;
-
   private final PeerPaths paths;
-  private final Semaphore room = new Semaphore(MAX_TUNNELS);
+  private final RelayThreads tunnels;
+  private final RelayThreads pings;
 
   RelayService(PeerPaths paths) {
     this.paths = paths;
+    tunnels = new RelayThreads("relay", paths);
+    pings = new RelayThreads("pass-on-ping", paths);
   }
 
   ServerServiceDefinition definition() {
     return ServerServiceDefinition.builder(RelayGrpc.SERVICE_NAME)
-        .addMethod(RelayGrpc.getPingMethod(), ServerCalls.asyncUnaryCall(this::echo))
-        .addMethod(RelayGrpc.getTunnelMethod(), this::accept)
+        .addMethod(RelayGrpc.getPingMethod(), this::acceptPing)
+        .addMethod(RelayGrpc.getTunnelMethod(), this::acceptTunnel)
         .build();
   }
 
   int tunnels() {
-    return MAX_TUNNELS - room.availablePermits();
+    return tunnels.size();
   }
 
-  private void echo(PingMessage ping, StreamObserver<PingMessage> caller) {
+  private ServerCall.Listener<PingMessage> acceptPing(
+      ServerCall<PingMessage, PingMessage> call, Metadata headers) {
+    return ServerCalls.<PingMessage, PingMessage>asyncUnaryCall(
+            (ping, caller) -> echo(ping, caller, call))
+        .startCall(call, headers);
+  }
+
+  private void echo(PingMessage ping, StreamObserver<PingMessage> caller, ServerCall<?, ?> call) {
     ((ServerCallStreamObserver<PingMessage>) caller).setOnCancelHandler(() -> {});
     if (ping.getTarget().isEmpty()) {
-      answer(caller, true);
-    } else if (room.tryAcquire()) {
-      paths.environment.start("pass-on-ping", () -> answer(caller, hears(ping.getTarget())));
-    } else {
-      answer(caller, false);
+      answer(caller, Echo.ANSWERED);
+      return;
+    }
+    var echo = new CompletableFuture<Echo>();
+    echo.thenAccept(result -> answer(caller, result));
+    Runnable giveUp = () -> echo.complete(Echo.NONE);
+    if (!pings.tryStart(
+        AccessControl.whoMakes(call), () -> passOn(ping.getTarget(), echo), giveUp)) {
+      giveUp.run();
     }
   }
 
-  private boolean hears(String target) {
+  private void passOn(String target, CompletableFuture<Echo> echo) {
     try {
-      return paths.reachesMemberAt(Address.parse(target), paths.prompt());
-    } catch (IllegalArgumentException e) {
-      return false;
+      echo.complete(paths.pingDirectly(Address.parse(target), paths.prompt()));
     } finally {
-      room.release();
+      echo.complete(Echo.NONE);
     }
   }
 
-  private static void answer(StreamObserver<PingMessage> caller, boolean heard) {
-    if (heard) {
+  private static void answer(StreamObserver<PingMessage> caller, Echo echo) {
+    if (echo == Echo.ANSWERED) {
       caller.onNext(PingMessage.getDefaultInstance());
       caller.onCompleted();
     } else {
@@ -74,7 +85,7 @@ final class RelayService {
     }
   }
 
-  private ServerCall.Listener<TunnelChunk> accept(
+  private ServerCall.Listener<TunnelChunk> acceptTunnel(
       ServerCall<TunnelChunk, TunnelChunk> call, Metadata headers) {
     Address target;
     try {
@@ -82,11 +93,12 @@ final class RelayService {
     } catch (IllegalArgumentException e) {
       return refuse(call, Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
     }
-    if (!room.tryAcquire()) {
+    var end = new TunnelEnd(paths);
+    if (!tunnels.tryStart(AccessControl.whoMakes(call), () -> relay(end, target), end::close)) {
       return refuse(call, Status.RESOURCE_EXHAUSTED.withDescription("this relay is full"));
     }
     return ServerCalls.<TunnelChunk, TunnelChunk>asyncBidiStreamingCall(
-            caller -> begin((ServerCallStreamObserver<TunnelChunk>) caller, target))
+            caller -> begin(end, (ServerCallStreamObserver<TunnelChunk>) caller))
         .startCall(call, headers);
   }
 
@@ -95,28 +107,25 @@ final class RelayService {
     return new ServerCall.Listener<>() {};
   }
 
-  private TunnelEnd begin(ServerCallStreamObserver<TunnelChunk> caller, Address target) {
-    var end = new TunnelEnd(paths.environment);
+  private static TunnelEnd begin(TunnelEnd end, ServerCallStreamObserver<TunnelChunk> caller) {
     caller.setOnCancelHandler(end::close);
     end.sendOn(caller);
-    paths.environment.start("relay", () -> relay(end, target));
     return end;
   }
 
   private void relay(TunnelEnd end, Address target) {
     try {
-      if (paths.reachesMemberAt(target, paths.timeouts.call())) {
+      if (paths.pingDirectly(target, paths.timeouts.call()) == Echo.ANSWERED) {
         Socket socket = end.own(new Socket(Proxy.NO_PROXY));
         var address = new InetSocketAddress(target.host(), target.port());
         socket.connect(address, Math.toIntExact(paths.timeouts.call().toMillis()));
-        end.send(ByteString.EMPTY);
+        end.greet();
         end.pump(socket);
       }
-    } catch (IOException | InterruptedException | IllegalArgumentException e) {
+    } catch (IOException | InterruptedException e) {
       // The caller learns of it as a broken connection, and looks for another way.
     } finally {
       end.close();
-      room.release();
     }
   }
 }

@@ -31,7 +31,7 @@ final class Tunnel implements ClientResponseObserver<TunnelChunk, TunnelChunk> {
   /** Blocks until the relay has connected to the target. */
   static PeerChannel open(PeerPaths paths, Channel relay, Address target)
       throws IOException, InterruptedException {
-    var end = new TunnelEnd(paths.environment);
+    var end = new TunnelEnd(paths);
     var headers = new Metadata();
     headers.put(RelayService.TARGET, target.toString());
     Channel addressed =
@@ -42,7 +42,7 @@ final class Tunnel implements ClientResponseObserver<TunnelChunk, TunnelChunk> {
     try {
       paths.environment.await(end.greeted(), paths.timeouts.call());
       ServerSocket door = end.own(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      paths.environment.start("tunnel-from-socket", () -> pump(end, door));
+      paths.start("tunnel-from-socket", () -> pump(end, door));
       var local = new Address(door.getInetAddress().getHostAddress(), door.getLocalPort());
       return new PeerChannel(paths.channels.open(local, target), end);
     } catch (ExecutionException | TimeoutException | IOException e) {

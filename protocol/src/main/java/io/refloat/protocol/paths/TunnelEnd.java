@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.CallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.refloat.environment.Environment;
 import io.refloat.protocol.relay.TunnelChunk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,7 +28,7 @@ final class TunnelEnd implements StreamObserver<TunnelChunk> {
   private static final int CHUNK_OVERHEAD = 64;
   private static final AtomicLong queuedInProcess = new AtomicLong();
 
-  private final Environment environment;
+  private final PeerPaths paths;
   private final BlockingQueue<ByteString> queue = new LinkedBlockingQueue<>();
   private final Semaphore mayBeReady = new Semaphore(0);
   private final CompletableFuture<Void> greeted = new CompletableFuture<>();
@@ -42,8 +41,8 @@ final class TunnelEnd implements StreamObserver<TunnelChunk> {
   private long queuedBytes;
   private boolean closed;
 
-  TunnelEnd(Environment environment) {
-    this.environment = environment;
+  TunnelEnd(PeerPaths paths) {
+    this.paths = paths;
   }
 
   /** Called once, before the stream has begun. */
@@ -71,7 +70,13 @@ final class TunnelEnd implements StreamObserver<TunnelChunk> {
     return resource;
   }
 
-  synchronized void send(ByteString data) {
+  /** Tells the other end that this one has connected. */
+  void greet() {
+    stream.join();
+    send(ByteString.EMPTY);
+  }
+
+  private synchronized void send(ByteString data) {
     if (!closed) {
       stream.join().onNext(TunnelChunk.newBuilder().setData(data).build());
     }
@@ -80,7 +85,7 @@ final class TunnelEnd implements StreamObserver<TunnelChunk> {
   /** Copies bytes both ways, and returns when either side has ended. */
   void pump(Socket socket) throws IOException, InterruptedException {
     socket.setTcpNoDelay(true);
-    environment.start("tunnel-to-socket", () -> copyTo(socket));
+    paths.start("tunnel-to-socket", () -> copyTo(socket));
     InputStream in = socket.getInputStream();
     byte[] buffer = new byte[CHUNK_BYTES];
     for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
@@ -99,6 +104,8 @@ final class TunnelEnd implements StreamObserver<TunnelChunk> {
         account(-data.size() - CHUNK_OVERHEAD);
       }
     } catch (IOException | InterruptedException e) {
+      // The other end sees a broken connection.
+    } finally {
       close();
     }
   }

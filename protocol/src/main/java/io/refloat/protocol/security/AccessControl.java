@@ -11,6 +11,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.refloat.environment.Metrics;
+import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -40,6 +41,15 @@ public final class AccessControl extends ServerTransportFilter implements Server
   /** Whose call this thread has just been handed. Without TLS nobody knows. */
   public static Optional<CertificateHolder> caller() {
     return Optional.ofNullable(CALLER.get());
+  }
+
+  /** Tells callers apart as well as can be, for sharing out room: by certificate and machine. */
+  public static String whoMakes(ServerCall<?, ?> call) {
+    Attributes connection = call.getAttributes();
+    return connection.get(PEER)
+        + (connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress from
+            ? " at " + from.getHostString()
+            : "");
   }
 
   @Override

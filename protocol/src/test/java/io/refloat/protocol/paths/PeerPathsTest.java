@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -20,6 +21,8 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.relay.PingMessage;
+import io.refloat.protocol.relay.RelayGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -33,6 +36,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The caller is cut off from a node by having its connections go to a port that never answers. */
 class PeerPathsTest {
@@ -102,6 +107,34 @@ class PeerPathsTest {
       assertThatThrownBy(() -> Tunnel.open(caller, caller.to(relay), target))
           .isInstanceOf(IOException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/x:1", "a b:1", "[:1", "%:1", "a:b:1", "x", "x:99999"})
+  void aTargetThatIsNoAddressFailsOnlyTheCallThatNamedIt(String target) {
+    Channel relay = caller.to(node().address());
+    var ping = PingMessage.newBuilder().setTarget(target).build();
+    var stub = RelayGrpc.newBlockingStub(relay).withDeadlineAfter(Duration.ofSeconds(10));
+
+    // A thread that had died would have left it unanswered, and halted a real node.
+    assertThatThrownBy(() -> stub.ping(ping)).hasMessageContaining("UNAVAILABLE");
+    assertThat(stub.ping(PingMessage.getDefaultInstance())).isNotNull();
+  }
+
+  @Test
+  void aThreadThatWorksForACallerLetsNoFailureOut() throws InterruptedException {
+    var escaped = new CompletableFuture<Throwable>();
+    Thread worker =
+        caller.start(
+            "failing",
+            () -> {
+              Thread.currentThread().setUncaughtExceptionHandler((it, e) -> escaped.complete(e));
+              throw new IllegalStateException("as a library might, for a caller's bytes");
+            });
+
+    worker.join();
+
+    assertThat(escaped).isNotDone();
   }
 
   private static ConditionFactory soon() {

@@ -1,0 +1,20 @@
+# One ping halted any node
+
+Id: X1. Status: fixed.
+
+**How it showed.** Every node passes on pings and carries tunnels for callers who cannot reach some other node, and the lowest role may ask for both.
+The hunt's reproduction `RelayTarget` named `/x:1` as the target, and ten nodes of ten halted.
+
+**Cause.** For that host gRPC throws a `NullPointerException`. The relay's thread caught other kinds, and a node halts on any exception that leaves a thread.
+
+**Fix.** Every thread that works for one ping, tunnel or search is now started by `PeerPaths.start`, which lets no `RuntimeException` out, and each ends its own call in a `finally`.
+We read the other threads that a caller's bytes reach. Blocking handlers, the console, the gateway's calls, reads of the map and the file node's disk threads catch already, and Netty's and gRPC's own threads do not halt a node.
+On a server, `Reads` and `Writes` catch for each item.
+
+A caller could also take all 256 of a relay's places, and keep them. Pings and tunnels now have 256 each, and when they are full the caller who has the most makes way (`RelayThreads`).
+
+**Tests.** `PeerPathsTest.aTargetThatIsNoAddressFailsOnlyTheCallThatNamedIt` was seen to fail without the fix. `RelayThreadsTest` shows the sharing.
+`drill hostile` has two more attacks. `relay-targets` sends pings and tunnels to every node. `every-method` calls every method of every role's port, with random fields where the method only looks,
+and otherwise with a request that is cut short, since a valid order from a node's certificate would be obeyed. The drill has no gateway; `HostileCallerTest` attacks that. `RelayTarget` now holds.
+
+**Cost.** None.
