@@ -50,10 +50,21 @@ public final class OperationRequest {
         .toList();
   }
 
-  /** Adds families or changes their limits, and drops others with all their cells. */
+  /**
+   * Adds families or sets both of their limits, and drops others with all their cells. To change
+   * one limit use {@link #changeFamilies}: the other may change between reading it and this.
+   */
   public static OperationRequest alterTable(String table, List<Family> set, List<String> drop) {
     var alter = AlterTable.newBuilder().addAllDropFamilies(drop);
     set.forEach(family -> alter.addSetFamilies(family.toMessage()));
+    return new OperationRequest(on(table).setAlterTable(alter));
+  }
+
+  /** Changes families as they are when the operation has its turn, and drops others. */
+  public static OperationRequest changeFamilies(
+      String table, List<FamilyChange> changes, List<String> drop) {
+    var alter = AlterTable.newBuilder().addAllDropFamilies(drop);
+    changes.forEach(change -> alter.addChangeFamilies(change.message));
     return new OperationRequest(on(table).setAlterTable(alter));
   }
 

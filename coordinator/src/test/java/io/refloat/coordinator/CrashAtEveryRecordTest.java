@@ -11,6 +11,7 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.FamilyChange;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
@@ -52,7 +53,7 @@ class CrashAtEveryRecordTest {
   @EnumSource(names = {"CANCEL", "S1_DIES"})
   void anAlterReachesEveryServerOfTheTable(Trouble trouble) {
     check(
-        new AlterTable("t", List.of(Family.wanted("g", 2, 0)), List.of("f")),
+        new AlterTable("t", List.of(FamilyChange.to(Family.wanted("g", 2, 0))), List.of("f")),
         trouble,
         (scenario, state) -> {
           Table table = state.tableNamed("t").orElseThrow();

@@ -13,8 +13,11 @@ import com.google.cloud.bigtable.admin.v2.models.CreateTableRequest;
 import com.google.cloud.bigtable.admin.v2.models.GCRules.GCRule;
 import com.google.cloud.bigtable.admin.v2.models.ModifyColumnFamiliesRequest;
 import io.grpc.Status;
+import io.refloat.client.Admin;
+import io.refloat.client.OperationRequest;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** Tables and families, with Google's Java client. */
@@ -52,6 +55,34 @@ class TableAdminTest extends BigtableTestCase {
     assertThat(read("r")).isEmpty();
     assertThat(admin.modifyFamilies(modify().dropFamily("f")).getColumnFamilies()).isEmpty();
     assertThat(read("s")).isEmpty();
+  }
+
+  @Test
+  void queuedModificationsAreJudgedByTheFamiliesThatTheyFindAtTheirTurn() {
+    Admin direct = cluster.direct.admin();
+    long hold = direct.submit(OperationRequest.holdTable(name));
+    var _ = queue(modify().dropFamily("f"), hold, 1);
+    Future<?> update = queue(modify().updateFamily("f", TWO), hold, 2);
+    var _ = queue(modify().addFamily("h", WEEK), hold, 3);
+    Future<?> second = queue(modify().addFamily("h", TWO), hold, 4);
+    direct.cancel(hold);
+
+    assertFails(Status.Code.ABORTED, "has no family 'f'", update::get);
+    assertFails(Status.Code.ABORTED, "has a family 'h' already", second::get);
+    assertThat(rules()).isEqualTo(Map.of("g", GCRULES.defaultRule(), "h", WEEK));
+  }
+
+  /** Returns once the request is at this place in the queue behind the hold. */
+  private Future<?> queue(ModifyColumnFamiliesRequest request, long hold, int place) {
+    Future<?> reply = admin.modifyFamiliesAsync(request);
+    while (!reply.isDone()
+        && cluster.direct.admin().operationsAfter(hold, true).stream()
+                .filter(operation -> operation.getDescription().equals("alter " + name))
+                .count()
+            < place) {
+      Thread.onSpinWait();
+    }
+    return reply;
   }
 
   @Test

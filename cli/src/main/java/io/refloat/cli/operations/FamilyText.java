@@ -2,7 +2,11 @@ package io.refloat.cli.operations;
 
 import io.refloat.cli.frame.Durations;
 import io.refloat.client.Family;
+import io.refloat.client.FamilyChange;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** A family and its limits on the command line: {@code NAME[,versions=N][,age=TIME]}. */
 final class FamilyText {
@@ -10,18 +14,29 @@ final class FamilyText {
 
   private FamilyText() {}
 
-  /** A limit that is not given stays as in {@code existing}, or else has its default. */
-  static Family parse(String text, List<Family> existing) {
+  /** A limit that is not given has its default. */
+  static Family parse(String text) {
+    return parse(text, Family::named, Family::withMaxVersions, Family::withMaxAge);
+  }
+
+  /** A limit that is not given is left alone. */
+  static FamilyChange parseChange(String text) {
+    return parse(text, FamilyChange::of, FamilyChange::withMaxVersions, FamilyChange::withMaxAge);
+  }
+
+  private static <T> T parse(
+      String text,
+      Function<String, T> named,
+      BiFunction<T, Integer, T> withVersions,
+      BiFunction<T, Duration, T> withAge) {
     List<String> parts = List.of(text.split(",", -1));
-    String name = parts.getFirst();
-    Family family =
-        existing.stream().filter(it -> it.name().equals(name)).findAny().orElse(Family.named(name));
+    T family = named.apply(parts.getFirst());
     for (String limit : parts.subList(1, parts.size())) {
       String value = limit.substring(limit.indexOf('=') + 1);
       if (limit.matches("versions=\\d{1,9}")) {
-        family = family.withMaxVersions(Integer.parseInt(value));
+        family = withVersions.apply(family, Integer.parseInt(value));
       } else if (limit.startsWith("age=")) {
-        family = family.withMaxAge(Durations.parse(value));
+        family = withAge.apply(family, Durations.parse(value));
       } else {
         throw new IllegalArgumentException("a family is " + LABEL + ", not '" + text + "'");
       }

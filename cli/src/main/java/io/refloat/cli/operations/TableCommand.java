@@ -64,7 +64,7 @@ public final class TableCommand {
 
     @Override
     OperationRequest request(String table, Admin admin) throws IOException {
-      List<Family> parsed = families.stream().map(it -> FamilyText.parse(it, List.of())).toList();
+      List<Family> parsed = families.stream().map(FamilyText::parse).toList();
       return OperationRequest.createTable(table, parsed, splitKeys());
     }
 
@@ -135,9 +135,8 @@ public final class TableCommand {
         throw new CommandFailure(
             "dropping a family deletes its cells for good; confirm with --yes");
       }
-      List<Family> existing = admin.table(table).families();
-      return OperationRequest.alterTable(
-          table, set.stream().map(it -> FamilyText.parse(it, existing)).toList(), drop);
+      return OperationRequest.changeFamilies(
+          table, set.stream().map(FamilyText::parseChange).toList(), drop);
     }
   }
 

@@ -165,6 +165,18 @@ class StoreCommandsTest {
   }
 
   @Test
+  void aQueuedAlterationDoesNotUndoTheOneBeforeIt() {
+    succeed("table create altered --family kept,age=30s");
+    String hold = succeed("table hold altered --no-wait").out().strip();
+    succeed("table alter altered --family kept,age=9d --no-wait");
+    String last = succeed("table alter altered --family kept,versions=5 --no-wait").out().strip();
+
+    succeed("op cancel " + hold);
+    succeed("op wait " + last);
+    assertThat(succeed("table list").out()).contains("kept,versions=5,age=9d");
+  }
+
+  @Test
   void aQueuedOperationSaysWhatItWaitsForAndGoesOnWhenThatIsCancelled() throws IOException {
     succeed("table create held --family m");
     String hold = succeed("table hold held --no-wait").out().strip();

@@ -7,6 +7,8 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.FamilyChange;
+import io.refloat.coordinator.operations.FamilyChange.Expectation;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
@@ -80,11 +82,7 @@ final class Requests {
               table,
               families(request.getCreateTable().getFamiliesList()),
               request.getCreateTable().getSplitKeysList());
-      case ALTER_TABLE ->
-          alter(
-              table,
-              families(request.getAlterTable().getSetFamiliesList()),
-              request.getAlterTable().getDropFamiliesList());
+      case ALTER_TABLE -> alter(table, request.getAlterTable());
       case DROP_TABLE -> new DropTable(table);
       case HOLD_TABLE -> new HoldTable(table);
       case FLUSH_TABLE -> new MaintainTable(table, false);
@@ -187,22 +185,58 @@ final class Requests {
     return new CreateTable(table, families, keys);
   }
 
-  private static AlterTable alter(String table, List<Family> set, List<String> dropped) {
-    require(!set.isEmpty() || !dropped.isEmpty(), "the alter changes nothing");
+  private static AlterTable alter(String table, io.refloat.protocol.admin.AlterTable asked) {
+    requireFew(asked.getChangeFamiliesCount());
+    List<FamilyChange> changes =
+        Stream.concat(
+                families(asked.getSetFamiliesList()).stream().map(FamilyChange::to),
+                asked.getChangeFamiliesList().stream().map(Requests::change))
+            .toList();
+    List<String> dropped = List.copyOf(asked.getDropFamiliesList());
+    require(!changes.isEmpty() || !dropped.isEmpty(), "the alter changes nothing");
     dropped.forEach(family -> name("family", family));
-    requireDistinct(Stream.concat(set.stream().map(Family::name), dropped.stream()).toList());
-    return new AlterTable(table, set, List.copyOf(dropped));
+    requireDistinct(
+        Stream.concat(changes.stream().map(FamilyChange::name), dropped.stream()).toList());
+    return new AlterTable(table, changes, dropped);
+  }
+
+  private static FamilyChange change(io.refloat.protocol.admin.FamilyChange asked) {
+    String name = name("family", asked.getName());
+    Optional<Integer> versions =
+        asked.hasMaxVersions() ? Optional.of(asked.getMaxVersions()) : Optional.empty();
+    Optional<Long> age =
+        asked.hasMaxAgeMicros() ? Optional.of(asked.getMaxAgeMicros()) : Optional.empty();
+    requireLimits(name, versions.orElse(1), age.orElse(0L));
+    return new FamilyChange(
+        name,
+        versions,
+        age,
+        switch (asked.getExpectation()) {
+          case EXPECTATION_UNSPECIFIED -> Expectation.EITHER;
+          case PRESENT -> Expectation.PRESENT;
+          case ABSENT -> Expectation.ABSENT;
+          case UNRECOGNIZED ->
+              throw new IllegalArgumentException("unknown expectation of family '" + name + "'");
+        });
+  }
+
+  private static void requireFew(int families) {
+    require(
+        families <= Limits.MAX_FAMILIES,
+        "a table has at most " + Limits.MAX_FAMILIES + " families");
+  }
+
+  private static void requireLimits(String family, int maxVersions, long maxAgeMicros) {
+    require(maxVersions >= 1, "family '" + family + "' must keep at least 1 version");
+    require(maxAgeMicros >= 0, "the age limit of family '" + family + "' is too long");
   }
 
   private static List<Family> families(List<FamilySchema> messages) {
-    require(
-        messages.size() <= Limits.MAX_FAMILIES,
-        "a table has at most " + Limits.MAX_FAMILIES + " families");
+    requireFew(messages.size());
     var families = new ArrayList<Family>();
     for (FamilySchema message : messages) {
       String name = name("family", message.getName());
-      require(message.getMaxVersions() >= 1, "family '" + name + "' must keep at least 1 version");
-      require(message.getMaxAgeMicros() >= 0, "the age limit of family '" + name + "' is too long");
+      requireLimits(name, message.getMaxVersions(), message.getMaxAgeMicros());
       families.add(Family.wanted(name, message.getMaxVersions(), message.getMaxAgeMicros()));
     }
     requireDistinct(families.stream().map(Family::name).toList());

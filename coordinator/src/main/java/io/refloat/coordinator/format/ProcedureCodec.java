@@ -6,6 +6,8 @@ import io.refloat.coordinator.operations.AlterTable;
 import io.refloat.coordinator.operations.CreateTable;
 import io.refloat.coordinator.operations.DrainServer;
 import io.refloat.coordinator.operations.DropTable;
+import io.refloat.coordinator.operations.FamilyChange;
+import io.refloat.coordinator.operations.FamilyChange.Expectation;
 import io.refloat.coordinator.operations.HoldTable;
 import io.refloat.coordinator.operations.MaintainTable;
 import io.refloat.coordinator.operations.MergeShards;
@@ -22,11 +24,14 @@ import io.refloat.procedure.Codec;
 import io.refloat.procedure.Procedure;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /** The stored form of each procedure. A change to a procedure's steps needs a new tag, too. */
 final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effect>> {
   private static final List<Loss.Kind> LOSSES =
       List.of(Loss.Kind.SORTED_FILE, Loss.Kind.LOG, Loss.Kind.RUNS);
+  private static final List<Expectation> EXPECTATIONS =
+      List.of(Expectation.EITHER, Expectation.PRESENT, Expectation.ABSENT);
 
   @Override
   public byte[] encode(Procedure<ClusterState, Change, Effect> procedure) {
@@ -53,12 +58,31 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
         .number(loss.fromEntry());
   }
 
+  private static void write(Encoder out, FamilyChange change) {
+    out.text(change.name()).flag(change.maxVersions().isPresent());
+    change.maxVersions().ifPresent(out::number);
+    out.flag(change.maxAgeMicros().isPresent());
+    change.maxAgeMicros().ifPresent(out::number);
+    out.choice(change.expected(), EXPECTATIONS);
+  }
+
+  private static FamilyChange familyChange(Decoder in) {
+    return new FamilyChange(
+        in.text(),
+        in.flag() ? Optional.of(in.integer()) : Optional.empty(),
+        in.flag() ? Optional.of(in.number()) : Optional.empty(),
+        in.choice(EXPECTATIONS));
+  }
+
   private static void write(Operation operation, Encoder out) {
     switch (operation) {
       case CreateTable(var table, var families, var keys) ->
           out.number(2).text(table).list(families, Encoder::family).list(keys, Encoder::key);
-      case AlterTable(var table, var set, var dropped) ->
-          out.number(3).text(table).list(set, Encoder::family).list(dropped, Encoder::text);
+      case AlterTable(var table, var changes, var dropped) ->
+          out.number(9)
+              .text(table)
+              .list(changes, ProcedureCodec::write)
+              .list(dropped, Encoder::text);
       case DropTable(var table) -> out.number(4).text(table);
       case HoldTable(var table) -> out.number(5).text(table);
       case MaintainTable(var table, boolean compact, var from) ->
@@ -77,12 +101,16 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
     return switch (tag) {
       case 1 -> new RecoverServer(in.server(), in.text());
       case 2 -> new CreateTable(in.text(), in.list(Decoder::family), in.list(Decoder::key));
-      case 3 -> new AlterTable(in.text(), in.list(Decoder::family), in.list(Decoder::text));
+      case 3 ->
+          new AlterTable(
+              in.text(), in.list(_ -> FamilyChange.to(in.family())), in.list(Decoder::text));
       case 4 -> new DropTable(in.text());
       case 5 -> new HoldTable(in.text());
       case 6 -> new SplitShard(in.text(), in.key());
       case 7 -> new MergeShards(in.text(), in.key());
       case 8 -> new MoveShard(in.text(), in.key(), in.text(), in.server());
+      case 9 ->
+          new AlterTable(in.text(), in.list(ProcedureCodec::familyChange), in.list(Decoder::text));
       case 20, 21 -> new MaintainTable(in.text(), tag == 21, in.key());
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());

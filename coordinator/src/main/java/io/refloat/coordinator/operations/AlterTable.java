@@ -12,9 +12,10 @@ import io.refloat.procedure.Step;
 import io.refloat.protocol.Limits;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Adds, changes and drops a table's families, while it serves. */
-public record AlterTable(String table, List<Family> set, List<String> dropped)
+public record AlterTable(String table, List<FamilyChange> changes, List<String> dropped)
     implements Operation {
 
   @Override
@@ -26,7 +27,16 @@ public record AlterTable(String table, List<Family> set, List<String> dropped)
   }
 
   private Next alter(Step<ClusterState, Change, Effect> step) {
-    return step.change(new Change.TableAltered(tableIn(step.state()).id(), set, dropped)).done();
+    Schema schema = tableIn(step.state()).schema();
+    return step.change(new Change.TableAltered(schema.table(), mergedWith(schema), dropped)).done();
+  }
+
+  private List<Family> mergedWith(Schema schema) {
+    return changes.stream().map(change -> change.mergedWith(schema)).toList();
+  }
+
+  private List<Family> familiesLeftOf(Schema schema) {
+    return schema.altered(mergedWith(schema), dropped).families();
   }
 
   private Next spread(Step<ClusterState, Change, Effect> step) {
@@ -46,17 +56,19 @@ public record AlterTable(String table, List<Family> set, List<String> dropped)
 
   private Optional<Refusal> tooLarge(ClusterState state) {
     Schema schema = tableIn(state).schema();
-    return FamilyLimit.refusal(state, schema.families(), schema.altered(set, dropped).families());
+    return FamilyLimit.refusal(state, schema.families(), familiesLeftOf(schema));
   }
 
   private Optional<Refusal> refusal(Schema schema) {
-    for (String family : dropped) {
-      if (!schema.hasFamily(family)) {
-        String message = "table '" + table + "' has no family '" + family + "'";
-        return Optional.of(new Refusal(Refusal.Kind.NOT_FOUND, message));
-      }
-    }
-    int left = schema.altered(set, dropped).families().size();
+    return Stream.concat(
+            dropped.stream().map(family -> Refusal.unlessFamilyExists(schema, family)),
+            changes.stream().map(change -> change.refusal(schema)))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .or(() -> tooMany(familiesLeftOf(schema).size()));
+  }
+
+  private static Optional<Refusal> tooMany(int left) {
     return Refusal.when(
         left > Limits.MAX_FAMILIES,
         Refusal.Kind.INVALID,

@@ -1,6 +1,7 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Schema;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Table;
 import java.util.Optional;
@@ -22,6 +23,11 @@ public record Refusal(Kind kind, String message) {
     boolean serves =
         state.tableNamed(table).filter(found -> found.stage() == Table.Stage.SERVING).isPresent();
     return when(!serves, Kind.NOT_FOUND, "there is no table '" + table + "'");
+  }
+
+  static Optional<Refusal> unlessFamilyExists(Schema schema, String family) {
+    String message = "table '" + schema.name() + "' has no family '" + family + "'";
+    return when(!schema.hasFamily(family), Kind.NOT_FOUND, message);
   }
 
   static Optional<Refusal> unlessServerLives(ClusterState state, String server) {

@@ -8,6 +8,7 @@ import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import io.grpc.Status;
 import io.refloat.client.Family;
+import io.refloat.client.FamilyChange;
 import io.refloat.client.OperationRequest;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,11 +17,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Folds a request's modifications, in their order, into one alteration of a table. */
+/**
+ * Folds a request's modifications, in their order, into one alteration of a table. Other
+ * alterations may come first, so it says which families it took to be there, and fails if that has
+ * changed.
+ */
 final class FamilyChanges {
   private final Set<String> existed;
   private final Map<String, Family> families = new LinkedHashMap<>();
-  private final Map<String, Family> set = new LinkedHashMap<>();
+  private final Map<String, FamilyChange> set = new LinkedHashMap<>();
   private final Set<String> dropped = new LinkedHashSet<>();
 
   FamilyChanges(List<Family> before) {
@@ -58,7 +63,8 @@ final class FamilyChanges {
     return set.isEmpty() && dropped.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            OperationRequest.alterTable(table, List.copyOf(set.values()), List.copyOf(dropped)));
+            OperationRequest.changeFamilies(
+                table, List.copyOf(set.values()), List.copyOf(dropped)));
   }
 
   private void create(String name, ColumnFamily family) {
@@ -74,7 +80,8 @@ final class FamilyChanges {
   private void put(String name, ColumnFamily wanted) {
     Family family = GcRules.family(name, wanted.getGcRule());
     families.put(name, family);
-    set.put(name, family);
+    set.put(
+        name, existed.contains(name) ? FamilyChange.updating(family) : FamilyChange.adding(family));
   }
 
   private void drop(String name) {

@@ -16,6 +16,7 @@ import com.google.protobuf.Empty;
 import io.refloat.client.Admin;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
+import io.refloat.client.RefloatException;
 import io.refloat.client.TableInfo;
 import io.refloat.gateway.calls.GatewayCall;
 import io.refloat.gateway.calls.ResourceNames;
@@ -107,7 +108,16 @@ public final class TableAdminHandlers {
     var changes = new FamilyChanges(familiesOf(table, call));
     request.getModificationsList().forEach(changes::apply);
     changes.toOperation(table).ifPresent(operation -> run(operation, call));
-    return describe(request.getName(), changes.families());
+    return describe(request.getName(), familiesAfter(changes, table, call));
+  }
+
+  /** Other alterations may have come first. Failing to look must not fail one that is done. */
+  private List<Family> familiesAfter(FamilyChanges changes, String table, GatewayCall call) {
+    try {
+      return familiesOf(table, call);
+    } catch (RefloatException e) {
+      return changes.families();
+    }
   }
 
   private void run(OperationRequest operation, GatewayCall call) {
