@@ -30,10 +30,12 @@ import io.refloat.protocol.admin.TableSummary;
 import io.refloat.protocol.admin.WatchMapRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
@@ -55,7 +57,10 @@ public final class Admin {
     this.timeout = timeout;
   }
 
-  /** Submits an operation and waits until it has completed, or throws {@code ROLLED_BACK}. */
+  /**
+   * Submits an operation and waits until it has completed, or throws {@code ROLLED_BACK}. If only
+   * the wait fails, the effect is unknown, and the message names the operation.
+   */
   public Operation run(OperationRequest request) {
     Operation ended = await(submit(request));
     if (ended.getState() == Operation.State.ROLLED_BACK) {
@@ -76,14 +81,17 @@ public final class Admin {
     SubmitRequest message = request.message;
     if (message.getToken().isEmpty()) {
       var token = new byte[16];
-      environment.random().nextBytes(token);
+      environment.secureRandom().nextBytes(token);
       message = message.toBuilder().setToken(HexFormat.of().formatHex(token)).build();
     }
     return RefloatException.translating(
-        call(AdminGrpc.getSubmitMethod(), message).thenApply(SubmitReply::getId), true);
+        change(AdminGrpc.getSubmitMethod(), message).thenApply(SubmitReply::getId), true);
   }
 
-  /** Waits until the operation has ended either way, for as long as a coordinator answers. */
+  /**
+   * Waits until the operation has ended either way, for as long as a coordinator answers. A failure
+   * says nothing of the operation, so its effect is unknown.
+   */
   public Operation await(long id) {
     Operation operation;
     do {
@@ -94,15 +102,21 @@ public final class Admin {
 
   /** The operation once it has ended, or as it stands after {@code wait}, at most 5 s. */
   public Operation await(long id, Duration wait) {
-    long millis =
-        Math.min(Math.min(wait.toMillis(), LONGEST_HOLD.toMillis()), timeout.toMillis() / 2);
-    return ask(
-        AdminGrpc.getGetOperationMethod(),
-        GetOperationRequest.newBuilder().setId(id).setWaitMillis((int) millis).build());
+    try {
+      return fetch(id, Collections.min(List.of(wait, LONGEST_HOLD, timeout.dividedBy(2))));
+    } catch (RefloatException e) {
+      throw e.inDoubt("while waiting for operation " + id);
+    }
   }
 
   public Operation operation(long id) {
-    return await(id, Duration.ZERO);
+    return fetch(id, Duration.ZERO);
+  }
+
+  private Operation fetch(long id, Duration wait) {
+    return ask(
+        AdminGrpc.getGetOperationMethod(),
+        GetOperationRequest.newBuilder().setId(id).setWaitMillis((int) wait.toMillis()).build());
   }
 
   public static boolean hasEnded(Operation operation) {
@@ -133,7 +147,7 @@ public final class Admin {
   /** Asks an operation to roll back. False if it is too late for that. */
   public boolean cancel(long id) {
     var request = CancelRequest.newBuilder().setId(id).build();
-    return RefloatException.await(call(AdminGrpc.getCancelMethod(), request), true).getAccepted();
+    return RefloatException.await(change(AdminGrpc.getCancelMethod(), request), true).getAccepted();
   }
 
   public List<TableInfo> tables() {
@@ -224,21 +238,36 @@ public final class Admin {
   }
 
   private <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
-    return callWithin(timeout, method, request);
+    return callWithin(timeout, method, request, () -> {});
+  }
+
+  /**
+   * A denial comes before the coordinator looks at the token, so it speaks only for its own copy.
+   */
+  private <Q, R> CompletableFuture<R> change(MethodDescriptor<Q, R> method, Q request) {
+    var copies = new AtomicInteger();
+    return callWithin(timeout, method, request, copies::incrementAndGet)
+        .exceptionally(
+            failure -> {
+              RefloatException told = RefloatException.from(failure, true);
+              throw told.code() == Code.PERMISSION_DENIED && copies.get() > 1
+                  ? told.inDoubt("at a second try")
+                  : told;
+            });
   }
 
   /** Sends again after each silence, in case it was only the message that was lost. */
   private <Q, R> CompletableFuture<R> callWithin(
-      Duration left, MethodDescriptor<Q, R> method, Q request) {
+      Duration left, MethodDescriptor<Q, R> method, Q request, Runnable onEachSend) {
     if (left.compareTo(CALL_TIMEOUT.multipliedBy(2)) < 0) {
-      return coordinator.call(method, request, left);
+      return coordinator.call(method, request, left, onEachSend);
     }
     return coordinator
-        .call(method, request, CALL_TIMEOUT)
+        .call(method, request, CALL_TIMEOUT, onEachSend)
         .exceptionallyCompose(
             failure ->
                 RefloatException.from(failure, false).code() == Code.TIMED_OUT
-                    ? callWithin(left.minus(CALL_TIMEOUT), method, request)
+                    ? callWithin(left.minus(CALL_TIMEOUT), method, request, onEachSend)
                     : CompletableFuture.failedFuture(failure));
   }
 }

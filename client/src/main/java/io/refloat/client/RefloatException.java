@@ -84,6 +84,13 @@ public class RefloatException extends RuntimeException {
     return Optional.ofNullable(retryAfter);
   }
 
+  /** The same failure, where it is not the last word on a change that was sent before it. */
+  RefloatException inDoubt(String when) {
+    RefloatException doubt = of(code, true, when + ": " + getMessage());
+    doubt.initCause(this);
+    return doubt;
+  }
+
   static RefloatException invalid(String message) {
     return new RefloatException(Code.INVALID, Effect.NONE, message);
   }

@@ -1,15 +1,21 @@
 package io.refloat.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
+import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AdminTest {
   @Test
@@ -38,5 +44,47 @@ class AdminTest {
               .returns(Code.OVERLOADED, RefloatException::code)
               .returns(Effect.UNKNOWN, RefloatException::effect);
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEADLINE_EXCEEDED", "NOT_FOUND", "RESOURCE_EXHAUSTED", "PERMISSION_DENIED"})
+  void anOperationThatWasAcceptedMayHappenHoweverTheWaitForItFails(Status.Code code) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          cluster.onSubmit = _ -> completedFuture(SubmitReply.newBuilder().setId(17).build());
+          cluster.onGetOperation = _ -> failedFuture(code.toStatus().asRuntimeException());
+
+          assertThat(failureOfADrop(cluster))
+              .hasMessageContaining("operation 17")
+              .returns(Effect.UNKNOWN, RefloatException::effect);
+        });
+  }
+
+  @Test
+  void aDenialIsFinalOnlyIfNoEarlierCopyWasSent() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var copies = new AtomicInteger();
+          cluster.onSubmit =
+              _ ->
+                  failedFuture(
+                      (copies.incrementAndGet() == 1
+                              ? Status.UNAVAILABLE
+                              : Status.PERMISSION_DENIED)
+                          .asRuntimeException());
+
+          assertThat(failureOfADrop(cluster).effect()).isEqualTo(Effect.UNKNOWN);
+          assertThat(failureOfADrop(cluster).effect()).isEqualTo(Effect.NONE);
+        });
+  }
+
+  private static RefloatException failureOfADrop(ScriptedCluster cluster) {
+    Admin admin = cluster.connect(ClientOptions.DEFAULT).admin();
+    return catchThrowableOfType(
+        RefloatException.class, () -> admin.run(OperationRequest.dropTable("t")));
   }
 }

@@ -9,8 +9,10 @@ import io.refloat.protocol.MapPages;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.GetOperationRequest;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.MapPage;
+import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.SubmitReply;
@@ -37,10 +39,12 @@ import java.util.function.UnaryOperator;
 
 /** A coordinator that knows one table, "t", and servers that answer as a test tells them to. */
 final class ScriptedCluster {
-  private static final Address COORDINATOR = new Address("coordinator", 1);
+  static final Address COORDINATOR = new Address("coordinator", 1);
 
   final SimulatedNode coordinator;
   Function<SubmitRequest, CompletableFuture<SubmitReply>> onSubmit = _ -> new CompletableFuture<>();
+  Function<GetOperationRequest, CompletableFuture<Operation>> onGetOperation =
+      _ -> new CompletableFuture<>();
   private final Simulation simulation;
   private final WatchMapReply.Builder news =
       WatchMapReply.newBuilder().setSchema(TableSchema.newBuilder().setId(1).setName("t"));
@@ -55,6 +59,7 @@ final class ScriptedCluster {
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
             .add(AdminGrpc.getSubmitMethod(), request -> onSubmit.apply(request))
+            .add(AdminGrpc.getGetOperationMethod(), request -> onGetOperation.apply(request))
             .add(AdminGrpc.getWatchMapMethod(), this::watch);
     coordinator.network().listen(COORDINATOR, routes);
   }

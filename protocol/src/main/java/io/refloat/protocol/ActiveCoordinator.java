@@ -59,7 +59,13 @@ public final class ActiveCoordinator {
    */
   public <Q, R> CompletableFuture<R> call(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    var call = new Call<>(method, request, timeout);
+    return call(method, request, timeout, () -> {});
+  }
+
+  /** The same, for a caller who must know whether the answer is to the only copy that was sent. */
+  public <Q, R> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout, Runnable onEachSend) {
+    var call = new Call<>(method, request, timeout, onEachSend);
     Active known;
     boolean first;
     synchronized (this) {
@@ -174,17 +180,20 @@ public final class ActiveCoordinator {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final Duration timeout;
+    private final Runnable onEachSend;
     private final long startNanos = environment.nanos();
     private volatile @Nullable CompletableFuture<R> attempt;
 
-    Call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    Call(MethodDescriptor<Q, R> method, Q request, Duration timeout, Runnable onEachSend) {
       this.method = method;
       this.request = request;
       this.timeout = timeout;
+      this.onEachSend = onEachSend;
     }
 
     void sendTo(Active target) {
       abandonAttempt();
+      onEachSend.run();
       Duration left = timeout.minus(environment.since(startNanos));
       CompletableFuture<R> sent = network.call(target.address(), method, request, left);
       attempt = sent;

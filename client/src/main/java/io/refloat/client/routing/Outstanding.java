@@ -22,7 +22,7 @@ final class Outstanding {
 
   Outstanding(Environment environment) {
     this.environment = environment;
-    this.clientId = environment.random().nextLong();
+    this.clientId = environment.secureRandom().nextLong();
     this.stampOffset = Math.max(environment.wallMicros() / 1_000, 1) - millis(environment.nanos());
   }
 
