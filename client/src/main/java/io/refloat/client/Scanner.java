@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a scan, in order, for one reader. Each row is read at one instant, but the scan is no
  * snapshot. Its position is a key that only the client keeps, so it goes on across moves, splits
- * and failures with no gap or repeat, may be continued after a timeout, and needs no closing.
+ * and failures with no gap or repeat, may be continued after a timeout or an interrupt, and needs
+ * no closing.
  *
  * <p>A row that is too large for one reply is fetched in pieces, all as of the first. If the server
  * can no longer do that, because the row has changed meanwhile, the row is begun again.
@@ -50,6 +51,19 @@ public final class Scanner implements Iterable<Row> {
   private int failedTries;
   private boolean lastPageWasShort;
 
+  private @Nullable Offer lastOffer;
+
+  /** A page, which moves the position when it arrives, and the future that its caller was given. */
+  private record Offer(CompletableFuture<List<Row>> page, CompletableFuture<List<Row>> given) {
+    /** Whether it has come or may yet, and its caller has cancelled or completed the future. */
+    boolean wasGivenUp() {
+      if (!page.isDone() || page.isCompletedExceptionally()) {
+        return !page.isCompletedExceptionally();
+      }
+      return given.isCompletedExceptionally() || !page.join().equals(given.getNow(null));
+    }
+  }
+
   /** The row at the position has been fetched in part. */
   private static final class CutRow {
     RowPosition after = RowPosition.getDefaultInstance();
@@ -69,11 +83,36 @@ public final class Scanner implements Iterable<Row> {
     moveTo(scan.start());
   }
 
-  /** The next rows, or none at the end. Call it again only once the last call has completed. */
+  /**
+   * The next rows, or none at the end. Call it again only once the last call has completed. If that
+   * failed, timed out or was cancelled, this one has its rows.
+   */
   public CompletableFuture<List<Row>> nextPageAsync() {
-    var page = new CompletableFuture<List<Row>>();
-    fill(page);
-    return page;
+    if (!fetched.isEmpty()) {
+      var rest = new ArrayList<>(fetched);
+      fetched.clear();
+      return CompletableFuture.completedFuture(rest);
+    }
+    CompletableFuture<List<Row>> page;
+    if (lastOffer != null && lastOffer.wasGivenUp()) {
+      page = lastOffer.page();
+    } else {
+      page = new CompletableFuture<>();
+      fill(page);
+    }
+    lastOffer = new Offer(page, RefloatException.translating(page, false));
+    return lastOffer.given();
+  }
+
+  private void fetchPage() {
+    CompletableFuture<List<Row>> page = nextPageAsync();
+    try {
+      RefloatException.await(page, false);
+    } finally {
+      // After an interrupt, the rows are either taken here or left for the next call.
+      page.cancel(false);
+      page.thenAccept(fetched::addAll);
+    }
   }
 
   /** Continues from where the scanner stands, and blocks for each page. */
@@ -83,7 +122,7 @@ public final class Scanner implements Iterable<Row> {
       @Override
       public boolean hasNext() {
         if (fetched.isEmpty()) {
-          fetched.addAll(RefloatException.await(nextPageAsync(), false));
+          fetchPage();
         }
         return !fetched.isEmpty();
       }

@@ -119,6 +119,55 @@ class ScannerTest {
     assertThat(Scan.prefix(ByteString.fromHex("ffff")).end()).isEmpty();
   }
 
+  @Test
+  void aScannerThatWasInterruptedGoesOnWithThePageThatItWaitedFor() {
+    afterGivingUpAPage(
+        scanner -> {
+          Thread.currentThread().interrupt();
+          assertThatThrownBy(scanner.iterator()::hasNext).hasMessageContaining("interrupted");
+          assertThat(Thread.interrupted()).isTrue();
+        });
+  }
+
+  @Test
+  void aPageThatItsCallerCancelledComesAgain() {
+    afterGivingUpAPage(scanner -> scanner.nextPageAsync().cancel(false));
+  }
+
+  @Test
+  void aPageThatItsCallerCompletedComesAgain() {
+    afterGivingUpAPage(scanner -> scanner.nextPageAsync().complete(List.of()));
+  }
+
+  @Test
+  void theNextPageBeginsWithWhatAnIteratorHasFetchedAndNotReturned() {
+    withTable(
+        table -> {
+          Scanner scanner = table.scan(Scan.all());
+          assertThat(scanner.iterator()).hasNext();
+
+          assertThat(namesOf(scanner.nextPageAsync().join().getFirst())).containsExactly("a1");
+        });
+  }
+
+  /** The reader comes back before the page has arrived, and another one after it has. */
+  private static void afterGivingUpAPage(Consumer<Scanner> giveUp) {
+    for (Duration pause : List.of(Duration.ZERO, Duration.ofSeconds(1))) {
+      Simulation.run(
+          1,
+          simulation -> {
+            var cluster = new ScriptedCluster(simulation);
+            serverOfCells(cluster);
+            Scanner scanner = cluster.table().scan(Scan.all());
+
+            giveUp.accept(scanner);
+            simulation.driver().sleep(pause);
+
+            assertThat(scanner.stream().flatMap(row -> namesOf(row).stream())).isEqualTo(CELLS);
+          });
+    }
+  }
+
   private static void withTable(Consumer<Table> check) {
     Simulation.run(
         1,
