@@ -6,7 +6,8 @@
 launch() {
   local folder=$1 class_path=$2 terminal=false
   # In the C locale Java would turn every byte of a non-ASCII key or value into the same character.
-  case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in C | POSIX) export LC_ALL=C.UTF-8 ;; esac
+  # It also falls back to that if any part of the locale is not installed, of which `locale` complains in words.
+  case $(locale charmap 2>&1) in '' | *' '* | ANSI_X3.4* | *ASCII) export LC_ALL=C.UTF-8 ;; esac
   [[ -t 2 ]] && terminal=true
   # shellcheck disable=SC2086 # the options are a list of words
   exec "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -XX:AOTCache="$folder/refloat.aot" \

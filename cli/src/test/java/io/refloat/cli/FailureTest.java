@@ -35,4 +35,13 @@ class FailureTest {
     assertThat(status.exitCode()).isEqualTo(1);
     assertThat(status.json().get("error").asText()).contains("no cluster");
   }
+
+  @Test
+  void anArgumentThatCouldNotBeDecodedIsRefused() {
+    Invocation put =
+        Invocation.inProcess("put", "t", "Ren\uFFFD", "f:q", "v", "--cluster", folder.toString());
+
+    assertThat(put.exitCode()).isEqualTo(2);
+    assertThat(put.err()).hasLineCount(1).contains("argument 3", "UTF-8");
+  }
 }

@@ -24,6 +24,9 @@ public final class Commands {
   private static final int FAILED = 1;
   private static final int MISUSED = 2;
 
+  /** What Java makes of any byte that it cannot decode, so that different keys would become one. */
+  private static final char UNDECODABLE = 0xFFFD;
+
   /** A file of options has sections for other commands, which are checked too. */
   public static final String CONFIG = "--config";
 
@@ -40,6 +43,14 @@ public final class Commands {
 
   /** Runs the command that {@code arguments} name, and returns its exit code. */
   public int execute(String... arguments) {
+    for (int i = 0; i < arguments.length; i++) {
+      if (arguments[i].indexOf(UNDECODABLE) >= 0) {
+        return refuse(
+            "argument %d is not valid text in this locale; use UTF-8 and a locale that is installed, or 'refloat import' for any bytes"
+                .formatted(i + 1),
+            arguments);
+      }
+    }
     // Describing every command to the parser takes longer than most commands take to run.
     String first = arguments.length == 0 ? "" : arguments[0];
     List<Class<?>> named =
@@ -95,10 +106,14 @@ public final class Commands {
 
   private int misused(ParameterException misuse, String[] arguments) {
     String command = misuse.getCommandLine().getCommandSpec().qualifiedName();
+    return refuse(describe(misuse) + " (see '" + command + " --help')", arguments);
+  }
+
+  private int refuse(String why, String[] arguments) {
     if (List.of(arguments).contains("--json")) {
       output.useJson();
     }
-    output.failure(describe(misuse) + " (see '" + command + " --help')");
+    output.failure(why);
     return MISUSED;
   }
 

@@ -1,0 +1,36 @@
+package io.refloat.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The script through which both {@code ./refloat} and a release start the command. */
+class LauncherTest {
+  @TempDir Path folder;
+
+  /** The shell makes the bytes, and the complaint about them shows how they were decoded. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"LANG=C", "LANG=xx_XX.UTF-8", "LC_ALL=xx_XX.UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX"})
+  void anArgumentBeyondAsciiArrivesAsItWasGivenWhateverTheLocale(String locale) throws Exception {
+    String script =
+        """
+        set -euo pipefail
+        root=..
+        source $root/scripts/launch.sh
+        unset ${!LC_@} LANG
+        export $1
+        launch "$2" "$3" status "$(printf 'Ren\\303\\251')" --json
+        """;
+    String classPath = System.getProperty("java.class.path");
+    var shell = new ProcessBuilder("bash", "-c", script, "-", locale, folder.toString(), classPath);
+    shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Process command = shell.redirectErrorStream(true).start();
+
+    assertThat(new String(command.getInputStream().readAllBytes(), UTF_8)).contains("'René'");
+  }
+}
