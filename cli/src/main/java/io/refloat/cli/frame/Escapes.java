@@ -24,7 +24,9 @@ public final class Escapes {
         case '\n' -> escaped.append("\\n");
         case '\r' -> escaped.append("\\r");
         default -> {
-          if (c < ' ' || c == 0x7f || (c > 0x7f && !isText)) {
+          if (Character.isISOControl(c) || (c > 0x7f && !isText)) {
+            // In UTF-8, a control character beyond ASCII is this byte and then its own number.
+            escaped.append(c > 0x7f && isText ? "\\xc2" : "");
             escaped.append("\\x").append(HexFormat.of().toHexDigits((byte) c));
           } else {
             escaped.append(c);

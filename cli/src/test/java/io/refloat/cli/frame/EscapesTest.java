@@ -31,6 +31,12 @@ class EscapesTest {
     assertThat(Escapes.escape(ByteString.copyFromUtf8("naïve 水位 🌊"))).isEqualTo("naïve 水位 🌊");
   }
 
+  @Test
+  void controlCharactersBeyondAsciiDoNotReachTheTerminal() {
+    assertThat(Escapes.escape(ByteString.copyFromUtf8("é\u0080\u009b2J\u009f")))
+        .isEqualTo("é\\xc2\\x80\\xc2\\x9b2J\\xc2\\x9f");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"\\", "a\\q", "\\x", "\\x4", "\\xzz"})
   void aBackslashThatBeginsNothingIsAnError(String text) {
