@@ -11,11 +11,13 @@ import io.refloat.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and checks lines of row, F:Q and value, with tabs between them. Blank lines are skipped.
+ * Reads and checks lines of row, F:Q, value and perhaps a timestamp, with tabs between them. Blank
+ * lines are skipped.
  */
 final class CellLines {
   /** The largest change, with every byte escaped. */
@@ -28,13 +30,16 @@ final class CellLines {
   private int limit;
   private long lineNumber;
 
-  record Line(ByteString row, String family, ByteString qualifier, ByteString value) {
+  record Line(
+      ByteString row, String family, ByteString qualifier, ByteString value, OptionalLong micros) {
     int bytes() {
       return row.size() + family.length() + qualifier.size() + value.size();
     }
 
     RowChange addTo(RowChange change) {
-      return change.put(family, qualifier, value);
+      return micros.isPresent()
+          ? change.put(family, qualifier, micros.getAsLong(), value)
+          : change.put(family, qualifier, value);
     }
   }
 
@@ -59,7 +64,9 @@ final class CellLines {
 
   private Line parse(String text) {
     String[] fields = text.split("\t", -1);
-    if (fields.length != 3) {
+    // The sign keeps a number after a stray tab from passing for a timestamp.
+    boolean timed = fields.length == 4 && fields[3].startsWith("@");
+    if (fields.length != 3 && !timed) {
       throw new IllegalArgumentException(
           "expected row, F:Q and value with tabs between them, but found %d field(s)"
               .formatted(fields.length));
@@ -77,9 +84,18 @@ final class CellLines {
             unescape(fields[0]),
             family,
             unescape(fields[1].substring(colon + 1)),
-            unescape(fields[2]));
+            unescape(fields[2]),
+            timed ? OptionalLong.of(microsOf(fields[3])) : OptionalLong.empty());
     var _ = line.addTo(RowChange.of(line.row())); // checks the sizes
     return line;
+  }
+
+  private static long microsOf(String field) {
+    try {
+      return Long.parseLong(field.substring(1));
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("a timestamp must be @ and a number of microseconds", e);
+    }
   }
 
   private @Nullable String readLine() throws IOException {

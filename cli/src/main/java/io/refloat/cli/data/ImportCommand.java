@@ -29,8 +29,9 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = {
       "Write the cells on standard input: row, F:Q and value, with tabs between them.",
+      "A fourth field, @MICROS, gives the version's timestamp, as 'scan --tsv --versions N' prints it.",
       "Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. The input is first copied to a temporary"
-          + " file and checked, so a bad line changes nothing. Of two lines for one cell the later"
+          + " file and checked, so a bad line changes nothing. Of two lines for one version the later"
           + " wins. Exit code 0 means that every cell was acknowledged."
     },
     footer = "refloat import metrics < cells.tsv")
@@ -89,7 +90,9 @@ public final class ImportCommand extends ClientCommand {
         target.writeAll(List.copyOf(batch.values()));
       } catch (RefloatException e) {
         throw new CommandFailure(
-            "the first %d cells were imported, and then %s".formatted(written, e.getMessage()), e);
+            "the first %d cells were imported, and perhaps some more; then %s"
+                .formatted(written, e.getMessage()),
+            e);
       }
       written += cells;
     }

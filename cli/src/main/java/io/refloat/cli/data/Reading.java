@@ -27,7 +27,10 @@ final class Reading {
   @Option(names = "--versions", paramLabel = "N", description = "Of each cell. Default: 1.")
   private int versions = 1;
 
-  @Option(names = "--tsv", description = "Row, F:Q and value, as 'refloat import' reads them.")
+  @Option(
+      names = "--tsv",
+      description =
+          "Row, F:Q and value, as 'refloat import' reads them. With several --versions, also @MICROS.")
   private boolean tsv;
 
   @Option(
@@ -72,7 +75,9 @@ final class Reading {
     if (output.json()) {
       out.print((position == 0 ? "[\n" : ",\n") + Output.toJson(printed));
     } else if (tsv) {
-      out.print(printed.row() + "\t" + printed.column() + "\t" + printed.value() + "\n");
+      // Without their timestamps, an import would take the versions of a cell for one.
+      String end = versions > 1 ? "\t@" + cell.timestampMicros() + "\n" : "\n";
+      out.print(printed.row() + "\t" + printed.column() + "\t" + printed.value() + end);
     } else {
       Instant time = Instant.EPOCH.plus(cell.timestampMicros(), ChronoUnit.MICROS);
       String value =

@@ -84,6 +84,25 @@ class StoreCommandsTest {
   }
 
   @Test
+  void aCopyOfSeveralVersionsHasThemAllWithTheirTimestamps() {
+    succeed("table create original --family m,versions=3");
+    for (String value : List.of("oldest", "middle", "newest")) {
+      succeed("put original row m:q " + value);
+    }
+    succeed("table create copy --family m,versions=3");
+
+    assertThat(importInto("copy", succeed("scan original --tsv --versions 3").out()).exitCode())
+        .isZero();
+
+    assertThat(succeed("scan copy --tsv").out()).isEqualTo("row\tm:q\tnewest\n");
+    assertThat(succeed("scan copy --versions 3").out())
+        .isEqualTo(succeed("scan original --versions 3").out());
+    for (String bad : List.of("5", "@", "@-5", "@" + "9".repeat(19), "@5\t@6")) {
+      assertThat(importInto("copy", "a\tm:q\tv\t" + bad).err()).contains("nothing was imported");
+    }
+  }
+
+  @Test
   void aRowFarLargerThanOneReplyIsScannedWhole() {
     succeed("table create wide --family m");
     String cells =
