@@ -18,7 +18,10 @@ interface ByteRegex {
     Optional<ByteString> literal = literalOf(pattern);
     return literal.isEmpty()
         ? Automaton.compile(pattern, meter)
-        : (bytes, _) -> bytes.equals(literal.get());
+        : (bytes, spent) -> {
+          spent.compute(Math.min(bytes.size(), literal.get().size()));
+          return bytes.equals(literal.get());
+        };
   }
 
   /** The only bytes that a pattern matches, if that is plain. Clients ask for equality this way. */
@@ -73,6 +76,8 @@ interface ByteRegex {
 
     @Override
     public boolean matches(ByteString bytes, FilterMeter meter) {
+      // A match walks the pattern before it reads a byte, and even if there is none.
+      meter.compute(instructions);
       try {
         return pattern.matcher(new MeteredText(bytes, instructions, meter)).matches();
       } catch (StackOverflowError _) {

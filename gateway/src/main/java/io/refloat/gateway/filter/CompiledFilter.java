@@ -44,6 +44,15 @@ public final class CompiledFilter {
       }
       into.addAll(cells);
     }
+
+    /** There may be millions of copies, whose qualifiers differ only in the last of 16 KB. */
+    void sort(List<LabeledCell> cells) {
+      cells.sort(
+          (one, other) -> {
+            meter.compute(one.family().length() + (long) one.qualifier().size());
+            return LabeledCell.ORDER.compare(one, other);
+          });
+    }
   }
 
   /** Throws INVALID_ARGUMENT if Bigtable would. What it allocates here, it holds for good. */
@@ -67,7 +76,7 @@ public final class CompiledFilter {
       return passed;
     }
     state.pool(state.sunk, passed);
-    state.sunk.sort(LabeledCell.ORDER);
+    state.sort(state.sunk);
     return state.sunk;
   }
 }

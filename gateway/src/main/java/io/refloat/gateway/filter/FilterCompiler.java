@@ -108,7 +108,7 @@ final class FilterCompiler {
     return (cells, row) -> {
       var pooled = new ArrayList<LabeledCell>();
       stages.forEach(stage -> row.pool(pooled, stage.apply(cells, row)));
-      pooled.sort(LabeledCell.ORDER);
+      row.sort(pooled);
       return pooled;
     };
   }
@@ -173,9 +173,10 @@ final class FilterCompiler {
 
   private static Stage columnLimit(int limit) {
     require(limit > 0, "cells_per_column_limit_filter must be at least 1");
-    return (cells, _) -> {
+    return (cells, row) -> {
       var kept = new ArrayList<LabeledCell>();
       for (int i = 0; i < cells.size(); i++) {
+        row.meter.compute(cells.get(i).qualifier().size());
         if (i < limit || !cells.get(i).isInColumnOf(cells.get(i - limit))) {
           kept.add(cells.get(i));
         }

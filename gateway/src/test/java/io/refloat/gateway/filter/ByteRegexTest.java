@@ -122,4 +122,14 @@ class ByteRegexTest {
 
     assertThat(meter.steps).isGreaterThan(100 * 10_000);
   }
+
+  @Test
+  void aMatchOfNoBytesPaysForWalkingThePattern() {
+    ByteRegex regex = ByteRegex.compile(ByteString.copyFromUtf8("(?:a?a?){100}"), meter);
+    var matching = new CountingMeter();
+
+    assertThat(regex.matches(ByteString.EMPTY, matching)).isTrue();
+
+    assertThat(matching.steps).isGreaterThan(200);
+  }
 }
