@@ -4,6 +4,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -13,14 +14,15 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.Occupants;
 import io.refloat.protocol.security.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Serves the {@link MonitoringPages}, and on a coordinator the console, one request to a
@@ -28,7 +30,10 @@ import java.util.concurrent.TimeUnit;
  * little.
  */
 public final class HttpPort implements AutoCloseable {
-  /** One more closes the oldest, so that idle connections cannot keep a scraper out. */
+  /**
+   * One more closes the oldest of the machine that has the most, so that nobody can keep a scraper
+   * out.
+   */
   static final int MOST_CONNECTIONS = 64;
 
   private final EventLoopGroup thread =
@@ -36,7 +41,7 @@ public final class HttpPort implements AutoCloseable {
           1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
 
   /** Used only on that thread. */
-  private final SequencedSet<Channel> connections = new LinkedHashSet<>();
+  private final Occupants<InetAddress, Channel> connections = new Occupants<>();
 
   /** The console may put a row key into a query, at two characters a byte. */
   private final HttpDecoderConfig decoding =
@@ -50,6 +55,7 @@ public final class HttpPort implements AutoCloseable {
       Optional<TlsCredentials> tls,
       PrometheusMetrics metrics,
       Optional<HttpHandler> otherPaths) {
+    Optional<Consumer<ChannelPipeline>> guard = tls.map(it -> it.newPortGuard(false));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(thread)
@@ -59,6 +65,7 @@ public final class HttpPort implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel connection) {
                     admit(connection);
+                    guard.ifPresent(it -> it.accept(connection.pipeline()));
                     tls.ifPresent(
                         it ->
                             connection
@@ -94,10 +101,11 @@ public final class HttpPort implements AutoCloseable {
   }
 
   private void admit(Channel connection) {
-    connections.add(connection);
-    connection.closeFuture().addListener(_ -> connections.remove(connection));
+    InetAddress machine = ((InetSocketAddress) connection.remoteAddress()).getAddress();
+    connections.add(machine, connection);
+    connection.closeFuture().addListener(_ -> connections.remove(machine, connection));
     if (connections.size() > MOST_CONNECTIONS) {
-      connections.removeFirst().close();
+      connections.evict().close();
     }
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.refloat.environment.Metrics;
 import io.refloat.protocol.Address;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +95,26 @@ class HttpPortTest {
     assertThat(idle.getFirst().getInputStream().read()).isEqualTo(-1);
     assertThat(get("/health")).startsWith("HTTP/1.1 200");
     for (Socket socket : idle) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void aMachineThatKeepsConnectingPushesOnlyItsOwnConnectionsOut() throws IOException {
+    var flood = new ArrayList<Socket>();
+    try (Socket scraper = connect()) {
+      for (int i = 0; i < HttpPort.MOST_CONNECTIONS; i++) {
+        InetAddress elsewhere = InetAddress.getByName("127.0.0.2");
+        flood.add(new Socket(port.address().host(), port.address().port(), elsewhere, 0));
+      }
+      flood.getLast().getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      flood.getLast().getInputStream().readAllBytes(); // all have been accepted by now
+
+      scraper.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(scraper.getInputStream().readAllBytes(), UTF_8)).contains("alive");
+    }
+    for (Socket socket : flood) {
       socket.close();
     }
   }

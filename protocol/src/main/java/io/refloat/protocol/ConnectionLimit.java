@@ -8,12 +8,9 @@ import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalNettyServerCredentials;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerAdapter;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.util.AsciiString;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -39,9 +36,13 @@ final class ConnectionLimit {
   private final long mostConnections;
   private final long mostStreams;
 
-  // Guarded by this, as are the connections' counts. Both have the least recently used first.
+  // Guarded by this, as are the connections' counts. All have the least recently used first.
   private final Set<Connection> open = new LinkedHashSet<>();
   private final Set<Connection> idle = new LinkedHashSet<>();
+
+  /** Those that have never had a stream, as no stranger's has. They are the first to go. */
+  private final Set<Connection> unused = new LinkedHashSet<>();
+
   private long streams;
 
   ConnectionLimit(long mostConnections, long mostStreams) {
@@ -56,47 +57,26 @@ final class ConnectionLimit {
         heap / HEAP_PER_CONNECTION, Math.max(heap / HEAP_PER_STREAM, streamsOfOne));
   }
 
-  /** A negotiator is the only part of a gRPC server that is shown its connections. */
   ServerCredentials around(ProtocolNegotiator negotiator) {
-    return InternalNettyServerCredentials.create(
-        new ProtocolNegotiator() {
-          @Override
-          public AsciiString scheme() {
-            return negotiator.scheme();
-          }
-
-          @Override
-          public ChannelHandler newHandler(GrpcHttp2ConnectionHandler http2) {
-            return watching(http2, negotiator.newHandler(http2));
-          }
-
-          @Override
-          public void close() {
-            negotiator.close();
-          }
-        });
+    return InternalNettyServerCredentials.create(Negotiators.preparing(negotiator, this::watch));
   }
 
-  private ChannelHandler watching(GrpcHttp2ConnectionHandler http2, ChannelHandler negotiation) {
-    return new ChannelHandlerAdapter() {
-      @Override
-      public void handlerAdded(ChannelHandlerContext context) {
-        var connection = new Connection(context.channel());
-        http2.connection().addListener(connection);
-        context.pipeline().replace(this, null, negotiation);
-        admit(connection);
-        context.channel().closeFuture().addListener(closed -> forget(connection));
-      }
-    };
+  private void watch(ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2) {
+    var connection = new Connection(pipeline.channel());
+    http2.connection().addListener(connection);
+    admit(connection);
+    pipeline.channel().closeFuture().addListener(closed -> forget(connection));
   }
 
   private synchronized void admit(Connection connection) {
     open.add(connection);
     idle.add(connection);
+    unused.add(connection);
     if (open.size() > mostConnections
         || (open.size() > ALWAYS_ALLOWED && open.size() > Descriptors.FOR_CONNECTIONS)) {
       // With nearly all in use, the idle are newcomers who have not yet had time to call.
-      evict((idle.size() > Math.max(open.size() / 8, 1) ? idle : open).iterator().next());
+      int few = Math.max(open.size() / 8, 1);
+      evict((unused.size() > few ? unused : idle.size() > few ? idle : open).iterator().next());
     }
   }
 
@@ -105,6 +85,7 @@ final class ConnectionLimit {
       return;
     }
     if (change > 0) {
+      unused.remove(connection);
       open.remove(connection);
       open.add(connection);
     }
@@ -131,6 +112,7 @@ final class ConnectionLimit {
   private synchronized void forget(Connection connection) {
     if (open.remove(connection)) {
       idle.remove(connection);
+      unused.remove(connection);
       streams -= connection.streams;
     }
   }

@@ -21,7 +21,6 @@ import io.grpc.Status;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.NettySslContextChannelCredentials;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -189,8 +188,7 @@ public final class GrpcNetwork implements Network {
       return NettyServerBuilder.forAddress(
           address, limit.around(InternalProtocolNegotiators.serverPlaintext()));
     }
-    ServerCredentials credentials =
-        limit.around(InternalProtocolNegotiators.serverTls(tls.get().forServing()));
+    ServerCredentials credentials = limit.around(Negotiators.forServing(tls.get()));
     var control = new AccessControl(metrics);
     return NettyServerBuilder.forAddress(address, credentials)
         .addTransportFilter(control)
@@ -236,8 +234,7 @@ public final class GrpcNetwork implements Network {
       return NettyChannelBuilder.forAddress(
           address.host(), address.port(), InsecureChannelCredentials.create());
     }
-    ChannelCredentials credentials =
-        NettySslContextChannelCredentials.create(tls.get().forCalling());
+    ChannelCredentials credentials = Negotiators.forCalling(tls.get());
     return NettyChannelBuilder.forAddress(address.host(), address.port(), credentials)
         .overrideAuthority(TlsCredentials.NODE_HOST_NAME);
   }

@@ -59,7 +59,7 @@ public final class Occupants<C, T> {
   }
 
   /** Removes the newest of the caller whose turn it is. There must be an occupant. */
-  T takeInTurn() {
+  public T takeInTurn() {
     C caller = byCaller.keySet().iterator().next();
     Deque<T> own = Objects.requireNonNull(byCaller.remove(caller));
     T newest = own.removeLast();

@@ -1,7 +1,9 @@
 package io.refloat.protocol.security;
 
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import javax.naming.InvalidNameException;
@@ -27,12 +29,30 @@ public record CertificateHolder(String name, AccessRole role) {
     }
   }
 
-  /** Who is at the other end of a connection whose handshake has ended. */
+  /**
+   * Who is at the other end of a connection whose handshake has ended: nobody, once its certificate
+   * has expired.
+   */
   public static Optional<CertificateHolder> peerOf(SSLSession session) {
+    if (expiryOf(session).isBefore(Instant.now())) {
+      return Optional.empty();
+    }
     try {
       return of((X509Certificate) session.getPeerCertificates()[0]);
     } catch (SSLPeerUnverifiedException e) {
       return Optional.empty();
+    }
+  }
+
+  /** When the first certificate of the peer's chain expires. */
+  static Instant expiryOf(SSLSession session) {
+    try {
+      return Arrays.stream(session.getPeerCertificates())
+          .map(it -> ((X509Certificate) it).getNotAfter().toInstant())
+          .min(Comparator.naturalOrder())
+          .orElse(Instant.EPOCH);
+    } catch (SSLPeerUnverifiedException e) {
+      return Instant.EPOCH;
     }
   }
 

@@ -1,6 +1,7 @@
 package io.refloat.protocol.security;
 
 import io.grpc.netty.GrpcSslContexts;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -8,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
 /**
@@ -39,7 +41,7 @@ public final class TlsCredentials {
    * Uses the files as they are now for new connections, and says whether they had changed. If it
    * throws, the old ones stay in use.
    */
-  public boolean renew() {
+  public synchronized boolean renew() {
     TlsFiles files = TlsFiles.read(folder);
     if (files.equals(latest.files)) {
       return false;
@@ -80,6 +82,33 @@ public final class TlsCredentials {
   /** For calling nodes. */
   public SslContext forCalling() {
     return new RenewableContext(() -> latest.calling);
+  }
+
+  /**
+   * Prepares the pipeline of a connection to a node, before TLS is added to it. Only nodes watch
+   * their files, so this is where a client takes up its renewed certificate.
+   */
+  public void guardCall(ChannelPipeline pipeline) {
+    if (Instant.now().plus(CertificateExpiry.LONGEST_NOTICE).isAfter(expiry())) {
+      try {
+        renew();
+      } catch (IllegalArgumentException e) {
+        // They are being replaced, or have expired. The next connection looks again.
+      }
+    }
+    pipeline.addFirst(new CertificateExpiry(expiry(), false));
+  }
+
+  /**
+   * What prepares the pipeline of each connection that one port accepts.
+   *
+   * @param closesGracefully whether closing a connection lets its calls end first, as gRPC's does
+   */
+  public Consumer<ChannelPipeline> newPortGuard(boolean closesGracefully) {
+    var budget = new HandshakeBudget();
+    return pipeline ->
+        pipeline.addFirst(
+            new HandshakeGate(budget), new CertificateExpiry(expiry(), closesGracefully));
   }
 
   /** For a node's gRPC port. */

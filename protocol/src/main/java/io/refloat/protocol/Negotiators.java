@@ -1,0 +1,75 @@
+package io.refloat.protocol;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.netty.GrpcHttp2ConnectionHandler;
+import io.grpc.netty.InternalNettyChannelCredentials;
+import io.grpc.netty.InternalProtocolNegotiator.ClientFactory;
+import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
+import io.grpc.netty.InternalProtocolNegotiators;
+import io.grpc.netty.NettySslContextChannelCredentials;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.util.AsciiString;
+import io.refloat.protocol.security.TlsCredentials;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A negotiator is the only part of gRPC that is shown its connections. */
+final class Negotiators {
+  private Negotiators() {}
+
+  static ProtocolNegotiator forServing(TlsCredentials tls) {
+    Consumer<ChannelPipeline> guard = tls.newPortGuard(true);
+    return preparing(
+        InternalProtocolNegotiators.serverTls(tls.forServing()),
+        (pipeline, http2) -> guard.accept(pipeline));
+  }
+
+  static ChannelCredentials forCalling(TlsCredentials tls) {
+    ClientFactory plain =
+        InternalNettyChannelCredentials.toNegotiator(
+            NettySslContextChannelCredentials.create(tls.forCalling()));
+    return InternalNettyChannelCredentials.create(
+        new ClientFactory() {
+          @Override
+          public ProtocolNegotiator newNegotiator() {
+            return preparing(plain.newNegotiator(), (pipeline, http2) -> tls.guardCall(pipeline));
+          }
+
+          @Override
+          public int getDefaultPort() {
+            return plain.getDefaultPort();
+          }
+        });
+  }
+
+  /** Like {@code negotiator}, but {@code prepare} has each connection first, on its thread. */
+  static ProtocolNegotiator preparing(
+      ProtocolNegotiator negotiator,
+      BiConsumer<ChannelPipeline, GrpcHttp2ConnectionHandler> prepare) {
+    return new ProtocolNegotiator() {
+      @Override
+      public AsciiString scheme() {
+        return negotiator.scheme();
+      }
+
+      @Override
+      public ChannelHandler newHandler(GrpcHttp2ConnectionHandler http2) {
+        return new ChannelHandlerAdapter() {
+          @Override
+          public void handlerAdded(ChannelHandlerContext context) {
+            prepare.accept(context.pipeline(), http2);
+            context.pipeline().replace(this, null, negotiator.newHandler(http2));
+          }
+        };
+      }
+
+      @Override
+      public void close() {
+        negotiator.close();
+      }
+    };
+  }
+}
