@@ -1,0 +1,19 @@
+# A stranger's handshakes took a node's processor and memory
+
+Id: R1, X6. Status: fixed.
+
+**How it showed.** With no certificate, the hunt's reproduction `HelloFlood` sent the coordinators one recorded first TLS message again and again, and a dead server's shard stayed offline for over 70 s.
+`HalfHellos` left 8,000 long first messages unfinished, and a server took 1.3 GB beside its heap.
+
+**Cause.** Handshakes are computed on the threads that carry heartbeats and requests, and nothing bounded their work or their size.
+
+**Fix.** Until a handshake has succeeded, its bytes pass a `HandshakeGate`, on gRPC and HTTP ports alike. It allows 32 KB and 10 s. Each step is charged the time that it took to the port's `HandshakeBudget`, which gains a quarter of one processor.
+A handshake that succeeds gets its time back, so honest crowds are not held to that. When the budget is spent, connections wait unread, and gRPC's have no TLS state yet. Machines take turns, so a stranger delays only callers at its own address.
+Charging time rather than allowing only cheap curves also covers costly certificates, and the JDK's own TLS.
+
+When a port has too many connections, those that never made a call go first. An HTTP port closes the oldest of the machine that has the most, where it closed the oldest of all.
+
+**Tests.** `HandshakeFloodTest` and `HttpPortTest.aMachineThatKeepsConnectingPushesOnlyItsOwnConnectionsOut` were seen to fail without the fix. `HandshakeGateTest` shows the limits on size and time.
+`HelloFlood` now holds, and in `HalfHellos` the server grows by 99 MB.
+
+**Cost.** A chain of certificates of about 30 KB or more is refused. A flood of bare TCP connections still costs a node the accepting of them, which only a firewall can spare it.
