@@ -1,7 +1,8 @@
 /* A log as a chain of segments: a writer that registers spares, moves to them, seals what it left
  * and trims, against two rival fencers. A segment is reduced to what segment.pml shows of it: once
  * it is revoked nothing more is stored on all its copies, and it is sealed somewhere between what
- * all copies have and what was sent.
+ * all copies have and what was sent. One spare is registered as unused: the writer must claim it
+ * first, and until then anybody may seal it as empty without revoking it.
  *
  *   spin -run chain.pml                     finds no error
  *   spin -DSKIP_SPARES -run chain.pml       finds one, as does each other mistake in an #ifdef
@@ -20,6 +21,8 @@ byte registered;
 byte sealed_end[SEGMENTS] = NONE;
 bool dropped[SEGMENTS];
 bool fenced;
+#define NARROW 1
+bool unused = true; /* the mark of that one segment */
 byte trimmed;
 
 byte acked;
@@ -30,6 +33,11 @@ inline seal(s, chosen) {
   select(chosen : stored_end[s] .. sent_end[s]);
   sealed_end[s] = (sealed_end[s] == NONE -> chosen : sealed_end[s]);
   chosen = 0
+}
+
+/* Asks no copy, and so leaves the tokens alive. */
+inline seal_as_unused() {
+  sealed_end[NARROW] = (sealed_end[NARROW] == NONE -> 0 : sealed_end[NARROW])
 }
 
 active proctype writer() {
@@ -43,19 +51,30 @@ end:
   :: atomic { registered < SEGMENTS && !fenced -> registered++ }
 #endif
 
+#ifdef CLAIM_A_SEALED_SPARE
+  :: atomic { NARROW < registered && unused && !fenced -> unused = false }
+#else
+  :: atomic { NARROW < registered && unused && !fenced && sealed_end[NARROW] == NONE -> unused = false }
+#endif
+
+#ifdef USE_BEFORE_CLAIMING
+#define claimed(s) true
+#else
+#define claimed(s) (s != NARROW || !unused)
+#endif
   :: atomic { select(s : 0 .. SEGMENTS - 1); /* move to a spare */
        if
 #ifdef USE_BEFORE_REGISTERING
-       :: !used[s] ->
+       :: !used[s] && claimed(s) ->
 #else
-       :: !used[s] && s < registered ->
+       :: !used[s] && claimed(s) && s < registered ->
 #endif
           used[s] = true; current = s;
 #ifndef MOVE_WITHOUT_RESENDING
           next = acked;
 #endif
           if
-          :: sealed_end[s] == NONE -> first[s] = next; sent_end[s] = next; stored_end[s] = next
+          :: !revoked[s] -> first[s] = next; sent_end[s] = next; stored_end[s] = next
           :: else /* sealed while empty, so it takes nothing */
           fi
        :: else
@@ -101,6 +120,18 @@ end:
   od
 }
 
+/* Repair seals without a fence, by what it read a while ago. */
+active proctype repair() {
+end:
+  NARROW < registered && unused;
+end_sealing:
+#ifdef SEAL_A_CLAIMED_SPARE_AS_EMPTY
+  atomic { seal_as_unused() }
+#else
+  atomic { unused -> seal_as_unused() }
+#endif
+}
+
 #define has_entries(s) (s < listed && !dropped[s] && sealed_end[s] != NONE && sealed_end[s] > first[s])
 
 active [2] proctype fencer() {
@@ -113,7 +144,8 @@ active [2] proctype fencer() {
 #ifdef SKIP_SPARES
        :: sent_end[s] == first[s]
 #endif
-       :: true -> seal(s, chosen)
+       :: s == NARROW && unused -> seal_as_unused()
+       :: s != NARROW || !unused -> seal(s, chosen)
        fi; s++ }
   :: else -> break
   od;

@@ -18,8 +18,11 @@ final class Damage {
   private final Layout layout;
   private final Set<Node> restarted = new HashSet<>();
   private final Set<Node> spoilt = new HashSet<>();
+
+  /** Those that took writes while there were too few racks to spread them over three. */
+  private final Set<Node> withThinCopies = new HashSet<>();
+
   private Set<Node> out = Set.of();
-  private boolean thinCopies;
 
   Damage(Layout layout) {
     this.layout = layout;
@@ -35,7 +38,10 @@ final class Damage {
       spoilt.addAll(harm.spoilsDisk() ? fault.victims() : List.of());
     }
     out = now;
-    thinCopies |= sound(Role.FILE_NODE).size() < COPIES;
+    List<Node> writable = sound(Role.FILE_NODE);
+    if (writable.size() >= 2 && writable.stream().map(Node::rack).distinct().count() < COPIES) {
+      withThinCopies.addAll(writable);
+    }
   }
 
   boolean spoiltTheDiskOf(Node node) {
@@ -61,12 +67,14 @@ final class Damage {
 
   /**
    * Sealing a segment takes one copy whose node has not been restarted, or else two copies. What
-   * was written while under three file nodes were sound has only two.
+   * was written while under three racks were sound has only two. A spare that was never written to
+   * needs none.
    */
   private boolean leavesEveryFile() {
     List<Node> all = layout.withRole(Role.FILE_NODE);
     List<Node> trusted = sound(Role.FILE_NODE).stream().filter(n -> !spoilt.contains(n)).toList();
     boolean allWitnesses = trusted.stream().noneMatch(restarted::contains);
+    boolean thinCopies = !trusted.containsAll(withThinCopies);
     int surviving = (thinCopies ? COPIES - 1 : COPIES) - (all.size() - trusted.size());
     return sound(Role.FILE_NODE).size() == all.size()
         || (trusted.size() >= 2 && surviving >= (allWitnesses ? 1 : 2));

@@ -35,6 +35,12 @@ class DamageTest {
   }
 
   @Test
+  void aRackThatStaysDownAfterAPowerCutIsNoExcuse() {
+    serves(fault(Harm.POWER_LOSS, LAYOUT.withRole(Role.FILE_NODE)));
+    assertThat(serves(racks(Harm.KILL, "rack-2"))).isTrue();
+  }
+
+  @Test
   void wrongClocksSlightlySlowDisksAndAFewLostPacketsAreNoExcuse() {
     List<Node> all = LAYOUT.nodes();
     var fewLost = List.of(new Fault.Loss(all, all, 2));

@@ -6,10 +6,24 @@ import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.Segment;
 import java.util.List;
 
-/** A segment whose copies exist, with the tokens that let its maker append to them. */
-record OpenSegment(SegmentId id, List<Grant> grants, Placement.Spread spread, long madeAtNanos) {
+/**
+ * A segment whose copies exist, with the tokens that let its maker append to them.
+ *
+ * @param unused whether the catalog takes it for empty, and so must be told before anything is sent
+ */
+record OpenSegment(
+    SegmentId id, List<Grant> grants, Placement.Spread spread, long madeAtNanos, boolean unused) {
   OpenSegment(SegmentId id, List<Grant> grants, long madeAtNanos) {
-    this(id, grants, Placement.Spread.of(grants.stream().map(Grant::node).toList()), madeAtNanos);
+    this(
+        id,
+        grants,
+        Placement.Spread.of(grants.stream().map(Grant::node).toList()),
+        madeAtNanos,
+        false);
+  }
+
+  OpenSegment withUnused(boolean mark) {
+    return new OpenSegment(id, grants, spread, madeAtNanos, mark);
   }
 
   /** One node's leave to append. */
@@ -20,7 +34,7 @@ record OpenSegment(SegmentId id, List<Grant> grants, Placement.Spread spread, lo
   }
 
   Segment toProto() {
-    var segment = Segment.newBuilder().setId(id.toProto());
+    var segment = Segment.newBuilder().setId(id.toProto()).setUnused(unused);
     grants.forEach(
         grant ->
             segment.addCopies(Copy.newBuilder().setNode(grant.node.name()).setToken(grant.token)));

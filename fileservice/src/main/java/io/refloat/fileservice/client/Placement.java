@@ -139,6 +139,11 @@ record Placement(NodeDirectory nodes) {
         && (spread.racks() > 1 || Spread.of(nodes.all()).racks() < COPIES);
   }
 
+  /** Whether it has fewer copies or racks than the cluster could give it with every node up. */
+  boolean isNarrow(Spread spread) {
+    return spread.isBelow(Spread.of(nodes.all()));
+  }
+
   /** The best spread that allowed nodes in good standing could give. */
   Spread best(Predicate<Node> allowed) {
     return Spread.of(candidates(allowed.and(node -> !isSuspect(node))));

@@ -3,6 +3,7 @@ package io.refloat.fileservice.client;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.fileservice.client.PeerHealth.Cost;
+import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
@@ -59,10 +60,14 @@ final class ReplicatedLogWriter implements LogWriter {
 
   // The sender's own.
   private @Nullable CopyStreams current;
+  private @Nullable Claim claim;
   private List<Node> culprits = List.of();
   private long progressAtNanos;
   private boolean wasBusy;
   private boolean wasLate;
+
+  /** A spare that is next, once the catalog has granted it. Until then the writer stays put. */
+  private record Claim(OpenSegment spare, CompletableFuture<Optional<OpenSegment>> granted) {}
 
   /** Starts writing a log that has just been created. */
   ReplicatedLogWriter(NodeDirectory nodes, Names names, LogRef self, Duration stallLimit) {
@@ -139,6 +144,9 @@ final class ReplicatedLogWriter implements LogWriter {
     }
     queue.fail(Objects.requireNonNull(failure.get()));
     leave();
+    if (claim != null) {
+      keeper.seal(claim.spare, FrameRange.EMPTY);
+    }
     keeper.stop();
     ended.complete(null);
   }
@@ -146,9 +154,16 @@ final class ReplicatedLogWriter implements LogWriter {
   private void step() throws InterruptedException {
     if (current != null) {
       acknowledge(current);
+    }
+    if (claim != null && claim.granted.isDone()) {
+      Optional<OpenSegment> granted = claim.granted.join();
+      claim = null;
+      granted.ifPresent(this::moveTo);
+    }
+    if (current != null && claim == null) {
       moveIfDue(current);
     }
-    if (current == null) {
+    if (current == null && claim == null) {
       spares.takeAvoiding(culprits).ifPresent(this::moveTo);
     }
     if (current != null) {
@@ -244,6 +259,12 @@ final class ReplicatedLogWriter implements LogWriter {
   }
 
   private void moveTo(OpenSegment spare) {
+    if (spare.unused()) {
+      claim = new Claim(spare, keeper.claim(spare));
+      claim.granted.whenComplete((_, _) -> news.raise());
+      keeper.wake();
+      return;
+    }
     leave();
     culprits = List.of();
     current = new CopyStreams(nodes, spare, news);

@@ -77,6 +77,11 @@ final class Sealer {
 
   private Segment close(Segment segment) {
     SegmentId id = SegmentId.of(segment.getId());
+    if (segment.getUnused()) {
+      return OpenSegment.sealed(id, FrameRange.EMPTY, List.of()).toBuilder()
+          .setUnused(true)
+          .build();
+    }
     SealChoice choice = hearCopies(segment);
     List<Node> holders =
         needsCopying(choice)

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class SegmentKeeper {
   private final Environment environment;
   private final Names names;
   private final CopyMaker maker;
+  private final Placement placement;
   private final LogRef owner;
   private final Spares spares;
   private final Signal work;
@@ -57,6 +59,7 @@ final class SegmentKeeper {
     this.environment = nodes.environment();
     this.names = names;
     this.maker = new CopyMaker(nodes);
+    this.placement = new Placement(nodes);
     this.owner = owner;
     this.spares = spares;
     this.work = new Signal(environment);
@@ -82,6 +85,36 @@ final class SegmentKeeper {
   void seal(OpenSegment segment, FrameRange acknowledged) {
     unrecordedSeals.add(OpenSegment.sealed(segment.id(), acknowledged, segment.nodes()));
     work.raise();
+  }
+
+  /**
+   * Gets the catalog's leave to append to a spare that it takes for empty. The result is empty if
+   * somebody has sealed it. This has a thread of its own, since a round may wait for a slow node.
+   */
+  CompletableFuture<Optional<OpenSegment>> claim(OpenSegment spare) {
+    return CompletableFuture.supplyAsync(
+        () -> insistOn(spare.withUnused(false)), task -> environment.start("claim " + owner, task));
+  }
+
+  private Optional<OpenSegment> insistOn(OpenSegment spare) {
+    while (!stopping) {
+      try {
+        return Optional.of(spare).filter(it -> names.addSegment(owner, it.toProto()));
+      } catch (StorageException e) {
+        if (e.reason() == Reason.FENCED) {
+          onFenced.accept(e);
+          break;
+        }
+        log.debug("Cannot claim a spare of {} yet: {}", owner, e.getMessage());
+      }
+      try {
+        environment.sleep(PAUSE_AFTER_FAILURE);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        break;
+      }
+    }
+    return Optional.empty();
   }
 
   /** Tries once more to seal everything, which only saves a later fence the work, and ends. */
@@ -134,9 +167,14 @@ final class SegmentKeeper {
     }
   }
 
+  /**
+   * After a restart a seal must hear two copies, which a narrow spare lacks while one rack stays
+   * down. So the catalog is to know that it is empty.
+   */
   private Made make(Spares.Need need) {
     Purpose purpose = need.isSuccessor() ? Purpose.LOG : Purpose.REFUGE;
-    return new Made(need, maker.create(purpose, need.allowed()));
+    OpenSegment spare = maker.create(purpose, need.allowed());
+    return new Made(need, spare.withUnused(placement.isNarrow(spare.spread())));
   }
 
   /**

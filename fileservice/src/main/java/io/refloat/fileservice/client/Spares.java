@@ -10,10 +10,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The registered, empty segments that a log's writer can move to without asking anyone. The
- * <em>successor</em> is placed as well as can be, and follows a segment that is full. Each
- * <em>refuge</em> avoids one rack, so that whichever rack in use goes silent, some refuge has no
- * copy there. Thread-safe; never blocks.
+ * The registered, empty segments that a log's writer can move to. The <em>successor</em> is placed
+ * as well as can be, and follows a segment that is full. Each <em>refuge</em> avoids one rack, so
+ * that whichever rack in use goes silent, some refuge has no copy there. Thread-safe; never blocks.
  */
 final class Spares {
   private final NodeDirectory nodes;

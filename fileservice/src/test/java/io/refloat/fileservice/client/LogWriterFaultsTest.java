@@ -25,10 +25,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LogWriterFaultsTest extends FaultScenario {
   @ParameterizedTest(name = "{0} racks of {1}")
-  @CsvSource({"3, 1", "3, 2", "5, 2"})
+  @CsvSource({"4, 1", "4, 2", "5, 2"})
   void aWriterLeavesASilentRackWithoutTheCatalogAndItsFollowerFindsIt(int racks, int perRack)
       throws Exception {
     LocalFileService service = start(racks, perRack);
+    leaveASilentRack(service, service.catalog()::stopAll, service.catalog()::startAll);
+  }
+
+  @ParameterizedTest(name = "3 racks of {0}")
+  @CsvSource({"1", "2"})
+  void onThreeRacksThatTakesTheCatalog(int perRack) throws Exception {
+    leaveASilentRack(start(3, perRack), () -> {}, () -> {});
+  }
+
+  private static void leaveASilentRack(LocalFileService service, Runnable before, Runnable after)
+      throws Exception {
     LogWriter writer = service.connect().createLog(PATH);
     LogReader follower = service.connect().readLog(PATH, 0);
     append(writer, 0, 10);
@@ -36,11 +47,11 @@ class LogWriterFaultsTest extends FaultScenario {
     List<LocalNode> holders = service.holders(current(service));
     assertThat(holders.stream().map(LocalNode::rack)).hasSize(3).doesNotHaveDuplicates();
 
-    service.catalog().stopAll();
+    before.run();
     service.rack(holders.getFirst().rack()).forEach(node -> node.disk().hang());
     append(writer, 10, 500);
 
-    service.catalog().startAll();
+    after.run();
     assertYields(follower, 10, 500);
     assertFencesAt(service.connect(), 500);
   }

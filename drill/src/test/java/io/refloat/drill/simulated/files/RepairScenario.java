@@ -11,7 +11,10 @@ import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileWriter;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -89,6 +92,28 @@ final class RepairScenario {
         .stream()
         .map(Copy::getNode)
         .toList();
+  }
+
+  /** Has a client of its own append some entries to a new log, and lets its spares be made. */
+  LogWriter startLog(StoragePath path, int entries) throws InterruptedException {
+    LogWriter writer = service.connect().createLog(path);
+    for (int i = 0; i < entries; i++) {
+      writer.append(new byte[] {(byte) i}).join();
+    }
+    driver.sleep(SECOND);
+    return writer;
+  }
+
+  /** How many entries can really be read of a fenced log. */
+  int entriesIn(StoragePath path, FencedLog log) {
+    int count = 0;
+    for (FencedLog.Span span : log.spans()) {
+      LogReader reader = client.readSpan(path, span);
+      while (reader.next(SECOND) instanceof LogReader.Entries more) {
+        count += more.entries().size();
+      }
+    }
+    return count;
   }
 
   FileNodeHost node(String name) {

@@ -21,6 +21,7 @@ import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.RetireReply;
 import io.refloat.protocol.files.RetireRequest;
 import io.refloat.protocol.files.SealRequest;
+import io.refloat.protocol.files.Segment;
 import io.refloat.protocol.files.TrimRequest;
 import io.refloat.protocol.files.group.BeginEra;
 import io.refloat.protocol.files.group.Command;
@@ -102,10 +103,24 @@ public interface Change {
     String path = Wire.path(request.getPath());
     SegmentId log = SegmentId.of(request.getLog());
     List<Sealed> seals = request.getSegmentsList().stream().map(Wire::sealed).toList();
+    List<SegmentId> takenForUnused =
+        request.getSegmentsList().stream()
+            .filter(Segment::getUnused)
+            .map(segment -> SegmentId.of(segment.getId()))
+            .toList();
     return state -> {
-      Outcome outcome = state.namespace().seal(path, log, seals);
+      // A writer that is not fenced may have moved to such a segment since the sealer looked.
+      List<Sealed> valid =
+          seals.stream()
+              .filter(seal -> !takenForUnused.contains(seal.id()) || isUnused(state, seal.id()))
+              .toList();
+      Outcome outcome = state.namespace().seal(path, log, valid);
       return request.getOmitLog() ? replyWithoutLog(outcome) : replyWithLog(outcome, state, path);
     };
+  }
+
+  private static boolean isUnused(CatalogState state, SegmentId id) {
+    return state.namespace().segment(id) instanceof Open open && open.unused();
   }
 
   private static Change trim(TrimRequest request) {

@@ -146,7 +146,11 @@ public final class Namespace {
     if (!added.stream().allMatch(segment -> ids.isUsable(segment.id()))) {
       return Outcome.EXPIRED;
     }
-    store(path, log.with(Stream.concat(log.segments().stream(), added.stream()).toList()));
+    List<SegmentId> used = segments.stream().filter(s -> !s.unused()).map(Open::id).toList();
+    store(
+        path,
+        log.with(Stream.concat(log.segments().stream(), added.stream()).toList())
+            .changing(s -> s instanceof Open open && used.contains(s.id()) ? open.use() : s));
     return Outcome.OK;
   }
 

@@ -15,11 +15,17 @@ public sealed interface StoredSegment {
    *
    * @param tokens one for each of {@code nodes}
    * @param abandoned whether one of the nodes has restarted, so that no append can succeed any more
+   * @param unused whether its writer has yet to ask for leave to append, so that it must be empty
    */
-  record Open(SegmentId id, List<String> nodes, List<Long> tokens, boolean abandoned)
+  record Open(
+      SegmentId id, List<String> nodes, List<Long> tokens, boolean abandoned, boolean unused)
       implements StoredSegment {
     Open abandon() {
-      return new Open(id, nodes, tokens, true);
+      return new Open(id, nodes, tokens, true, unused);
+    }
+
+    Open use() {
+      return new Open(id, nodes, tokens, abandoned, false);
     }
   }
 

@@ -72,8 +72,9 @@ public final class Wire {
       long token = segment instanceof Open open ? open.tokens().get(i) : 0;
       message.addCopies(Copy.newBuilder().setNode(segment.nodes().get(i)).setToken(token));
     }
-    if (segment instanceof Sealed sealed) {
-      message.setSealed(sealed.frames().toProto());
+    switch (segment) {
+      case Sealed sealed -> message.setSealed(sealed.frames().toProto());
+      case Open open -> message.setUnused(open.unused());
     }
     return message.build();
   }
@@ -100,7 +101,8 @@ public final class Wire {
     require(!segment.hasSealed(), "a segment must be open when it is added to a log");
     require(segment.getCopiesCount() > 0, "an open segment has no copies");
     List<Long> tokens = segment.getCopiesList().stream().map(Copy::getToken).toList();
-    return new Open(SegmentId.of(segment.getId()), nodesOf(segment), tokens, false);
+    return new Open(
+        SegmentId.of(segment.getId()), nodesOf(segment), tokens, false, segment.getUnused());
   }
 
   static Sealed sealed(Segment segment) {

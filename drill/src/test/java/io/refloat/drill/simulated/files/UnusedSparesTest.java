@@ -1,0 +1,112 @@
+package io.refloat.drill.simulated.files;
+
+import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
+import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** On three racks, a spare that avoids one of them lies in only two. */
+class UnusedSparesTest {
+  private static final StoragePath LOG = new StoragePath("log");
+
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @CsvSource({"3, rack-1", "3, rack-3", "6, rack-1", "6, rack-2", "6, rack-3"})
+  void aLogIsFencedAfterAPowerCutThoughARackStaysDown(int nodes, String rack) {
+    RepairScenario.run(
+        scratch,
+        3,
+        nodes,
+        it -> {
+          it.startLog(LOG, 5);
+          cutPower(it, rack);
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(5);
+        });
+  }
+
+  @Test
+  void norIsALogThatNobodyFencesCalledLost() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.startLog(LOG, 5);
+          cutPower(it, "rack-3");
+          it.driver.sleep(WAIT.multipliedBy(2));
+
+          assertThat(it.client.listLost("", 10)).isEmpty();
+        });
+  }
+
+  @Test
+  void aSpareThatWasUsedIsNotTakenForEmptyOnTheWordOfOneOldDisk() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          FileNodeHost old = it.node("file-node-2");
+          old.files().save();
+          it.node("file-node-1").process().pause();
+          writer.append(new byte[1]).join();
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          old.files().rollBack();
+          List.of(it.node("file-node-1"), old).forEach(FileNodeHost::start);
+
+          assertThatThrownBy(() -> it.client.fenceLog(LOG)).hasMessageContaining("too few copies");
+          it.node("file-node-3").start();
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  @Test
+  void aWriterThatCannotClaimASpareGoesOnOnceItsSlowCopyDoes() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          for (CatalogHost member : it.service.consensus.members()) {
+            member.kill();
+          }
+          it.node("file-node-1").process().pause();
+          var append = writer.append(new byte[1]);
+          it.driver.sleep(SECOND);
+          assertThat(append).isNotDone();
+
+          it.node("file-node-1").process().resume();
+          it.driver.sleep(SECOND);
+          assertThat(append).isCompletedWithValue(5L);
+        });
+  }
+
+  private static void cutPower(RepairScenario it, String staysDown)
+      throws IOException, InterruptedException {
+    it.service.clients.getLast().kill();
+    for (StorageHost host : it.service.hosts()) {
+      host.kill();
+    }
+    it.driver.sleep(SECOND);
+    it.service.hosts().stream()
+        .filter(host -> !host.rack.equals(staysDown))
+        .forEach(StorageHost::start);
+  }
+}
