@@ -73,6 +73,10 @@ final class History {
     return retries.recall(id);
   }
 
+  long horizon() {
+    return retries.horizon();
+  }
+
   /** The clock, unless that would not be above every timestamp picked before, by any owner. */
   long nextTimestamp(long nowMicros) {
     return Math.max(nowMicros, pickedTimestamp + 1);

@@ -41,7 +41,7 @@ final class WritePath {
   /** More than the largest change's counters and the largest value of a condition take. */
   private static final long MAX_BYTES_READ = 32 << 20;
 
-  /** Counted from the present, so that there is always room for a stamp above any horizon. */
+  /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
   private static final long MAX_STAMP_LEAD = 1L << 62;
 
   /** Some tens of microseconds. */
@@ -144,7 +144,7 @@ final class WritePath {
     if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
       throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
     }
-    if (id.stamp() > MAX_STAMP_LEAD + host.nowMicros() / 1000) {
+    if (id.stamp() > Math.max(MAX_STAMP_LEAD + host.nowMicros() / 1000, history.horizon() + 1)) {
       throw new InvalidRequestException("a change's stamp is impossibly far ahead");
     }
     if (!opening.range().contains(change.row())) {

@@ -123,6 +123,23 @@ class RetryTest {
   }
 
   @Test
+  void aStampJustAboveTheHorizonIsAcceptedAlsoAfterTheTimeHasFallenBack() {
+    long highest = STAMP + (1L << 62);
+    assertThat(shard.write(stamped(1, highest))).isEqualTo(counted(1L));
+    shard.shard().shrinkRetryMemory(0);
+    cluster.moveClock(-20_000_000);
+
+    assertThat(shard.write(stamped(2, STAMP))).isEqualTo(new Outcome.Forgotten(highest));
+    assertThat(shard.write(stamped(2, highest + 2))).isInstanceOf(Outcome.Invalid.class);
+    assertThat(shard.write(stamped(2, highest + 1))).isEqualTo(counted(2L));
+  }
+
+  private static Change stamped(long number, long stamp) {
+    var id = new ChangeId(7, number, stamp, 0);
+    return new Change(id, bytes("r"), null, List.of(increment("g:n", 1)));
+  }
+
+  @Test
   void splittingAndMergingDoesNotMultiplyOutcomes() throws InterruptedException {
     for (int number = 0; number < 1000; number++) {
       shard.write(addOne("r", number, 0));

@@ -77,6 +77,11 @@ public final class RetryMemory {
     forgetThrough(Math.min(nowMillis, newest) - KEPT_FOR.toMillis());
   }
 
+  /** A change that is not remembered is new only if its stamp is above this. */
+  public long horizon() {
+    return horizon;
+  }
+
   public long heapBytes() {
     return heapBytes;
   }
