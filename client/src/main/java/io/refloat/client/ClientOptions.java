@@ -12,12 +12,16 @@ import java.time.Duration;
  *     with {@code OVERLOADED}.
  */
 public record ClientOptions(Duration timeout, long maxOutstandingBytes) {
+  /** As good as for ever, and its nanoseconds still fit in a long. */
+  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(3_650);
+
   public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofSeconds(70), 256 << 20);
 
   public ClientOptions {
     if (timeout.isNegative() || timeout.isZero() || maxOutstandingBytes <= 0) {
       throw new IllegalArgumentException("the timeout and the memory bound must be positive");
     }
+    timeout = timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT;
   }
 
   public ClientOptions withTimeout(Duration timeout) {

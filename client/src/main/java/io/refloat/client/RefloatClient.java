@@ -21,13 +21,14 @@ import java.util.Optional;
  */
 public final class RefloatClient implements AutoCloseable {
   private final Network network;
+  private final ActiveCoordinator coordinator;
   private final Router router;
   private final RowTransport rows;
   private final Admin admin;
 
   private RefloatClient(
       List<Address> coordinators, ClientOptions options, Network network, Environment environment) {
-    var coordinator = new ActiveCoordinator(coordinators, network, environment);
+    this.coordinator = new ActiveCoordinator(coordinators, network, environment);
     this.network = network;
     this.router =
         new Router(
@@ -38,6 +39,7 @@ public final class RefloatClient implements AutoCloseable {
 
   private RefloatClient(RefloatClient shared, RowTransport rows) {
     this.network = shared.network;
+    this.coordinator = shared.coordinator;
     this.router = shared.router;
     this.admin = shared.admin;
     this.rows = rows;
@@ -88,6 +90,7 @@ public final class RefloatClient implements AutoCloseable {
   @Override
   public void close() {
     router.close();
+    coordinator.close();
     network.close();
   }
 }

@@ -34,8 +34,8 @@ public class RefloatException extends RuntimeException {
     /** An operation was undone, and the message says why. */
     ROLLED_BACK,
     /**
-     * The client was closed, the waiting thread was interrupted, or a change had to follow one
-     * whose outcome is unknown.
+     * The client was closed, the waiting thread was interrupted, or a change was abandoned or had
+     * to follow one whose outcome is unknown.
      */
     ABORTED,
     /** The role in this client's certificate does not allow it. */
@@ -112,7 +112,11 @@ public class RefloatException extends RuntimeException {
     Status status = Status.fromThrowable(failure);
     Code code = codeOf(status.getCode());
     // An overloaded coordinator records nothing, so a copy still on its way may yet be accepted.
-    boolean unsure = code == Code.TIMED_OUT || code == Code.OVERLOADED || code == Code.INTERNAL;
+    boolean unsure =
+        code == Code.TIMED_OUT
+            || code == Code.OVERLOADED
+            || code == Code.ABORTED
+            || code == Code.INTERNAL;
     return of(
         code,
         changes && unsure,
@@ -174,6 +178,7 @@ public class RefloatException extends RuntimeException {
       case DEADLINE_EXCEEDED -> Code.TIMED_OUT;
       case RESOURCE_EXHAUSTED -> Code.OVERLOADED;
       case PERMISSION_DENIED -> Code.PERMISSION_DENIED;
+      case CANCELLED -> Code.ABORTED;
       default -> Code.INTERNAL;
     };
   }

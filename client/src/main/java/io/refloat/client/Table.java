@@ -29,12 +29,18 @@ public final class Table {
   private final String name;
   private final RowTransport router;
   private final Consumer<Row> pieceListener;
+  private final @Nullable CompletableFuture<?> abandoned;
 
   Table(String name, RowTransport router) {
-    this(name, router, piece -> {});
+    this(name, router, piece -> {}, null);
   }
 
-  private Table(String name, RowTransport router, Consumer<Row> pieceListener) {
+  private Table(
+      String name,
+      RowTransport router,
+      Consumer<Row> pieceListener,
+      @Nullable CompletableFuture<?> abandoned) {
+    this.abandoned = abandoned;
     this.pieceListener = pieceListener;
     this.name = name;
     this.router = router;
@@ -50,7 +56,16 @@ public final class Table {
    * ends the read if it throws.
    */
   public Table withPieceListener(Consumer<Row> listener) {
-    return new Table(name, router, listener);
+    return new Table(name, router, listener, abandoned);
+  }
+
+  /**
+   * The same table, for one who writes for a caller that may leave and try again elsewhere. Once
+   * {@code left} has completed normally, writes fail with {@code ABORTED} and are not sent again. A
+   * copy that is already on its way may still be applied.
+   */
+  public Table abandoningWritesWhen(CompletableFuture<?> left) {
+    return new Table(name, router, pieceListener, left);
   }
 
   public WriteResult write(RowChange change) {
@@ -87,7 +102,7 @@ public final class Table {
     List<Change> messages = changes.stream().map(RowChange::toMessage).toList();
     var firstOfRow = new LinkedHashMap<ByteString, Change>();
     messages.forEach(change -> firstOfRow.putIfAbsent(change.getRow(), change));
-    var sent = router.write(name, List.copyOf(firstOfRow.values())).iterator();
+    var sent = sendAll(List.copyOf(firstOfRow.values())).iterator();
     var lastOfRow = new HashMap<ByteString, CompletableFuture<WriteResult>>();
     var results = new ArrayList<CompletableFuture<WriteResult>>();
     for (Change change : messages) {
@@ -152,7 +167,11 @@ public final class Table {
   }
 
   private CompletableFuture<WriteResult> send(Change change) {
-    return resultOf(router.write(name, List.of(change)).get(0));
+    return resultOf(sendAll(List.of(change)).get(0));
+  }
+
+  private List<CompletableFuture<Outcome>> sendAll(List<Change> changes) {
+    return abandoned == null ? router.write(name, changes) : router.write(name, changes, abandoned);
   }
 
   private CompletableFuture<WriteResult> sendAfter(

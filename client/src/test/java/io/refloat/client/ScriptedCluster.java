@@ -163,6 +163,10 @@ final class ScriptedCluster {
           ServerLocation.newBuilder().setIncarnation(incarnation).setAddress(address.toString()));
     }
 
+    ScriptedCluster cluster() {
+      return ScriptedCluster.this;
+    }
+
     List<Change> changes() {
       return requests.stream().flatMap(request -> request.getChangesList().stream()).toList();
     }

@@ -181,6 +181,29 @@ class WriteTest {
   }
 
   @Test
+  void aHorizonAtTheLimitOfAllStampsIsHeededOnlyByItsOwnShard() {
+    run(
+        (simulation, cluster, server) -> {
+          long horizon = 1L << 62;
+          Server other = cluster.addServer();
+          cluster.assign(2, "", "m", server);
+          cluster.assign(3, "m", "", other);
+          server.onChange =
+              it -> it.getStamp() > horizon ? APPLIED : refusal(Reason.FORGOTTEN, horizon);
+          Table table = cluster.table();
+
+          table.write(put("a"));
+          simulation.driver().sleep(ofSeconds(1));
+          table.write(put("b"));
+          table.write(put("z"));
+
+          assertThat(other.changes()).allMatch(it -> it.getStamp() < horizon / 2);
+          assertThat(server.changes()).hasSize(3);
+          assertThat(server.changes().getLast().getStamp()).isEqualTo(horizon + 1);
+        });
+  }
+
+  @Test
   void theClientNeverSaysThatItHasFinishedWithAWriteThatItStillRetries() {
     run(
         (_, cluster, server) -> {

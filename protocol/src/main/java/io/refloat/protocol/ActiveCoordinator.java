@@ -27,6 +27,7 @@ public final class ActiveCoordinator {
   private static final Duration SEARCH_WHEN_WAITING = Duration.ofMillis(200);
   private static final Duration LOCATE_WAIT = Duration.ofSeconds(2);
   private static final Duration LOCATE_TIMEOUT = LOCATE_WAIT.plusSeconds(1);
+  private static final Status CLOSED = Status.CANCELLED.withDescription("the client was closed");
 
   private final List<Address> coordinators;
   private final Network network;
@@ -38,6 +39,7 @@ public final class ActiveCoordinator {
   private final Set<Address> beingAsked = new HashSet<>();
   private @Nullable Active active;
 
+  private boolean closed;
   private boolean searchDue;
   private boolean urgentSearchDue;
   private volatile String lastTrouble = "";
@@ -69,6 +71,9 @@ public final class ActiveCoordinator {
     Active known;
     boolean first;
     synchronized (this) {
+      if (closed) {
+        return CompletableFuture.failedFuture(CLOSED.asRuntimeException());
+      }
       known = active;
       first = calls.isEmpty();
       calls.add(call);
@@ -86,6 +91,16 @@ public final class ActiveCoordinator {
     }
     searchLater();
     return call.reply;
+  }
+
+  /** Fails every call, present or later, with {@code CANCELLED}. */
+  public void close() {
+    List<Call<?, ?>> open;
+    synchronized (this) {
+      closed = true;
+      open = new ArrayList<>(calls);
+    }
+    open.forEach(call -> call.reply.completeExceptionally(CLOSED.asRuntimeException()));
   }
 
   private synchronized void searchLater() {
@@ -113,8 +128,9 @@ public final class ActiveCoordinator {
   private void search() {
     for (Address address : coordinators) {
       if (shouldAsk(address)) {
-        network
-            .call(address, AdminGrpc.getLocateMethod(), question(), LOCATE_TIMEOUT)
+        Network.withoutThrowing(
+                () ->
+                    network.call(address, AdminGrpc.getLocateMethod(), question(), LOCATE_TIMEOUT))
             .whenComplete(
                 (reply, failure) -> {
                   lastTrouble =
@@ -167,6 +183,10 @@ public final class ActiveCoordinator {
     resend.forEach(call -> call.sendTo(found));
   }
 
+  private synchronized @Nullable Active knownActive() {
+    return active;
+  }
+
   /** Finding one again, even the same one, resends every call. */
   private synchronized void lost(Active gone) {
     if (gone.equals(active)) {
@@ -195,7 +215,8 @@ public final class ActiveCoordinator {
       abandonAttempt();
       onEachSend.run();
       Duration left = timeout.minus(environment.since(startNanos));
-      CompletableFuture<R> sent = network.call(target.address(), method, request, left);
+      CompletableFuture<R> sent =
+          Network.withoutThrowing(() -> network.call(target.address(), method, request, left));
       attempt = sent;
       sent.whenComplete(
           (value, failure) -> {
@@ -205,6 +226,11 @@ public final class ActiveCoordinator {
               failed(target, failure);
             }
           });
+      // Another thread may have found a successor, and it was the attempt there that was abandoned.
+      Active latest = knownActive();
+      if (latest != null && !latest.equals(target) && !reply.isDone()) {
+        sendTo(latest);
+      }
     }
 
     private void failed(Active target, Throwable failure) {

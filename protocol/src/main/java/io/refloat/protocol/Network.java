@@ -3,10 +3,12 @@ package io.refloat.protocol;
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Carries requests and their replies. Any request may be lost, delayed past its timeout or
@@ -57,6 +59,19 @@ public interface Network extends AutoCloseable {
 
   @Override
   void close();
+
+  /**
+   * Makes a call, for a caller that has counted it as sent and must hear of its end. gRPC throws if
+   * it has no memory for a request. That is then like a broken connection: part may have left.
+   */
+  static <R> CompletableFuture<R> withoutThrowing(Supplier<CompletableFuture<R>> call) {
+    try {
+      return call.get();
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      Status broken = Status.UNAVAILABLE.withDescription("could not send: " + e).withCause(e);
+      return CompletableFuture.failedFuture(broken.asRuntimeException());
+    }
+  }
 
   /** Whether a call failed to connect, so that its request certainly reached nobody. */
   static boolean neverSent(Throwable failure) {

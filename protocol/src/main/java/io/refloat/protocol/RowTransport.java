@@ -16,6 +16,12 @@ import java.util.concurrent.CompletableFuture;
 public interface RowTransport {
   List<CompletableFuture<Outcome>> write(String table, List<Change> changes);
 
+  /** The same, but once {@code abandoned} is complete, a transport that retries sends no more. */
+  default List<CompletableFuture<Outcome>> write(
+      String table, List<Change> changes, CompletableFuture<?> abandoned) {
+    return write(table, changes);
+  }
+
   CompletableFuture<Got> get(String table, Get get);
 
   CompletableFuture<ScanReply> scan(String table, ScanRequest scan);

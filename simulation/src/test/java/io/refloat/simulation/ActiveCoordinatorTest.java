@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
@@ -14,7 +15,10 @@ import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.GetStatusRequest;
 import io.refloat.protocol.admin.LocateReply;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -39,6 +43,48 @@ class ActiveCoordinatorTest {
           ActiveCoordinator coordinator = clientOf(simulation, new Member(simulation, "a"));
           assertThatThrownBy(() -> status(coordinator).get())
               .hasMessageContaining("no active coordinator among [a:1]");
+        });
+  }
+
+  /** Setting its alarm is what a call does between noting who is active and sending there. */
+  @Test
+  void aCallThatSetsOutJustAsASuccessorIsFoundEndsUpThere() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var first = new Member(simulation, "a");
+          var second = new Member(simulation, "b");
+          first.generation = 1;
+          SimulatedNode driver = simulation.driver();
+          var beforeAlarm = new ArrayDeque<Callable<?>>();
+          var environment =
+              (Environment)
+                  Proxy.newProxyInstance(
+                      Environment.class.getClassLoader(),
+                      new Class<?>[] {Environment.class},
+                      (_, method, arguments) -> {
+                        if (method.getName().equals("after") && !beforeAlarm.isEmpty()) {
+                          beforeAlarm.remove().call();
+                        }
+                        return method.invoke(driver, arguments);
+                      });
+          var addresses = List.of(first.address, second.address);
+          var coordinator = new ActiveCoordinator(addresses, driver.network(), environment);
+          status(coordinator).get();
+          first.node.pause();
+          second.generation = 2;
+          second.answers = new CompletableFuture<>();
+          beforeAlarm.add(
+              () -> {
+                var _ = status(coordinator);
+                driver.sleep(ofSeconds(1));
+                return true;
+              });
+
+          CompletableFuture<ClusterStatus> pending = status(coordinator);
+          second.answers.complete(true);
+
+          assertThat(driver.await(pending, ofMillis(250)).getGeneration()).isEqualTo(2);
         });
   }
 
@@ -78,6 +124,7 @@ class ActiveCoordinatorTest {
     final SimulatedNode node;
     final Address address;
     long generation;
+    CompletableFuture<Boolean> answers = completedFuture(true);
 
     Member(Simulation simulation, String host) {
       node = simulation.node(host);
@@ -85,7 +132,7 @@ class ActiveCoordinatorTest {
       Routes routes =
           new Routes()
               .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(locate()))
-              .add(AdminGrpc.getGetStatusMethod(), _ -> completedFuture(status()));
+              .add(AdminGrpc.getGetStatusMethod(), _ -> answers.thenApply(_ -> status()));
       node.network().listen(address, routes);
     }
 

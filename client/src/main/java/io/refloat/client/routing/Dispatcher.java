@@ -6,6 +6,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.WrongClusterException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the router's calls to servers, and asks for each further part of their replies. */
@@ -22,8 +23,12 @@ final class Dispatcher {
     void lost(Attempt attempt, Loss loss);
   }
 
-  /** Why nothing more will be heard of a call. */
-  record Loss(String trouble, boolean mayHaveArrived, boolean denied) {}
+  /**
+   * Why nothing more will be heard of a call.
+   *
+   * @param invalid the server would refuse the call's only request again, as too large to parse
+   */
+  record Loss(String trouble, boolean mayHaveArrived, boolean denied, boolean invalid) {}
 
   private final Network network;
   private final Environment environment;
@@ -42,14 +47,15 @@ final class Dispatcher {
 
   /** Called in a turn. */
   void send(Link.Call call, Kind.Batch batch) {
-    turns.afterwards(() -> listen(new SentCall(call), call.kind().send(network, batch)));
+    turns.afterwards(() -> listen(new SentCall(call), () -> call.kind().send(network, batch)));
   }
 
   /**
    * A call to a server that is down fails before it returns. Hearing of that here would send the
    * lane's next batch from deeper in the same stack, and so on through the whole backlog.
    */
-  private void listen(SentCall sent, CompletableFuture<Kind.Reply> part) {
+  private void listen(SentCall sent, Supplier<CompletableFuture<Kind.Reply>> call) {
+    CompletableFuture<Kind.Reply> part = Network.withoutThrowing(call);
     Runnable listen = () -> part.whenComplete((reply, failure) -> heardFrom(sent, reply, failure));
     if (part.isDone()) {
       environment.after(Duration.ZERO, listen);
@@ -78,20 +84,27 @@ final class Dispatcher {
             }
             long ticket = reply.progress().getTicket();
             turns.afterwards(
-                () -> listen(sent, call.kind().redeem(network, call.link().server, ticket)));
+                () -> listen(sent, () -> call.kind().redeem(network, call.link().server, ticket)));
           }
         });
   }
 
   private void lost(SentCall sent, @Nullable Throwable failure) {
     boolean neverSent = failure != null && !sent.isHeardOf() && Network.neverSent(failure);
-    Status.Code code =
-        failure == null ? Status.Code.INTERNAL : Status.fromThrowable(failure).getCode();
+    Status status = failure == null ? Status.INTERNAL : Status.fromThrowable(failure);
+    Status.Code code = status.getCode();
+    // Those of a batch come apart as they back off.
+    boolean invalid = code == Status.Code.INVALID_ARGUMENT && sent.call.attempts().size() == 1;
     boolean denied = code == Status.Code.PERMISSION_DENIED && !sent.isHeardOf();
     String trouble =
         WrongClusterException.messageIn(failure)
             .orElse("the call to " + sent.call.link().server + " ended with " + code);
-    var loss = new Loss(trouble, !neverSent && !denied, denied);
+    var loss =
+        new Loss(
+            invalid ? trouble + ": " + status.getDescription() : trouble,
+            !neverSent && !denied,
+            denied,
+            invalid);
     sent.lose().forEach(attempt -> listener.lost(attempt, loss));
   }
 }

@@ -74,14 +74,19 @@ final class MapFollower {
     if (news == null) {
       failed(askedBelow, Status.fromThrowable(Objects.requireNonNull(failure)).getCode());
     } else if (news.pages().stream().mapToLong(ByteString::size).sum() > MOST_BYTES_IN_PLACE) {
-      environment.start("update-map", () -> apply(news));
+      environment.start("update-map", () -> apply(askedBelow, news));
     } else {
-      apply(news);
+      apply(askedBelow, news);
     }
   }
 
-  private void apply(MapUpdate news) {
-    map.update(news, step -> turns.take(() -> listener.displaced(step.take())));
+  private void apply(long askedBelow, MapUpdate news) {
+    try {
+      map.update(news, step -> turns.take(() -> listener.displaced(step.take())));
+    } catch (RuntimeException | Error e) {
+      failed(askedBelow, Status.Code.INTERNAL);
+      throw e;
+    }
     turns.take(this::ask);
   }
 

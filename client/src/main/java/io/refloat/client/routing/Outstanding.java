@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that have not ended, in order of arrival, and the names that they go by. */
 final class Outstanding {
+  /**
+   * Half of what any shard accepts. A hostile caller can push one shard's horizon to that limit,
+   * and all others would refuse such stamps as soon as the cluster's time fell back a little.
+   */
+  private static final long HIGHEST_SHARED_HORIZON = 1L << 61;
+
   private final long clientId;
   private final Environment environment;
   private final RequestList requests = new RequestList();
@@ -17,7 +23,7 @@ final class Outstanding {
   private long bytes;
   private long nextNumber = 1;
 
-  /** Stamps start at the wall clock, follow the monotonic one, and jump over any horizon. */
+  /** Stamps start at the wall clock, follow the monotonic one, and jump over horizons. */
   private long stampOffset;
 
   Outstanding(Environment environment) {
@@ -67,8 +73,11 @@ final class Outstanding {
     return oldest == null ? nextNumber : oldest.number;
   }
 
-  /** A stamp above {@code horizon}, as all later ones will be. */
+  /** A stamp above {@code horizon}, as all later ones will be, unless no clock could explain it. */
   long stampAbove(long horizon) {
+    if (horizon > HIGHEST_SHARED_HORIZON) {
+      return horizon + 1;
+    }
     long now = millis(environment.nanos());
     stampOffset = Math.max(stampOffset, horizon + 1 - now);
     return now + stampOffset;

@@ -5,6 +5,8 @@ import com.google.protobuf.Message;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
+import io.refloat.protocol.data.Outcome;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,28 @@ final class Request {
     this.body = body;
     this.bytes = body.getSerializedSize() + Limits.ITEM_OVERHEAD_BYTES;
     this.laneKey = new Lane.Key(kind, table, body instanceof Change change && readsRow(change));
+  }
+
+  static List<Request> writes(String table, List<Change> changes) {
+    return changes.stream()
+        .map(each -> new Request(Kind.WRITE, table, each.getRow(), each))
+        .toList();
+  }
+
+  static List<CompletableFuture<Outcome>> outcomesOf(List<Request> writes) {
+    return writes.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
+  }
+
+  /** Runs an action at an event. Once all requests have ended, the event no longer holds them. */
+  static void unlessEnded(List<Request> requests, CompletableFuture<?> event, Runnable action) {
+    var ended = requests.stream().map(each -> each.result).toArray(CompletableFuture<?>[]::new);
+    event.runAfterEither(
+        CompletableFuture.allOf(ended),
+        () -> {
+          if (event.isDone()) {
+            action.run();
+          }
+        });
   }
 
   private static boolean readsRow(Change change) {

@@ -21,6 +21,9 @@ final class Route {
   final ShardLocation.State state;
   final @Nullable Address server;
 
+  /** Just above the horizon that the shard last told of. */
+  long lowestStamp;
+
   private final RequestList requests = new RequestList();
   private boolean replaced;
 

@@ -5,6 +5,7 @@ import io.refloat.client.routing.RequestFailure.Reason;
 import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Limits;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Router implements RowTransport, AutoCloseable {
   private static final String DENIED = "permission denied: the certificate's role forbids this";
+  private static final String ABANDONED = "its caller has given it up";
   private static final Duration TICK = Duration.ofMillis(5);
 
   /** It can grow long, because news of the shard cuts the wait short. */
@@ -71,10 +73,26 @@ public final class Router implements RowTransport, AutoCloseable {
 
   @Override
   public List<CompletableFuture<Outcome>> write(String table, List<Change> changes) {
-    List<Request> requests =
-        changes.stream().map(each -> new Request(Kind.WRITE, table, each.getRow(), each)).toList();
+    List<Request> requests = Request.writes(table, changes);
     submit(table, requests);
-    return requests.stream().map(each -> each.result.thenApply(Outcome.class::cast)).toList();
+    return Request.outcomesOf(requests);
+  }
+
+  @Override
+  public List<CompletableFuture<Outcome>> write(
+      String table, List<Change> changes, CompletableFuture<?> abandoned) {
+    List<Request> requests = Request.writes(table, changes);
+    if (abandoned.isDone()) {
+      var unsent = new RequestFailure(Reason.CLOSED, ABANDONED, false, null);
+      requests.forEach(each -> each.result.completeExceptionally(unsent));
+    } else {
+      submit(table, requests);
+      Request.unlessEnded(
+          requests,
+          abandoned,
+          () -> turns.take(() -> requests.forEach(it -> giveUp(it, Reason.CLOSED, ABANDONED))));
+    }
+    return Request.outcomesOf(requests);
   }
 
   @Override
@@ -135,6 +153,9 @@ public final class Router implements RowTransport, AutoCloseable {
     outstanding.add(request, now);
     if (closed) {
       giveUp(request, Reason.CLOSED, "the client was closed");
+    } else if (request.bytes > Limits.MAX_REQUEST_BYTES) {
+      giveUp(
+          request, Reason.INVALID, "a request has at most " + Limits.MAX_REQUEST_BYTES + " bytes");
     } else if (outstanding.bytes() > maxOutstandingBytes) {
       Request oldest = Objects.requireNonNull(outstanding.oldest());
       Duration hint = Duration.ofNanos(now - oldest.admittedNanos);
@@ -190,6 +211,9 @@ public final class Router implements RowTransport, AutoCloseable {
       request.lastTrouble = route.trouble();
       return;
     }
+    if (!request.mayHaveApplied()) {
+      request.stamp = Math.max(request.stamp, route.lowestStamp);
+    }
     request.attempt = new Attempt(request, route.shardId);
     links.laneFor(route.server, request, now).add(request.attempt);
   }
@@ -202,6 +226,8 @@ public final class Router implements RowTransport, AutoCloseable {
     }
     if (loss.denied()) {
       giveUp(request, Reason.DENIED, DENIED);
+    } else if (loss.invalid()) {
+      giveUp(request, Reason.INVALID, loss.trouble());
     } else if (loss.mayHaveArrived() || attempt.isOvertaken()) {
       retryLater(request, loss.trouble(), Duration.ZERO);
     } else {
@@ -266,6 +292,7 @@ public final class Router implements RowTransport, AutoCloseable {
     }
     if (refusal.getReason() == Refusal.Reason.FORGOTTEN) {
       long stamp = outstanding.stampAbove(refusal.getHorizon());
+      Objects.requireNonNull(request.route).lowestStamp = refusal.getHorizon() + 1;
       if (request.mayHaveApplied()) {
         giveUp(request, Reason.FORGOTTEN, "the shard no longer remembers whether it was applied");
         return;
@@ -286,7 +313,8 @@ public final class Router implements RowTransport, AutoCloseable {
   private void awaitShard(Request request, String trouble, Duration hint) {
     Route route = Objects.requireNonNull(request.route);
     route.foundAway(trouble);
-    if (route.admits(request)) {
+    // No scout would ever release it from the route of a table that has been dropped.
+    if (route.isReplaced() || route.admits(request)) {
       retryLater(request, trouble, hint);
     } else {
       request.attempt = null;

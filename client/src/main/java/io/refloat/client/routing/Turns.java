@@ -79,7 +79,7 @@ final class Turns {
   private void runTogether() {
     oneIsWaiting.set(false);
     for (Runnable each = together.poll(); each != null; each = together.poll()) {
-      each.run();
+      runAlone(each);
     }
   }
 
@@ -101,10 +101,10 @@ final class Turns {
     try {
       for (Left each = left.poll(); each != null; each = left.poll()) {
         freed += each.bytes();
-        each.event().run();
+        runAlone(each.event());
       }
-      event.run();
-      endOfEach.run();
+      runAlone(event);
+      runAlone(endOfEach);
       due = effects;
       effects = new ArrayList<>();
     } finally {
@@ -112,6 +112,16 @@ final class Turns {
       leftBytes.addAndGet(-freed);
       lock.unlock();
     }
-    due.forEach(Runnable::run);
+    due.forEach(Turns::runAlone);
+  }
+
+  /** The rest of a turn is other callers' work, and its thread may be any of theirs. */
+  private static void runAlone(Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException | Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+    }
   }
 }

@@ -72,6 +72,29 @@ class TurnsTest {
     assertThat(ran).hasSize(160_000);
   }
 
+  @Test
+  void whatThrowsIsReportedAndKeepsNothingElseOfItsTurnFromRunning() throws InterruptedException {
+    var reported = new ArrayList<Throwable>();
+    Runnable failing =
+        () -> {
+          throw new OutOfMemoryError();
+        };
+    Runnable event =
+        () -> {
+          turns.afterwards(failing);
+          turns.afterwards(() -> ran.add(1));
+          failing.run();
+        };
+
+    Thread.ofPlatform()
+        .uncaughtExceptionHandler((_, failure) -> reported.add(failure))
+        .start(() -> turns.takeOrLeave(1, event))
+        .join();
+
+    assertThat(ran).containsExactly(1);
+    assertThat(reported).hasSize(2);
+  }
+
   private static void holdUntil(CompletableFuture<Void> begun, CompletableFuture<Void> mayEnd) {
     begun.complete(null);
     mayEnd.join();
