@@ -49,3 +49,4 @@ Refusing is right, since memory must be bounded. But the refusal said less than 
 and while an eighth of the memory is still free for the calls that have begun. The drill's transport sends only such calls again, within their first deadline, so the record also checks that they really had no effect.
 
 That did not cure the drill. [Both runs after the change failed](promise-check-balancing.md#the-repeats), with one and with eight such probes, and no wrong answer. The record should keep each error's text before anyone guesses again.
+[The cause was found later](bug-full-gateway-drops-answers.md).

@@ -121,7 +121,7 @@ public final class TableAdminHandlers {
   }
 
   private void run(OperationRequest operation, GatewayCall call) {
-    call.checkAlive();
+    call.beginChange();
     admin.run(operation.withSubmitter(call.caller().orElse("gateway")));
   }
 

@@ -31,7 +31,7 @@ public final class CallDispatcher {
   }
 
   public CallDispatcher(long memoryBytes, Environment environment) {
-    this.memory = new CallMemory(memoryBytes, environment.metrics());
+    this.memory = new CallMemory(memoryBytes, environment);
     this.environment = environment;
   }
 

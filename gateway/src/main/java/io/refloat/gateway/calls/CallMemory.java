@@ -3,33 +3,51 @@ package io.refloat.gateway.calls;
 import static io.refloat.gateway.calls.CallStatuses.failure;
 
 import io.grpc.Status;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
+import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Bounds what all calls hold together. Nobody waits for memory, since a row's size is known only
- * once it has arrived. When there is no room, the calls that have been stalled for longest are
- * evicted, so that callers who do not read cannot keep others out. If none is stalled, the call
- * that asks is refused.
+ * once it has arrived. When there is no room, calls that have been stalled for too long are
+ * evicted, so that callers who do not read cannot keep others out. If there is none, the call that
+ * asks is refused.
  */
 public final class CallMemory {
   /** What a call is told, with {@code UNAVAILABLE}, if it is certain to have had no effect. */
   public static final String NOT_BEGUN =
       "the gateway has no room for another call, and has not begun this one; try again";
 
+  /** What any other is told. */
+  static final String NO_MEMORY = "the gateway has no memory to spare; try again";
+
+  /** Every call waits for its caller for a moment, and on a starved machine for seconds. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /**
+   * A call that holds more gets as much less time, so that size is no cheap way to fill the memory.
+   */
+  private static final long BYTES_WITH_FULL_PATIENCE = 32 << 10;
+
   private final long limitBytes;
+  private final Environment environment;
   private final Metrics.Counter evictions;
   private final Metrics.Counter refusals;
 
   // Guarded by this, as are the accounts and their reservations.
-  private final Set<Account> stalledOldestFirst = new LinkedHashSet<>();
+  private final NavigableSet<Account> stalledSoonestDueFirst = new TreeSet<>(Account::compareDue);
+  private long stalls;
   private volatile long usedBytes;
 
-  CallMemory(long limitBytes, Metrics metrics) {
+  CallMemory(long limitBytes, Environment environment) {
     this.limitBytes = limitBytes;
+    this.environment = environment;
+    Metrics metrics = environment.metrics();
     String shed = "refloat_gateway_shed_total";
     String help = "Calls that were ended for lack of memory: stalled ones, or the one that asked.";
     evictions = metrics.counter(shed, help, "call", "stalled");
@@ -43,16 +61,20 @@ public final class CallMemory {
     return new Account(evict);
   }
 
-  private synchronized Account removeOldestStalled(Account asker, String refusal) {
-    for (Account account : stalledOldestFirst) {
+  private synchronized Account removeOverdue(Account asker) {
+    long now = environment.nanos();
+    for (Account account : stalledSoonestDueFirst) {
+      if (account.dueNanos - now > 0) {
+        break;
+      }
       if (!account.equals(asker)) {
-        stalledOldestFirst.remove(account);
+        account.setStalled(false);
         evictions.increment();
         return account;
       }
     }
     refusals.increment();
-    throw failure(Status.UNAVAILABLE, refusal);
+    throw failure(Status.UNAVAILABLE, NO_MEMORY);
   }
 
   /** What one call holds. */
@@ -60,6 +82,15 @@ public final class CallMemory {
     private final Runnable evict;
     private final Set<Reservation> holding = new HashSet<>();
     private long bytes;
+    private boolean hasFullPatience;
+
+    /** All its stalls together, or a caller could stay by reading a byte now and then. */
+    private long waitedNanos;
+
+    // Of the present stall, whose number is 0 if there is none.
+    private long stallNumber;
+    private long sinceNanos;
+    private long dueNanos;
 
     private Account(Runnable evict) {
       this.evict = evict;
@@ -69,15 +100,44 @@ public final class CallMemory {
       return new Reservation(this);
     }
 
-    /** A stalled call is waiting for its caller, or for a processor, and may be evicted. */
+    /** A stalled call is waiting for its caller, or for a processor, and in time may be evicted. */
     void setStalled(boolean stalled) {
       synchronized (CallMemory.this) {
+        long now = environment.nanos();
+        if (stallNumber != 0) {
+          stalledSoonestDueFirst.remove(this);
+          waitedNanos += now - sinceNanos;
+          stallNumber = 0;
+        }
         if (stalled && bytes > 0) {
-          stalledOldestFirst.add(this);
-        } else {
-          stalledOldestFirst.remove(this);
+          double share =
+              hasFullPatience ? 1 : Math.min(1, (double) BYTES_WITH_FULL_PATIENCE / bytes);
+          stallNumber = ++stalls;
+          sinceNanos = now;
+          dueNanos = now + (long) (PATIENCE.toNanos() * share) - waitedNanos;
+          stalledSoonestDueFirst.add(this);
         }
       }
+    }
+
+    /** Ends a stall, and forgives those so far. */
+    void startAfresh() {
+      synchronized (CallMemory.this) {
+        setStalled(false);
+        waitedNanos = 0;
+      }
+    }
+
+    /** For a call whose eviction would leave its caller in doubt. */
+    void grantFullPatience() {
+      synchronized (CallMemory.this) {
+        hasFullPatience = true;
+      }
+    }
+
+    private int compareDue(Account other) {
+      int order = Long.signum(dueNanos - other.dueNanos);
+      return order != 0 ? order : Long.compare(stallNumber, other.stallNumber);
     }
 
     void closeAllBut(Reservation kept) {
@@ -100,17 +160,17 @@ public final class CallMemory {
 
     /** Takes more, or throws the status that the call is to end with. Never blocks. */
     public void add(long more) {
-      add(more, limitBytes, "the gateway has no memory to spare; try again");
+      add(more, limitBytes);
     }
 
     /** The same for a new call, which leaves some room for those that have begun to end in. */
     void admit(long bytes) {
-      add(bytes, limitBytes - limitBytes / 8, NOT_BEGUN);
+      add(bytes, limitBytes - limitBytes / 8);
     }
 
-    private void add(long more, long mostUsed, String refusal) {
+    private void add(long more, long mostUsed) {
       while (!tryAdd(more, mostUsed)) {
-        removeOldestStalled(account, refusal).evict.run();
+        removeOverdue(account).evict.run();
       }
     }
 
@@ -158,7 +218,7 @@ public final class CallMemory {
         closed = true;
         account.holding.remove(this);
         if (account.bytes == 0) {
-          stalledOldestFirst.remove(account);
+          account.setStalled(false);
         }
       }
     }

@@ -17,6 +17,7 @@ import io.refloat.protocol.security.CertificateHolder;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class GatewayCall {
   private final Environment environment;
   private final Signal writable;
   private final AtomicLong steps = new AtomicLong();
+  private final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private volatile Context.@Nullable CancellableContext context;
   private volatile Optional<String> caller = Optional.empty();
   private volatile @Nullable Status ended;
@@ -50,6 +52,7 @@ public final class GatewayCall {
   private @Nullable ServerCall<?, MessageLite> stream;
   private long sentBytes;
   private boolean sentHeaders;
+  private boolean beganChange;
 
   GatewayCall(CallMemory memory, Environment environment) {
     account = memory.open(this::evict);
@@ -89,6 +92,20 @@ public final class GatewayCall {
     if (status != null) {
       throw status.asRuntimeException();
     }
+  }
+
+  /** Comes before anything that has an effect. Until then the call may be told that it had none. */
+  public void beginChange() {
+    synchronized (this) {
+      checkAlive();
+      beganChange = true;
+    }
+    account.grantFullPatience();
+  }
+
+  /** Completes when the call has ended, in whatever way. */
+  public CompletableFuture<?> end() {
+    return end;
   }
 
   /**
@@ -148,7 +165,7 @@ public final class GatewayCall {
   /** The request is whole, so it is no longer the caller that the call waits for. */
   void noteArrived() {
     onStream.setTo(BYTES_OF_ANY_CALL);
-    account.setStalled(false);
+    account.startAfresh();
   }
 
   /** Ends the call, unless it has ended. What is unsent stays counted until it has left. */
@@ -157,9 +174,12 @@ public final class GatewayCall {
       if (ended != null || stream == null) {
         return;
       }
-      ended = status;
-      stream.close(status, new Metadata());
+      boolean notBegun =
+          CallMemory.NO_MEMORY.equals(status.getDescription()) && !beganChange && !sentHeaders;
+      ended = notBegun ? status.withDescription(CallMemory.NOT_BEGUN) : status;
+      stream.close(ended, new Metadata());
     }
+    end.complete(true);
     writable.raise();
   }
 
@@ -179,7 +199,7 @@ public final class GatewayCall {
    */
   private void evict() {
     if (ended == null) {
-      finish(Status.UNAVAILABLE.withDescription("the gateway needed this stalled call's memory"));
+      finish(Status.UNAVAILABLE.withDescription(CallMemory.NO_MEMORY));
       account.closeAllBut(onStream);
       account.setStalled(true);
     } else {
@@ -223,6 +243,7 @@ public final class GatewayCall {
           ended = Status.CANCELLED;
         }
         onStream.close();
+        end.complete(true);
         writable.raise();
       }
     };

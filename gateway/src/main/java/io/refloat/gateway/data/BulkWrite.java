@@ -35,6 +35,8 @@ final class BulkWrite {
 
   private static final int TRANSACTIONS_AT_ONCE = 8;
   private static final int ENTRIES_PER_RESPONSE = 1_000;
+  private static final Set<Status.Code> AT_FAULT =
+      Set.of(Status.Code.INVALID_ARGUMENT, Status.Code.UNIMPLEMENTED);
 
   private final List<MutateRowsRequest.Entry> entries;
   private final Status[] outcomes;
@@ -87,13 +89,29 @@ final class BulkWrite {
     Runnable work =
         () -> {
           for (List<Integer> row = rows.poll(); row != null; row = rows.poll()) {
-            row.forEach(i -> attempt(i, () -> alone.accept(Objects.requireNonNull(mutations[i]))));
+            applyInOrder(row, alone);
           }
         };
     IntStream.range(0, Math.min(rows.size(), TRANSACTIONS_AT_ONCE))
         .mapToObj(_ -> CompletableFuture.runAsync(work, task -> environment.start("bulk", task)))
         .toList()
         .forEach(CompletableFuture::join);
+  }
+
+  /**
+   * An entry that failed may yet land, or be sent again, and must not find later ones before it.
+   */
+  private void applyInOrder(List<Integer> row, Consumer<RowMutations> alone) {
+    Status stop = null;
+    for (int index : row) {
+      if (stop != null) {
+        outcomes[index] = stop;
+      } else if (!attempt(index, () -> alone.accept(Objects.requireNonNull(mutations[index])))
+          && !AT_FAULT.contains(outcomes[index].getCode())) {
+        stop =
+            outcomes[index].withDescription("not sent, because an earlier entry of its row failed");
+      }
+    }
   }
 
   private boolean attempt(int index, Runnable step) {

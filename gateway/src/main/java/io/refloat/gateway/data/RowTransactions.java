@@ -72,7 +72,7 @@ final class RowTransactions {
         if (decision.change.isEmpty()) {
           return decision.answer.apply(List.of());
         }
-        call.checkAlive();
+        call.beginChange();
         WriteResult result = table.write(guarded(decision.change.get(), reading, found.get()));
         if (result.applied()) {
           return decision.answer.apply(result.counters());

@@ -42,21 +42,21 @@ public final class WriteHandlers {
   }
 
   public MutateRowResponse mutateRow(MutateRowRequest request, GatewayCall call) {
-    Table table = table(request.getTableName(), request.getAppProfileId());
+    Table table = table(request.getTableName(), request.getAppProfileId(), call);
     apply(table, RowMutations.atLeastOne(request.getRowKey(), request.getMutationsList()), call);
     return MutateRowResponse.getDefaultInstance();
   }
 
   public void mutateRows(
       MutateRowsRequest request, GatewayCall call, Consumer<MutateRowsResponse> out) {
-    Table table = table(request.getTableName(), request.getAppProfileId());
+    Table table = table(request.getTableName(), request.getAppProfileId(), call);
     if (request.getEntriesCount() == 0 || request.getEntriesCount() > Limits.MAX_BATCH_ITEMS) {
       throw invalid("a batch has from 1 to " + Limits.MAX_BATCH_ITEMS + " entries");
     }
     try (Reservation held = call.reserve()) {
       held.add(request.getEntriesCount() * BulkWrite.HEAP_PER_ENTRY);
       var bulk = new BulkWrite(request.getEntriesList());
-      call.checkAlive();
+      call.beginChange();
       bulk.apply(table, mutations -> apply(table, mutations, call), environment);
       bulk.sendOutcomes(out);
     }
@@ -64,7 +64,7 @@ public final class WriteHandlers {
 
   public CheckAndMutateRowResponse checkAndMutateRow(
       CheckAndMutateRowRequest request, GatewayCall call) {
-    Table table = table(request.getTableName(), request.getAppProfileId());
+    Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
     var ifTrue = new RowMutations(key, request.getTrueMutationsList());
     var ifFalse = new RowMutations(key, request.getFalseMutationsList());
@@ -91,15 +91,17 @@ public final class WriteHandlers {
 
   public ReadModifyWriteRowResponse readModifyWriteRow(
       ReadModifyWriteRowRequest request, GatewayCall call) {
-    Table table = table(request.getTableName(), request.getAppProfileId());
+    Table table = table(request.getTableName(), request.getAppProfileId(), call);
     ByteString key = request.getRowKey();
     var rules = new ReadModifyWrite(key, request.getRulesList());
-    call.checkAlive();
-    var changed =
-        rules.needsRead()
-            ? transactions.run(
-                table, key, rules.cellsRead(), call, row -> rules.decide(row.cells()))
-            : rules.increment(table);
+    com.google.bigtable.v2.Row changed;
+    if (rules.needsRead()) {
+      changed =
+          transactions.run(table, key, rules.cellsRead(), call, row -> rules.decide(row.cells()));
+    } else {
+      call.beginChange();
+      changed = rules.increment(table);
+    }
     return ReadModifyWriteRowResponse.newBuilder().setRow(changed).build();
   }
 
@@ -121,6 +123,7 @@ public final class WriteHandlers {
   private void apply(Table table, RowMutations mutations, GatewayCall call) {
     call.checkAlive();
     if (mutations.columnsRead().isEmpty()) {
+      call.beginChange();
       table.write(mutations.toChange(List.of()));
     } else {
       transactions.run(
@@ -132,7 +135,8 @@ public final class WriteHandlers {
     }
   }
 
-  private Table table(String resource, String appProfile) {
-    return client.table(names.table(resource, appProfile));
+  /** A caller who has left tries again, and this attempt must not then land after that one. */
+  private Table table(String resource, String appProfile, GatewayCall call) {
+    return client.table(names.table(resource, appProfile)).abandoningWritesWhen(call.end());
   }
 }

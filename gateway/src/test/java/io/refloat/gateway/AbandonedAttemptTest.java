@@ -1,0 +1,121 @@
+package io.refloat.gateway;
+
+import static io.refloat.gateway.SimulatedGateways.begin;
+import static io.refloat.gateway.SimulatedGateways.set;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.Mutation;
+import com.google.protobuf.ByteString;
+import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A caller gives a delete up, sends it again, and then writes. The first must not undo that. */
+class AbandonedAttemptTest {
+  private static final int MEMORY_BYTES = 16 << 20;
+  private static final Mutation DELETE =
+      Mutation.newBuilder().setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance()).build();
+
+  @Test
+  void aGatewayThatWasCutOffFromTheStoreDoesNotSendWhatItsCallerHasGivenUp() {
+    run(
+        (simulation, store, gateway) -> {
+          simulation.links().cut("first", "store");
+          HeldStream<?> abandoned = begin(gateway, DELETE).arrive();
+          simulation.driver().sleep(ofSeconds(10));
+          abandoned.hangUp();
+
+          retryElsewhereAndWrite(store);
+          simulation.links().heal();
+          simulation.driver().sleep(ofSeconds(80));
+
+          assertThat(store.applied).containsExactly("delete", "newer");
+        });
+  }
+
+  @Test
+  void norIsAnyEntryOfABatchSentAgain() {
+    run(
+        (simulation, store, gateway) -> {
+          store.refuses = "second"::equals;
+          HeldStream<?> abandoned = batch(gateway, set("first"), set("second"), set("third"));
+          simulation.driver().sleep(ofSeconds(10));
+          abandoned.hangUp();
+
+          store.refuses = _ -> false;
+          simulation.driver().sleep(ofSeconds(80));
+
+          assertThat(store.applied).containsExactly("first");
+        });
+  }
+
+  /** The delete of a range of time makes the row one that is read first. */
+  @Test
+  void noEntryFollowsOneOfItsRowWhoseOutcomeIsUnknown() {
+    run(
+        (simulation, store, gateway) -> {
+          var ranged = Mutation.newBuilder();
+          ranged
+              .getDeleteFromColumnBuilder()
+              .setFamilyName("f")
+              .getTimeRangeBuilder()
+              .setEndTimestampMicros(5);
+          store.refuses = "delete"::equals;
+
+          batch(gateway, ranged.build(), set("later")).status.get();
+
+          assertThat(store.applied).isEmpty();
+        });
+  }
+
+  /** The gateway cannot tell such an attempt from a new call. */
+  @Test
+  @KnownBug("K18")
+  void anAttemptThatTheNetworkHeldUpIsNotAppliedAfterItsRetry() {
+    run(
+        (simulation, store, gateway) -> {
+          HeldStream<?> abandoned = begin(gateway, DELETE);
+
+          retryElsewhereAndWrite(store);
+          abandoned.arrive();
+          simulation.driver().sleep(ofSeconds(1));
+          abandoned.hangUp();
+
+          assertThat(store.applied).containsExactly("delete", "newer");
+        });
+  }
+
+  private static void retryElsewhereAndWrite(SimulatedGateways store) throws Exception {
+    CallDispatcher other = store.add("second", MEMORY_BYTES);
+    for (Mutation mutation : List.of(DELETE, set("newer"))) {
+      assertThat(begin(other, mutation).arrive().status.get().isOk()).isTrue();
+    }
+  }
+
+  private static HeldStream<?> batch(CallDispatcher gateway, Mutation... entries) {
+    var request = MutateRowsRequest.newBuilder().setTableName(GatewayCluster.resource("t"));
+    for (Mutation entry : entries) {
+      request.addEntriesBuilder().setRowKey(ByteString.copyFromUtf8("row")).addMutations(entry);
+    }
+    return HeldStream.begin(gateway, BigtableGrpc.getMutateRowsMethod(), request.build()).arrive();
+  }
+
+  private static void run(Script script) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var store = new SimulatedGateways(simulation);
+          script.run(simulation, store, store.add("first", MEMORY_BYTES));
+        });
+  }
+
+  private interface Script {
+    void run(Simulation simulation, SimulatedGateways store, CallDispatcher gateway)
+        throws Exception;
+  }
+}

@@ -1,0 +1,91 @@
+package io.refloat.gateway;
+
+import static io.refloat.gateway.SimulatedGateways.begin;
+import static io.refloat.gateway.SimulatedGateways.set;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.gateway.calls.CallMemory;
+import io.refloat.simulation.Simulation;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A gateway that is short of memory leaves no prompt caller in doubt. */
+class FullGatewayTest {
+  private static final int MEMORY_BYTES = 256 << 10;
+
+  /** More than that holds. */
+  private static final int CALLS = 40;
+
+  @Test
+  void anAnswerThatIsAboutToLeaveIsNotThrownAwayForANewCall() {
+    run(
+        (simulation, store, gateway) -> {
+          HeldStream<?> answered = begin(gateway, set("first")).arrive();
+          assertThat(answered.status.get().isOk()).isTrue();
+          store.refuses = _ -> true;
+
+          fill(gateway);
+          assertThat(answered.isCancelled()).isFalse();
+
+          simulation.driver().sleep(ofSeconds(11));
+          fill(gateway);
+          assertThat(answered.isCancelled()).isTrue();
+        });
+  }
+
+  @Test
+  void aCallThatIsEvictedWhileItArrivesIsToldThatItHasNotBegun() {
+    run(
+        (simulation, store, gateway) -> {
+          store.refuses = "waits"::equals;
+          HeldStream<?> slow = begin(gateway, set("slow"));
+          simulation.driver().sleep(ofSeconds(11));
+
+          fill(gateway);
+          slow.arrive();
+          simulation.driver().sleep(ofSeconds(1));
+
+          assertThat(slow.status.get().getDescription()).isEqualTo(CallMemory.NOT_BEGUN);
+          assertThat(store.applied).isEmpty();
+        });
+  }
+
+  @Test
+  void aCallThatFindsNoMemoryBeforeItHasWrittenSaysSo() {
+    run(
+        (simulation, store, gateway) -> {
+          store.refuses = _ -> true;
+          Stream.generate(() -> begin(gateway, set("waits"))).limit(15).forEach(HeldStream::arrive);
+          simulation.driver().sleep(ofSeconds(1));
+
+          // These fail when they are read, and while they arrive.
+          for (int kilobytes : List.of(100, 200)) {
+            HeldStream<?> large = begin(gateway, set("v".repeat(kilobytes << 10))).arrive();
+
+            assertThat(large.status.get().getDescription()).isEqualTo(CallMemory.NOT_BEGUN);
+            large.hangUp();
+          }
+        });
+  }
+
+  private static void fill(CallDispatcher gateway) {
+    Stream.generate(() -> begin(gateway, set("waits"))).limit(CALLS).forEach(HeldStream::arrive);
+  }
+
+  private static void run(Script script) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var store = new SimulatedGateways(simulation);
+          script.run(simulation, store, store.add("gateway", MEMORY_BYTES));
+        });
+  }
+
+  private interface Script {
+    void run(Simulation simulation, SimulatedGateways store, CallDispatcher gateway)
+        throws Exception;
+  }
+}

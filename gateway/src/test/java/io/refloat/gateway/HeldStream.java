@@ -1,0 +1,85 @@
+package io.refloat.gateway;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.Context;
+import io.grpc.KnownLength;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.refloat.gateway.calls.CallDispatcher;
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.CompletableFuture;
+
+/** The network's side of one call to a gateway. Its parts travel only when a test says so. */
+final class HeldStream<Q> extends ServerCall<Q, Object> {
+  /** What the gateway has ended the call with, which its caller has yet to read. */
+  final CompletableFuture<Status> status = new CompletableFuture<>();
+
+  private final ServerStreamTracer tracer;
+  private final Context context;
+  private final Listener<Q> listener;
+
+  private HeldStream(
+      CallDispatcher gateway, ServerMethodDefinition<Q, Object> method, MessageLite request) {
+    tracer = gateway.tracers().newServerStreamTracer("", new Metadata());
+    context = tracer.filterContext(Context.ROOT);
+    Context before = context.attach();
+    listener = method.getServerCallHandler().startCall(this, new Metadata());
+    tracer.inboundWireSize(request.getSerializedSize());
+    listener.onMessage(method.getMethodDescriptor().parseRequest(new Wire(request.toByteArray())));
+    context.detach(before);
+  }
+
+  /** Everything arrives but the last frame. */
+  @SuppressWarnings("unchecked") // only its handler sends on a call
+  static HeldStream<?> begin(
+      CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request) {
+    var served = gateway.services().getFirst().getMethod(method.getFullMethodName());
+    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, request);
+  }
+
+  HeldStream<Q> arrive() {
+    context.run(listener::onHalfClose);
+    return this;
+  }
+
+  /** The caller cancels, or its deadline passes. */
+  void hangUp() {
+    tracer.streamClosed(Status.CANCELLED);
+    listener.onCancel();
+  }
+
+  /** Whether the gateway has reset the stream, so that its status never leaves. */
+  @Override
+  public boolean isCancelled() {
+    return context.isCancelled();
+  }
+
+  @Override
+  public void close(Status given, Metadata trailers) {
+    status.complete(given);
+  }
+
+  @Override
+  public void request(int messages) {}
+
+  @Override
+  public void sendHeaders(Metadata headers) {}
+
+  @Override
+  public void sendMessage(Object response) {}
+
+  @Override
+  public MethodDescriptor<Q, Object> getMethodDescriptor() {
+    throw new UnsupportedOperationException();
+  }
+
+  private static final class Wire extends ByteArrayInputStream implements KnownLength {
+    Wire(byte[] bytes) {
+      super(bytes);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.refloat.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.Mutation;
+import com.google.protobuf.ByteString;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.gateway.calls.CallDispatcher;
+import io.refloat.gateway.calls.ResourceNames;
+import io.refloat.gateway.data.WriteHandlers;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.MapPages;
+import io.refloat.protocol.Routes;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.admin.MapPage;
+import io.refloat.protocol.admin.ServerLocation;
+import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.admin.WatchMapReply;
+import io.refloat.protocol.data.Change;
+import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ReadReply;
+import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.WriteReply;
+import io.refloat.protocol.table.TableSchema;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Real gateways in virtual time, before a store of one shard that only notes what it applies. */
+final class SimulatedGateways {
+  private static final Address STORE = new Address("store", 1);
+
+  /** The value of each put, and "delete" for anything else. */
+  final List<String> applied = new ArrayList<>();
+
+  /** The changes that the store refuses, as one does whose log has failed. */
+  Predicate<String> refuses = _ -> false;
+
+  private final Simulation simulation;
+
+  SimulatedGateways(Simulation simulation) {
+    this.simulation = simulation;
+    var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
+    Routes routes =
+        new Routes()
+            .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
+            .add(
+                AdminGrpc.getWatchMapMethod(),
+                it -> it.getKnownVersion() < 1 ? completedFuture(map()) : new CompletableFuture<>())
+            .add(
+                DataGrpc.getReadMethod(),
+                _ ->
+                    completedFuture(
+                        ReadReply.newBuilder().addResults(Got.getDefaultInstance()).build()))
+            .add(DataGrpc.getWriteMethod(), it -> completedFuture(write(it.getChangesList())));
+    simulation.node(STORE.host()).network().listen(STORE, routes);
+  }
+
+  CallDispatcher add(String name, long memoryBytes) {
+    SimulatedNode node = simulation.node(name);
+    var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
+    var writes = new WriteHandlers(client, new ResourceNames(Optional.empty()), node);
+    var calls = new CallDispatcher(memoryBytes, node);
+    calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
+    calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
+    return calls;
+  }
+
+  static Mutation set(String value) {
+    var cell = Mutation.SetCell.newBuilder().setFamilyName("f");
+    return Mutation.newBuilder().setSetCell(cell.setValue(ByteString.copyFromUtf8(value))).build();
+  }
+
+  static HeldStream<?> begin(CallDispatcher gateway, Mutation mutation) {
+    var request =
+        MutateRowRequest.newBuilder()
+            .setTableName(GatewayCluster.resource("t"))
+            .setRowKey(ByteString.copyFromUtf8("row"))
+            .addMutations(mutation);
+    return HeldStream.begin(gateway, BigtableGrpc.getMutateRowMethod(), request.build());
+  }
+
+  private WriteReply write(List<Change> changes) {
+    var reply = WriteReply.newBuilder();
+    for (Change change : changes) {
+      var first = change.getMutations(0);
+      String what = first.hasPut() ? first.getPut().getValue().toStringUtf8() : "delete";
+      Outcome.Builder outcome = reply.addOutcomesBuilder();
+      if (refuses.test(what)) {
+        outcome.getRefusalBuilder().setReason(Refusal.Reason.UNCERTAIN);
+      } else {
+        applied.add(what);
+      }
+    }
+    return reply.build();
+  }
+
+  private static WatchMapReply map() {
+    var page =
+        MapPage.newBuilder()
+            .addServers(ServerLocation.newBuilder().setIncarnation(1).setAddress(STORE.toString()))
+            .addShards(
+                ShardLocation.newBuilder().setIncarnation(1).setState(ShardLocation.State.OPEN));
+    return WatchMapReply.newBuilder()
+        .setSchema(TableSchema.newBuilder().setId(1).setName("t"))
+        .setVersion(1)
+        .addPages(MapPages.pack(page.build()))
+        .build();
+  }
+}
