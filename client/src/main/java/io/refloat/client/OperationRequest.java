@@ -138,7 +138,10 @@ public final class OperationRequest {
     return new OperationRequest(message.toBuilder().setDeadlineMillis(deadline.toMillis()));
   }
 
-  /** Submitting the same token again returns the same operation. By default each gets its own. */
+  /**
+   * Submitting the same request with the same token again returns the same operation, until a day
+   * after that has ended. Another request with that token is refused. By default each gets its own.
+   */
   public OperationRequest withToken(String token) {
     return new OperationRequest(message.toBuilder().setToken(token));
   }

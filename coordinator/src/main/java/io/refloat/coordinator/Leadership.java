@@ -161,13 +161,14 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   }
 
   private void tick(Transaction<ClusterState, Change, Effect> transaction) {
+    // First, since the engine survives work that throws, and nothing else would tick again. A mere
+    // timer would overtake the signs of life that wait for a busy core, and find servers silent.
+    transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
     metrics.update(transaction);
     offlineHistory.sample(transaction);
     clock.takeRecord().map(Change.TimeRecorded::new).ifPresent(transaction::change);
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);
-    // A timer would overtake the signs of life that wait for a busy core, and find servers silent.
-    transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
   }
 }

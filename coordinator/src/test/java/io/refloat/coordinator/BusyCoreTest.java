@@ -3,6 +3,7 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
+import io.refloat.coordinator.world.SlowCore;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.ListTablesRequest;
@@ -12,6 +13,22 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BusyCoreTest {
+  @Test
+  void aTickThatThrowsIsFollowedByAnother() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SlowCore core = cluster.active().environment();
+          core.failingOnceIn = "tick";
+          cluster.await("it has thrown", () -> core.failingOnceIn.isEmpty());
+
+          cluster.silence(cluster.servers.get(0).node);
+          cluster.awaitRecovered(1);
+        });
+  }
+
   @Test
   void serversAreNotTakenForSilentWhileTheirSignsOfLifeWaitBehindOtherWork() {
     SimulatedCluster.run(

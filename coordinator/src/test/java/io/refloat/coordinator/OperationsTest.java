@@ -170,6 +170,49 @@ class OperationsTest {
   }
 
   @Test
+  void aTokenThatWasUsedForAnotherRequestIsRefused() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          SubmitRequest.Builder create = Ask.create("v", "");
+          long id = cluster.awaitEnd(cluster.submit(create)).getId();
+          cluster.restartCoordinator(0);
+
+          SubmitRequest drop = Ask.drop("t").setToken(create.getToken()).build();
+          assertThatThrownBy(() -> cluster.call(AdminGrpc.getSubmitMethod(), drop))
+              .hasMessageStartingWith("INVALID_ARGUMENT: the token has been used for a different");
+          SubmitRequest repeat = create.setDeadlineMillis(5).setClaimedSubmitter("bob").build();
+          assertThat(cluster.call(AdminGrpc.getSubmitMethod(), repeat).getId()).isEqualTo(id);
+        });
+  }
+
+  @Test
+  void theLocksOfShardsWithLongKeysHaveShortNamesThatStillTellThemApart() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          String key = "m" + "\0".repeat(4_000);
+          cluster.complete(Ask.split("t", key + 1));
+          cluster.complete(Ask.split("t", key + 2));
+          cluster.world.stalling = ShardCommand::hasFlush;
+          cluster.submit(Ask.split("t", key + 11));
+          long sameShard = cluster.submit(Ask.split("t", key + 12));
+          long nextShard = cluster.submit(Ask.split("t", key + 21));
+          cluster.sleep(Duration.ofSeconds(1));
+
+          assertThat(cluster.operation(nextShard).getState()).isEqualTo(Operation.State.RUNNING);
+          assertThat(cluster.operation(sameShard).getBlockersList())
+              .singleElement()
+              .matches(blocker -> blocker.getSerializedSize() < 300, "is short");
+          cluster.world.stalling = _ -> false;
+        });
+  }
+
+  @Test
   void operationsQueuedOnOneShardTakeEffectOneAfterAnother() {
     SimulatedCluster.run(
         1,

@@ -27,9 +27,16 @@ public interface Transaction<S, C, E> extends View<S>, Waker {
    * Submits a client's procedure, unless one with the same token is live or remembered, whose id is
    * then returned. If it has not committed within {@code deadline} it is rolled back.
    *
-   * @throws OverloadedException if too many procedures are live
+   * @throws OverloadedException if there is no memory for it or its token. One with {@link
+   *     Token#NONE} is the application's own, and is never refused
+   * @throws IllegalArgumentException if the token has been used for another request
    */
-  ProcedureId submit(Procedure<S, C, E> procedure, String token, Duration deadline);
+  ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline);
+
+  /** The same, with a token that is only a name. */
+  default ProcedureId submit(Procedure<S, C, E> procedure, String token, Duration deadline) {
+    return submit(procedure, Token.named(token), deadline);
+  }
 
   /** Records who submitted a live procedure, for as long as that is remembered. */
   void attribute(ProcedureId id, String submitter);

@@ -18,8 +18,18 @@ public interface View<S> {
   /** A procedure that is live, or that ended recently enough to be remembered. */
   Optional<ProcedureStatus> procedure(ProcedureId id);
 
-  /** The procedure that was submitted with {@code token}, if it is live or remembered. */
-  Optional<ProcedureId> submitted(String token);
+  /**
+   * The procedure that was submitted with {@code token}, if that is still remembered. It may be so
+   * for longer than the procedure's outcome.
+   *
+   * @throws IllegalArgumentException if the token has been used for another request
+   */
+  Optional<ProcedureId> submitted(Token token);
+
+  /** The same, whatever the request was. */
+  default Optional<ProcedureId> submitted(String token) {
+    return submitted(Token.named(token));
+  }
 
   /** Up to {@code limit} procedures with ids above {@code after}, by rising id. */
   List<ProcedureStatus> procedures(ProcedureId after, int limit, boolean onlyLive);

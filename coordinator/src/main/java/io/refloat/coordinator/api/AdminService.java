@@ -17,6 +17,7 @@ import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.Token;
 import io.refloat.procedure.View;
 import io.refloat.protocol.admin.CancelReply;
 import io.refloat.protocol.admin.CancelRequest;
@@ -51,7 +52,7 @@ public final class AdminService {
   /** As they are on the wire or in the log. As objects, short split keys take ten times that. */
   private static final long MOST_ARGUMENT_BYTES = Runtime.getRuntime().maxMemory() / 128;
 
-  /** The engine bounds the number of operations, which is enough for those of usual size. */
+  /** The engine bounds the memory of all operations, which is enough for those of usual size. */
   private static final int USUAL_ARGUMENT_BYTES = 512;
 
   /** Of the large submissions that are on their way to the core or the log. */
@@ -112,7 +113,7 @@ public final class AdminService {
    * operation that is rolled back before its first step.
    */
   private CompletableFuture<SubmitReply> record(SubmitRequest request, long mostLiveBytes) {
-    String token = Requests.token(request);
+    Token token = Requests.token(request);
     Duration deadline = Requests.deadline(request);
     String submitter = Requests.submitter(request);
     return operationOf(request)

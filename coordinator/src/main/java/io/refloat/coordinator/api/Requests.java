@@ -21,6 +21,7 @@ import io.refloat.coordinator.operations.UndrainServer;
 import io.refloat.coordinator.state.Automation;
 import io.refloat.coordinator.state.Family;
 import io.refloat.coordinator.state.RowKey;
+import io.refloat.procedure.Token;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.SubmitRequest;
@@ -137,12 +138,14 @@ final class Requests {
     return CharMatcher.javaIsoControl().replaceFrom(name, '?');
   }
 
-  static String token(SubmitRequest request) {
+  /** A repeat may come from somebody else, or with another deadline, but asks for the same. */
+  static Token token(SubmitRequest request) {
     int length = request.getToken().length();
     require(
         length >= 1 && length <= MAX_TOKEN_LENGTH,
         "a token has from 1 to " + MAX_TOKEN_LENGTH + " characters");
-    return request.getToken();
+    var asked = request.toBuilder().clearToken().clearDeadlineMillis().clearClaimedSubmitter();
+    return Token.of(request.getToken(), asked.build().toByteArray());
   }
 
   static Duration deadline(SubmitRequest request) {

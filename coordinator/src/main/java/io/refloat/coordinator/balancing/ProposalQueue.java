@@ -13,6 +13,7 @@ import io.refloat.coordinator.state.ShardId;
 import io.refloat.environment.Metrics;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.Token;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.View;
 import java.time.Duration;
@@ -133,7 +134,7 @@ final class ProposalQueue {
     if (next.servers().stream().anyMatch(server -> busy.count(server) >= most)) {
       lane.add(next);
     } else if (isPossible(transaction, next)) {
-      ProcedureId id = transaction.submit(next.operation(), "", deadline());
+      ProcedureId id = transaction.submit(next.operation(), Token.NONE, deadline());
       transaction.attribute(id, next.purpose().submitter());
       submitted.put(id, new Submitted(next, state.servers().get(next.target()), term.nanos()));
       next.shards().forEach(shard -> workedOn.add(shard.id()));

@@ -1,9 +1,11 @@
 package io.refloat.coordinator.operations;
 
+import com.google.common.hash.Hashing;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Resource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -12,6 +14,9 @@ import java.util.function.Supplier;
  * its first key rather than its id, so that a split or merge also holds the children that it makes.
  */
 final class Locks {
+  private static final int LONGEST_KEY_IN_A_NAME = 64;
+  private static final int HASH_DIGITS = 32;
+
   private Locks() {}
 
   static Resource table(String name) {
@@ -34,7 +39,20 @@ final class Locks {
     }
     return starts.get().stream()
         .distinct()
-        .map(start -> table.child("shard '" + start.escaped() + "'").exclusive())
+        .map(start -> table.child("shard " + nameOf(start)).exclusive())
         .toList();
+  }
+
+  /** Each queued operation has its own copy, however short its request was. */
+  private static String nameOf(RowKey start) {
+    byte[] key = start.bytes();
+    if (key.length <= LONGEST_KEY_IN_A_NAME) {
+      return "'" + start.escaped() + "'";
+    }
+    var beginning = new RowKey(Arrays.copyOf(key, LONGEST_KEY_IN_A_NAME / 2));
+    return "'"
+        + beginning.escaped()
+        + "'... #"
+        + Hashing.sha256().hashBytes(key).toString().substring(0, HASH_DIGITS);
   }
 }

@@ -9,6 +9,9 @@ import java.util.random.RandomGenerator;
 public final class SlowCore implements Environment {
   public Duration turn = Duration.ZERO;
 
+  /** The name of a method within which the next look at the clock throws, as a bug there would. */
+  public String failingOnceIn = "";
+
   private final Environment node;
 
   public SlowCore(Environment node) {
@@ -35,6 +38,12 @@ public final class SlowCore implements Environment {
 
   @Override
   public long nanos() {
+    if (!failingOnceIn.isEmpty()
+        && StackWalker.getInstance()
+            .walk(frames -> frames.anyMatch(it -> it.getMethodName().equals(failingOnceIn)))) {
+      failingOnceIn = "";
+      throw new IllegalStateException("a planted bug");
+    }
     return node.nanos();
   }
 

@@ -11,6 +11,7 @@ import io.refloat.localcluster.Tuning;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.View;
+import io.refloat.procedure.ledger.Retention;
 import io.refloat.procedure.runner.Runner;
 import io.refloat.procedure.runner.RunnerSettings;
 import io.refloat.storage.SharedStorage;
@@ -47,7 +48,11 @@ public record ProcedureBench(Duration each, int tallies, long replayRecords) imp
   public Findings run(DrillRun run) throws IOException, InterruptedException, ExecutionException {
     LocalCluster cluster = run.startCluster(ClusterShape.storageOnly(3, 3), Tuning.DEFAULTS);
     String directory = "bench/" + System.currentTimeMillis();
-    RunnerSettings settings = RunnerSettings.named("bench");
+    // At this rate no heap could hold a day's tokens.
+    var retention =
+        new Retention(
+            Duration.ofSeconds(1), Retention.DEFAULT.outcomes(), Runtime.getRuntime().maxMemory());
+    RunnerSettings settings = RunnerSettings.named("bench").withRetention(retention);
     try (SharedStorage storage = StorageClients.connect(cluster.layout())) {
       RunnerSettings shipped = settings.withDirectory(new StoragePath(directory + "/steps"));
       var rates = new ArrayList<Rate>();

@@ -6,6 +6,7 @@ import io.refloat.environment.Backoff;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.Next;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Token;
 import io.refloat.procedure.ledger.Ledger;
 import io.refloat.procedure.ledger.Progress;
 import io.refloat.procedure.ledger.Transition.Aborted;
@@ -66,7 +67,7 @@ final class Lifecycle<S, C, E> {
   }
 
   ProcedureId submit(
-      Definition<S, C, E> definition, @Nullable Run<S, C, E> parent, String token, long deadline) {
+      Definition<S, C, E> definition, @Nullable Run<S, C, E> parent, Token token, long deadline) {
     ProcedureId id = ledger.nextId();
     boolean urgent = definition.urgent() || (parent != null && parent.urgent());
     ProcedureId parentId = parent == null ? null : parent.id();
@@ -165,7 +166,7 @@ final class Lifecycle<S, C, E> {
       case Next.Join() -> {
         recorder.record(new Acted(run.id(), true));
         carryOut(run, draft);
-        draft.children.forEach(child -> submit(child, run, "", Ledger.NEVER));
+        draft.children.forEach(child -> submit(child, run, Token.NONE, Ledger.NEVER));
       }
       case Next.Wait(var keys, var limit) -> {
         // Asleep before its changes are applied, because they may be what wakes it.

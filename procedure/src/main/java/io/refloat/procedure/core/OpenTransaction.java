@@ -1,10 +1,10 @@
 package io.refloat.procedure.core;
 
 import io.refloat.procedure.Lock;
-import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.Procedure;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.ProcedureStatus;
+import io.refloat.procedure.Token;
 import io.refloat.procedure.Transaction;
 import io.refloat.procedure.ledger.Ledger;
 import io.refloat.procedure.ledger.Transition.Attributed;
@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 
 /** The application's hand in whichever record the core is writing. */
 final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
-  private static final int MAX_LIVE_PROCEDURES = 100_000;
   private static final int MAX_TOKEN_LENGTH = 256;
 
   private final Core<S, C, E> core;
@@ -46,20 +45,20 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
 
   @Override
   public ProcedureId submit(Procedure<S, C, E> procedure) {
-    return core.lifecycle.submit(define(procedure), null, "", Ledger.NEVER);
+    return core.lifecycle.submit(define(procedure), null, Token.NONE, Ledger.NEVER);
   }
 
   @Override
-  public ProcedureId submit(Procedure<S, C, E> procedure, String token, Duration deadline) {
-    if (token.length() > MAX_TOKEN_LENGTH) {
+  public ProcedureId submit(Procedure<S, C, E> procedure, Token token, Duration deadline) {
+    if (token.name().length() > MAX_TOKEN_LENGTH) {
       throw new IllegalArgumentException("a token has at most " + MAX_TOKEN_LENGTH + " characters");
     }
     Optional<ProcedureId> earlier = ledger.submitted(token);
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    if (ledger.live().size() >= MAX_LIVE_PROCEDURES) {
-      throw new OverloadedException(MAX_LIVE_PROCEDURES + " procedures are live already");
+    if (!token.isNone()) {
+      ledger.requireRoom();
     }
     return core.lifecycle.submit(define(procedure), null, token, core.agenda.in(deadline));
   }
@@ -110,7 +109,7 @@ final class OpenTransaction<S, C, E> implements Transaction<S, C, E> {
   }
 
   @Override
-  public Optional<ProcedureId> submitted(String token) {
+  public Optional<ProcedureId> submitted(Token token) {
     return ledger.submitted(token);
   }
 

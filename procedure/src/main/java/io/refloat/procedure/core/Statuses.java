@@ -79,7 +79,7 @@ final class Statuses {
             ? List.of()
             : run.lockTable.blockers(run.lockRequest, BLOCKERS_SHOWN),
         List.copyOf(run.progress.children()),
-        ledger.submitter(run.id()),
+        run.progress.submitter(),
         run.progress.submitted().wallMicros(),
         0);
   }
@@ -108,7 +108,7 @@ final class Statuses {
         Objects.requireNonNullElse(outcome.abortReason(), ""),
         List.of(),
         List.of(),
-        ledger.submitter(outcome.ended().id()),
+        outcome.submitter(),
         outcome.submittedMicros(),
         outcome.ended().wallMicros());
   }

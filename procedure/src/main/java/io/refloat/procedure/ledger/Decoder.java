@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Resource;
+import io.refloat.procedure.Token;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,11 @@ final class Decoder {
 
   @Nullable String optionalText() {
     return flag() ? text() : null;
+  }
+
+  /** Older formats have only the name. */
+  Token token(boolean fingerprinted) {
+    return new Token(text(), fingerprinted ? int64() : 0);
   }
 
   ProcedureId id() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Resource;
+import io.refloat.procedure.Token;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -44,6 +45,10 @@ final class Encoder {
 
   Encoder optionalText(@Nullable String value) {
     return value == null ? flag(false) : flag(true).text(value);
+  }
+
+  Encoder token(Token token) {
+    return text(token.name()).int64(token.fingerprint());
   }
 
   Encoder id(@Nullable ProcedureId id) {

@@ -1,7 +1,9 @@
 package io.refloat.procedure.ledger;
 
 import io.refloat.procedure.Domain;
+import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Token;
 import io.refloat.procedure.Waker;
 import io.refloat.procedure.ledger.Transition.Aborted;
 import io.refloat.procedure.ledger.Transition.Acted;
@@ -17,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,29 +30,33 @@ public final class Ledger<S, C, E> {
   /** A time that the clock never reaches. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** What the engine holds for a live procedure, with its plan and its place in the queues. */
+  private static final int HEAP_BYTES_PER_LIVE = 2_048;
+
+  /** Its value is held as stored and as objects, and parts of it in its description and locks. */
+  private static final int COPIES_OF_A_VALUE = 4;
+
+  private static final int MOST_LIVE = 100_000;
+
   final Deque<Outcome> outcomesByAge = new ArrayDeque<>();
-  final Map<ProcedureId, String> submitters = new LinkedHashMap<>();
+  final Tokens tokens = new Tokens();
+  S state;
   long lastId;
   long clock;
 
   private final Domain<S, C, E> domain;
   private final Retention retention;
-  private final S state;
   private final Map<ProcedureId, Progress> live = new LinkedHashMap<>();
   private final NavigableMap<ProcedureId, Outcome> outcomes = new TreeMap<>();
-  private final Map<String, ProcedureId> tokens = new HashMap<>();
   private int started;
   private long liveBytes;
+  private long outcomeBytes;
 
   /** The ledger before its first record. */
   public Ledger(Domain<S, C, E> domain, Retention retention) {
-    this(domain, retention, domain.emptyState());
-  }
-
-  Ledger(Domain<S, C, E> domain, Retention retention, S state) {
     this.domain = domain;
     this.retention = retention;
-    this.state = state;
+    this.state = domain.emptyState();
   }
 
   /** Applies what a {@link BatchWriter} wrote, and returns the number of records in it. */
@@ -66,7 +71,7 @@ public final class Ledger<S, C, E> {
   public void apply(Transition transition) {
     switch (transition) {
       case Submitted submitted -> add(new Progress(submitted));
-      case Attributed(var id, var submitter) -> submitters.put(id, submitter);
+      case Attributed(var id, var submitter) -> progress(id).submitter = submitter;
       case Started(var id, var locks) -> {
         progress(id).locks = locks;
         started++;
@@ -90,6 +95,7 @@ public final class Ledger<S, C, E> {
     while (!outcomesByAge.isEmpty() && outcomesByAge.getFirst().endedAt() < oldest) {
       forgetOldestOutcome();
     }
+    tokens.forgetEndedBefore(oldest);
   }
 
   /**
@@ -139,13 +145,22 @@ public final class Ledger<S, C, E> {
     return Collections.unmodifiableNavigableMap(outcomes);
   }
 
-  public Optional<ProcedureId> submitted(String token) {
-    return Optional.ofNullable(tokens.get(token));
+  /** As {@link io.refloat.procedure.View#submitted(Token)}. */
+  public Optional<ProcedureId> submitted(Token token) {
+    return tokens.find(token);
   }
 
-  /** Who submitted a live or remembered procedure, or empty if the application did so itself. */
-  public String submitter(ProcedureId id) {
-    return submitters.getOrDefault(id, "");
+  /** Throws {@link OverloadedException} unless there is memory for a client's procedure. */
+  public void requireRoom() {
+    long heapBytes = (long) HEAP_BYTES_PER_LIVE * live.size() + COPIES_OF_A_VALUE * liveBytes;
+    if (live.size() >= MOST_LIVE || heapBytes >= retention.mostLiveBytes()) {
+      throw new OverloadedException(live.size() + " procedures are live already");
+    }
+    if (tokens.size() >= retention.mostTokens()) {
+      throw new OverloadedException(
+          "the tokens of %d recent procedures fill their share of the heap; wait, or enlarge it"
+              .formatted(tokens.size()));
+    }
   }
 
   void add(Progress progress) {
@@ -159,22 +174,17 @@ public final class Ledger<S, C, E> {
     if (submitted.parent() != null) {
       progress(submitted.parent()).children.add(submitted.id());
     }
-    addToken(submitted.token(), submitted.id());
+    tokens.add(submitted.token(), submitted.id());
   }
 
   void add(Outcome outcome) {
     outcomes.put(outcome.ended().id(), outcome);
     outcomesByAge.addLast(outcome);
-    addToken(outcome.token(), outcome.ended().id());
-    if (outcomesByAge.size() > retention.outcomes()) {
+    outcomeBytes += outcome.heapBytes();
+    tokens.add(outcome.token(), outcome.ended().id());
+    while (outcomesByAge.size() > retention.outcomes()
+        || (outcomeBytes > retention.mostOutcomeBytes() && outcomesByAge.size() > 1)) {
       forgetOldestOutcome();
-    }
-  }
-
-  /** A writer with a shorter retention than ours may have used the token again. */
-  private void addToken(String token, ProcedureId id) {
-    if (!token.isEmpty()) {
-      tokens.merge(token, id, (known, next) -> known.compareTo(next) > 0 ? known : next);
     }
   }
 
@@ -194,6 +204,7 @@ public final class Ledger<S, C, E> {
             ended,
             submitted.parent(),
             submitted.token(),
+            progress.submitter,
             progress.abortReason,
             submitted.wallMicros(),
             clock));
@@ -202,7 +213,7 @@ public final class Ledger<S, C, E> {
   private void forgetOldestOutcome() {
     Outcome oldest = outcomesByAge.removeFirst();
     outcomes.remove(oldest.ended().id());
-    submitters.remove(oldest.ended().id());
-    tokens.remove(oldest.token(), oldest.ended().id());
+    outcomeBytes -= oldest.heapBytes();
+    tokens.retire(oldest);
   }
 }

@@ -1,6 +1,7 @@
 package io.refloat.procedure.ledger;
 
 import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Token;
 import io.refloat.procedure.ledger.Transition.Ended;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,25 @@ import org.jspecify.annotations.Nullable;
 public record Outcome(
     Ended ended,
     @Nullable ProcedureId parent,
-    String token,
+    Token token,
+    String submitter,
     @Nullable String abortReason,
     long submittedMicros,
-    long endedAt) {}
+    long endedAt) {
+  /** With its entries in the ledger's indexes. */
+  private static final int BYTES_BESIDE_TEXT = 400;
+
+  /** Roughly the most memory that it takes. */
+  long heapBytes() {
+    int characters =
+        ended.description().length()
+            + token.name().length()
+            + submitter.length()
+            + (abortReason == null ? 0 : abortReason.length());
+    return BYTES_BESIDE_TEXT + (long) Character.BYTES * characters;
+  }
+
+  Outcome by(String who) {
+    return new Outcome(ended, parent, token, who, abortReason, submittedMicros, endedAt);
+  }
+}

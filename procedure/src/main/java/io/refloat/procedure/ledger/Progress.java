@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Progress {
   final SequencedSet<ProcedureId> children = new LinkedHashSet<>();
   Submitted submitted;
+  String submitter = "";
   @Nullable List<Lock> locks;
   int position;
   boolean acted;
@@ -28,6 +29,11 @@ public final class Progress {
   /** Its submission, with the value that it last remembered. */
   public Submitted submitted() {
     return submitted;
+  }
+
+  /** Who submitted it, or empty if the application did so itself. */
+  public String submitter() {
+    return submitter;
   }
 
   /** The locks that it holds, or null while it waits for them. */

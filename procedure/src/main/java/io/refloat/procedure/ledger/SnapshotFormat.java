@@ -1,49 +1,117 @@
 package io.refloat.procedure.ledger;
 
 import io.refloat.procedure.Domain;
+import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Token;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * A whole ledger as bytes: the engine's part, and then the application's. Live procedures are in
  * it, so that an old one keeps no old log from being dropped.
  */
 public final class SnapshotFormat {
+  /** Where the older format has the length of the engine's part, which is then one buffer. */
+  private static final int IN_CHUNKS = -1;
+
+  /** The engine's part is never in memory whole, beside the ledger that it is made from. */
+  private static final int CHUNK_BYTES = 64 << 10;
+
   private SnapshotFormat() {}
 
   public static <S> void write(Ledger<S, ?, ?> ledger, OutputStream stream) throws IOException {
-    var out = new Encoder().int64(ledger.lastId).int64(ledger.clock);
-    out.int32(ledger.live().size());
-    ledger.live().forEach(progress -> writeProgress(progress, out));
-    out.int32(ledger.outcomesByAge.size());
-    ledger.outcomesByAge.forEach(outcome -> writeOutcome(outcome, out));
-    // Last and without a count, so that a snapshot from before they were kept is still read.
-    ledger.submitters.forEach((id, submitter) -> out.id(id).text(submitter));
-    new DataOutputStream(stream).writeInt(out.size());
-    stream.write(out.take());
+    var data = new DataOutputStream(stream);
+    data.writeInt(IN_CHUNKS);
+    data.writeLong(ledger.lastId);
+    data.writeLong(ledger.clock);
+    writeAll(ledger.live(), SnapshotFormat::writeProgress, data);
+    writeAll(ledger.tokens.retired.entrySet(), SnapshotFormat::writeRetired, data);
+    writeAll(ledger.outcomesByAge, SnapshotFormat::writeOutcome, data);
     ledger.domain().writeSnapshot(ledger.state(), stream);
   }
 
   public static <S, C, E> Ledger<S, C, E> read(
       Domain<S, C, E> domain, Retention retention, InputStream stream) throws IOException {
-    var in = new Decoder(ByteBuffer.wrap(stream.readNBytes(new DataInputStream(stream).readInt())));
-    var ledger = new Ledger<>(domain, retention, domain.readSnapshot(stream));
+    var data = new DataInputStream(stream);
+    var ledger = new Ledger<>(domain, retention);
+    int first = data.readInt();
+    if (first == IN_CHUNKS) {
+      ledger.lastId = data.readLong();
+      ledger.clock = data.readLong();
+      readAll(data, in -> ledger.add(readProgress(in, true)));
+      readAll(data, in -> readRetired(in, ledger.tokens));
+      readAll(data, in -> ledger.add(readOutcome(in, true)));
+    } else {
+      readOlder(new Decoder(ByteBuffer.wrap(data.readNBytes(first))), ledger);
+    }
+    ledger.state = domain.readSnapshot(stream);
+    return ledger;
+  }
+
+  /** As chunks of whole items, each behind its length, and then a length of 0. */
+  private static <T> void writeAll(
+      Collection<T> items, BiConsumer<T, Encoder> writer, DataOutputStream data)
+      throws IOException {
+    var out = new Encoder();
+    for (Iterator<T> rest = items.iterator(); rest.hasNext(); ) {
+      writer.accept(rest.next(), out);
+      if (out.size() >= CHUNK_BYTES || !rest.hasNext()) {
+        data.writeInt(out.size());
+        data.write(out.take());
+      }
+    }
+    data.writeInt(0);
+  }
+
+  private static void readAll(DataInputStream data, Consumer<Decoder> reader) throws IOException {
+    for (int length = data.readInt(); length != 0; length = data.readInt()) {
+      var in = new Decoder(ByteBuffer.wrap(data.readNBytes(length)));
+      while (in.hasMore()) {
+        reader.accept(in);
+      }
+    }
+  }
+
+  /** It has no fingerprints and no retired tokens, and ends with the submitters. */
+  private static void readOlder(Decoder in, Ledger<?, ?, ?> ledger) {
     ledger.lastId = in.int64();
     ledger.clock = in.int64();
     for (int left = in.int32(); left > 0; left--) {
-      ledger.add(readProgress(in));
+      ledger.add(readProgress(in, false));
     }
+    var outcomes = new ArrayList<Outcome>();
     for (int left = in.int32(); left > 0; left--) {
-      ledger.add(readOutcome(in));
+      outcomes.add(readOutcome(in, false));
     }
+    var submitters = new HashMap<ProcedureId, String>();
     while (in.hasMore()) {
-      ledger.submitters.put(in.id(), in.text());
+      submitters.put(in.id(), in.text());
     }
-    return ledger;
+    ledger.live().forEach(it -> it.submitter = submitters.getOrDefault(it.submitted.id(), ""));
+    outcomes.forEach(it -> ledger.add(it.by(submitters.getOrDefault(it.ended().id(), ""))));
+  }
+
+  private static void writeRetired(Map.Entry<Token.Digest, Tokens.Use> token, Encoder out) {
+    Tokens.Use use = token.getValue();
+    out.int64(token.getKey().high()).int64(token.getKey().low());
+    out.int64(use.procedure()).int64(use.fingerprint()).int64(use.endedAt());
+  }
+
+  private static void readRetired(Decoder in, Tokens tokens) {
+    tokens.retired.putLast(
+        new Token.Digest(in.int64(), in.int64()),
+        new Tokens.Use(in.int64(), in.int64(), in.int64()));
   }
 
   private static void writeProgress(Progress progress, Encoder out) {
@@ -54,11 +122,11 @@ public final class SnapshotFormat {
     }
     out.int32(progress.position).flag(progress.acted).flag(progress.joining);
     out.optionalText(progress.childFailure).optionalText(progress.abortReason);
-    out.optionalText(progress.fault);
+    out.optionalText(progress.fault).text(progress.submitter);
   }
 
-  private static Progress readProgress(Decoder in) {
-    var progress = new Progress(TransitionFormat.readSubmitted(in));
+  private static Progress readProgress(Decoder in, boolean current) {
+    var progress = new Progress(TransitionFormat.readSubmitted(in, current));
     progress.locks = in.flag() ? in.locks() : null;
     progress.position = in.int32();
     progress.acted = in.flag();
@@ -66,20 +134,23 @@ public final class SnapshotFormat {
     progress.childFailure = in.optionalText();
     progress.abortReason = in.optionalText();
     progress.fault = in.optionalText();
+    progress.submitter = current ? in.text() : "";
     return progress;
   }
 
   private static void writeOutcome(Outcome outcome, Encoder out) {
     TransitionFormat.writeEnded(outcome.ended(), out);
-    out.id(outcome.parent()).text(outcome.token()).optionalText(outcome.abortReason());
+    out.id(outcome.parent()).token(outcome.token()).text(outcome.submitter());
+    out.optionalText(outcome.abortReason());
     out.int64(outcome.submittedMicros()).int64(outcome.endedAt());
   }
 
-  private static Outcome readOutcome(Decoder in) {
+  private static Outcome readOutcome(Decoder in, boolean current) {
     return new Outcome(
         TransitionFormat.readEnded(in),
         in.optionalId(),
-        in.text(),
+        in.token(current),
+        current ? in.text() : "",
         in.optionalText(),
         in.int64(),
         in.int64());

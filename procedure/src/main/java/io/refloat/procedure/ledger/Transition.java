@@ -2,6 +2,7 @@ package io.refloat.procedure.ledger;
 
 import io.refloat.procedure.Lock;
 import io.refloat.procedure.ProcedureId;
+import io.refloat.procedure.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,12 @@ public sealed interface Transition {
   /**
    * It exists, and waits for its locks.
    *
-   * @param token empty if it has none
    * @param deadline on the ledger's clock, or {@link Ledger#NEVER}
    */
   record Submitted(
       ProcedureId id,
       @Nullable ProcedureId parent,
-      String token,
+      Token token,
       byte[] value,
       boolean urgent,
       long deadline,

@@ -15,7 +15,7 @@ final class TransitionFormat {
   /** Not a transition, but one of the application's changes. */
   static final int CHANGE = 1;
 
-  private static final int SUBMITTED = 2;
+  private static final int SUBMITTED_WITHOUT_FINGERPRINT = 2;
   private static final int STARTED = 3;
   private static final int REMEMBERED = 4;
   private static final int ACTED = 5;
@@ -24,6 +24,7 @@ final class TransitionFormat {
   private static final int FAULTED = 8;
   private static final int ENDED = 9;
   private static final int ATTRIBUTED = 10;
+  private static final int SUBMITTED = 11;
 
   private TransitionFormat() {}
 
@@ -43,7 +44,8 @@ final class TransitionFormat {
 
   static Transition read(int tag, Decoder in) {
     return switch (tag) {
-      case SUBMITTED -> readSubmitted(in);
+      case SUBMITTED_WITHOUT_FINGERPRINT -> readSubmitted(in, false);
+      case SUBMITTED -> readSubmitted(in, true);
       case ATTRIBUTED -> new Attributed(in.id(), in.text());
       case STARTED -> new Started(in.id(), in.locks());
       case REMEMBERED -> new Remembered(in.id(), in.bytes());
@@ -57,13 +59,19 @@ final class TransitionFormat {
   }
 
   static void writeSubmitted(Submitted submitted, Encoder out) {
-    out.id(submitted.id()).id(submitted.parent()).text(submitted.token()).bytes(submitted.value());
+    out.id(submitted.id()).id(submitted.parent()).token(submitted.token()).bytes(submitted.value());
     out.flag(submitted.urgent()).int64(submitted.deadline()).int64(submitted.wallMicros());
   }
 
-  static Submitted readSubmitted(Decoder in) {
+  static Submitted readSubmitted(Decoder in, boolean fingerprinted) {
     return new Submitted(
-        in.id(), in.optionalId(), in.text(), in.bytes(), in.flag(), in.int64(), in.int64());
+        in.id(),
+        in.optionalId(),
+        in.token(fingerprinted),
+        in.bytes(),
+        in.flag(),
+        in.int64(),
+        in.int64());
   }
 
   static void writeEnded(Ended ended, Encoder out) {

@@ -42,8 +42,9 @@ public record RunnerSettings(
   /** The defaults. */
   public static RunnerSettings named(String name) {
     var layout = new Layout(new StoragePath("procedures"));
+    var retention = Retention.within(Runtime.getRuntime().maxMemory());
     return new RunnerSettings(
-        name, layout, Timeouts.DEFAULT, USUAL_SNAPSHOT_EVERY, true, Retention.DEFAULT);
+        name, layout, Timeouts.DEFAULT, USUAL_SNAPSHOT_EVERY, true, retention);
   }
 
   public RunnerSettings withDirectory(StoragePath directory) {

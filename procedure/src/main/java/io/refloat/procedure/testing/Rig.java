@@ -29,6 +29,7 @@ import java.util.function.Function;
 public final class Rig<S, C, E> {
   private final Domain<S, C, E> domain;
   private final Function<Engine<S, C, E>, Leader<S, C, E>> leaders;
+  private final Retention retention;
   private final List<byte[]> log = new ArrayList<>();
   private final List<Throwable> bugs = new ArrayList<>();
   private long generations;
@@ -54,6 +55,14 @@ public final class Rig<S, C, E> {
   }
 
   public Rig(Domain<S, C, E> domain, Function<Engine<S, C, E>, Leader<S, C, E>> leaders) {
+    this(domain, leaders, Retention.DEFAULT);
+  }
+
+  public Rig(
+      Domain<S, C, E> domain,
+      Function<Engine<S, C, E>, Leader<S, C, E>> leaders,
+      Retention retention) {
+    this.retention = retention;
     this.domain = domain;
     this.leaders = leaders;
     this.current = new Generation();
@@ -142,13 +151,13 @@ public final class Rig<S, C, E> {
 
   /** Replays the log and passes the result through a snapshot, which tries every codec. */
   private Ledger<S, C, E> readBack() {
-    var replayed = new Ledger<>(domain, Retention.DEFAULT);
+    var replayed = new Ledger<>(domain, retention);
     log.forEach(batch -> replayed.replay(ByteBuffer.wrap(batch)));
     try {
       var snapshot = new ByteArrayOutputStream();
       SnapshotFormat.write(replayed, snapshot);
       return SnapshotFormat.read(
-          domain, Retention.DEFAULT, new ByteArrayInputStream(snapshot.toByteArray()));
+          domain, retention, new ByteArrayInputStream(snapshot.toByteArray()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

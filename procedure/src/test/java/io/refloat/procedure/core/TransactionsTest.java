@@ -102,6 +102,19 @@ class TransactionsTest {
   }
 
   @Test
+  void aTokenIsRememberedHoweverManyProceduresEndAfterIt() {
+    ProcedureId id = bench.transact(t -> t.submit(holder("a"), "token", HOUR));
+    bench.note("release a");
+    var later = holder("later");
+    bench.transact(
+        t -> IntStream.range(0, 100_000).filter(_ -> t.cancel(t.submit(later), "no")).count());
+    bench.restart();
+
+    assertThat(bench.<ProcedureId>transact(t -> t.submit(holder("a"), "token", HOUR)))
+        .isEqualTo(id);
+  }
+
+  @Test
   void proceduresAreListedByIdInPagesWhetherLiveOrEnded() {
     List.of("a", "b", "c", "d").forEach(name -> bench.submit(holder(name)));
     bench.note("release c");

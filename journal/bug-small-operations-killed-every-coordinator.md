@@ -1,0 +1,32 @@
+# Small operations killed every coordinator, and tokens were forgotten early
+
+Id: C7, K31. Status: fixed.
+
+**How it showed.** With heaps of 256 MB, 10,000 merges behind a hold, of shards with keys of 4 KB, ran the coordinator out of memory. So did 60,000 requests that
+were all refused, with long names and tokens. They were in the procedure log, so every successor died too (C7). And a token was forgotten after 100,000 later operations,
+so that a retry then ran its operation a second time (K31).
+
+**Cause.** Live operations and outcomes were bounded by number, not by size. Each queued operation had its own copy of its locks' names, which held whole keys.
+A snapshot held all of the engine's part again in one buffer. And a token lived only as long as its outcome.
+
+**Fix.** All of it now has a share of the heap (`Retention`).
+
+| what | share | with 256 MB, about | when it is used up |
+|---|---|---|---|
+| live operations | 1/6 | 20,000 usual ones | new submissions are refused as overload |
+| outcomes | 1/16 | 28,000 usual ones | the oldest is forgotten, but not its token |
+| tokens, kept for a day as digests | 1/8 | 350,000 | new submissions are refused as overload |
+
+Recoveries and the balancer's operations have no token, and are never refused. A retry whose outcome is gone gets its old id, and is then told that the
+operation ended too long ago. A lock of a shard whose key is over 64 bytes is named by a hash. The snapshot is written and read in chunks of 64 KB.
+
+**Tests.** `TransactionsTest.aTokenIsRememberedHoweverManyProceduresEndAfterIt` and
+`OperationsTest.theLocksOfShardsWithLongKeysHaveShortNamesThatStillTellThemApart` failed on the code before the fix. The three tests of `MemoryTest` failed with
+the shares made endless. `OlderFormatTest` reads an old snapshot. The hunt's reproductions `QueuedLocks` and `ManyOperations` now hold.
+
+**Cost.**
+- A coordinator takes about 1,400 operations a day from clients for each MB of its heap. After a flood of that many, it refuses more until the oldest tokens are a day old, or until it is restarted with a larger heap.
+- In a heap under 1 GB, outcomes are listed for fewer than 100,000 operations.
+- The snapshot has a new format. The old one is still read, but an older coordinator cannot read the new one.
+- An operation that an older version started on a shard with a long key holds its lock under the old name. Let such operations end before upgrading.
+- The benchmark of procedures now keeps tokens for a second, since no heap holds a day of its rate.
