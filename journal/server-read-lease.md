@@ -12,10 +12,10 @@ nothing stops it from reading. The design's answer is that a successful append g
   is under way. A timer at half of 200 ms would have each idle server sync three disks ten times a second (reasoned, not
   built). An idle server still appends once a second, so that it and the coordinator learn when it cannot.
 
-The default was 200 ms, and [is now 50](recovery-around-the-edges.md), because every recovery waits it out.
+The default was 200 ms, [then 50](recovery-around-the-edges.md), because every recovery waits it out. It [is now 0](bug-suspended-server-reads-stale.md).
 A new owner loads during that wait, so it is free whenever
 splitting and replay take longer. The server trusts the monotonic clock to run while it is paused; on a machine where it
-may not (a suspended virtual machine), use `--lease-ms 0`.
+may not (a suspended virtual machine), leave the lease at 0.
 
 A shard that is closing for a move still answers reads, as nobody may open it until the close is done.
 

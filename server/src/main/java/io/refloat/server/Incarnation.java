@@ -115,7 +115,7 @@ final class Incarnation {
                 context, memory, heir, new CacheWarmer(shards, process.scheduler(), lifetime)));
 
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
-    var lease = new ReadLease(log, settings.lease(), lifetime);
+    var lease = new ReadLease(log, settings.lease(), settings.timeouts(), lifetime);
     desk =
         new DataService.Desk(
             shards, new Writes(shards, host, upkeep, lease), new Reads(shards, lease));

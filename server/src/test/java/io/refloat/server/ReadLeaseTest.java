@@ -5,10 +5,12 @@ import static io.refloat.protocol.control.CommandResult.State.WORKING;
 import static io.refloat.protocol.data.Refusal.Reason.NOT_SERVING;
 import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
 import static io.refloat.protocol.data.Refusal.Reason.UNCERTAIN;
+import static io.refloat.server.Testbed.PLENTY;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.protocol.data.DataGrpc;
@@ -22,6 +24,8 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.Selection;
 import io.refloat.server.Testbed.Gate;
+import io.refloat.server.ahead.AheadPace;
+import io.refloat.storage.FencedLog;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.Faults.Call;
@@ -157,6 +161,87 @@ class ReadLeaseTest {
 
           assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
         });
+  }
+
+  @Test
+  void asShippedAServerWhoseClocksStoodStillAnswersNoStaleRead() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          ShardRecord shard = bed.newShardOn(server);
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "old");
+          server.node().suspend();
+          bed.simulation.links().cut("a", "coordinator");
+          bed.recover(server.incarnation(), heir);
+          heir.put(shard, "r", "new");
+
+          CompletableFuture<Got> read = server.readLater(shard, "r");
+          CompletableFuture<ScanReply> scan = server.scanLater(shard);
+          bed.sleep(ofSeconds(90));
+          server.node().resume();
+
+          assertThat(read.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);
+          assertThat(scan.join().getRefusal().getReason()).isEqualTo(NOT_SERVING);
+        });
+  }
+
+  @Test
+  void aReadIsNotCoveredByAConfirmationThatWasUnderWayWhenItCame() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          ShardRecord shard = bed.newShardOn(server);
+          var answeredLate = new Fate.Succeed(Duration.ZERO, ofMillis(50));
+          server.storage().inject(Faults.on(Call.APPEND, "", answeredLate));
+          CompletableFuture<Got> before = server.readLater(shard, "r");
+          bed.sleep(ofMillis(10));
+          bed.fence(server.incarnation());
+
+          assertThat(server.read(shard, "r").getRefusal().getReason()).isEqualTo(NOT_SERVING);
+          assertThat(before.join().hasRow()).isTrue();
+        });
+  }
+
+  @Test
+  void confirmationsAddNothingToTheLog() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          ShardRecord shard = bed.newShardOn(server);
+          for (int i = 0; i < 200; i++) {
+            assertThat(server.valueOf(shard, "r")).isNull();
+          }
+          assertThat(bed.fence(server.incarnation()).end()).isLessThan(10);
+        });
+  }
+
+  /** As on HDFS, where only an append proves anything. One unflushed edit holds on to them all. */
+  @Test
+  void confirmationsThatMustBeAppendsDoNotPileUpInTheLog() {
+    Testbed.run(
+        1,
+        bed -> {
+          var shortLog = Testbed.flushingAt(PLENTY, 4 << 10, PLENTY, Testbed.NEVER);
+          TestServer server =
+              bed.server("a", it -> asShipped(shortLog.apply(it)).withAhead(AheadPace.OFF));
+          ShardRecord shard = bed.newShardOn(server);
+          server.put(shard, "r", "v");
+          var tooLate = new Fate.Succeed(Duration.ZERO, Timeouts.DEFAULT.lag().plusMillis(1));
+          server.storage().inject(Faults.on(Call.APPEND, "", tooLate));
+          for (int i = 0; i < 500; i++) {
+            assertThat(server.valueOf(shard, "r")).isEqualTo("v");
+          }
+
+          FencedLog log = bed.fence(server.incarnation());
+          assertThat(log.end()).isGreaterThan(500);
+          assertThat(log.end() - log.first()).isLessThan(100);
+        });
+  }
+
+  private static ServerSettings asShipped(ServerSettings settings) {
+    return settings.withLease(ServerSettings.DEFAULT_LEASE);
   }
 
   @Test

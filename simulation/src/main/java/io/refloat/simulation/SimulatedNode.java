@@ -26,6 +26,8 @@ public final class SimulatedNode implements Environment {
   private final RecordedMetrics metrics = new RecordedMetrics();
   private final long monotonicOrigin;
   private long wallOffsetMicros;
+  private long missedNanos;
+  private long suspendedAt = -1;
   private boolean paused;
   private boolean killed;
 
@@ -73,7 +75,24 @@ public final class SimulatedNode implements Environment {
     paused = true;
   }
 
+  /**
+   * Like a machine that its hypervisor has stopped: a pause in which both clocks stand still, and
+   * its timers with them. A second after it has resumed, its wall clock is put right.
+   */
+  public void suspend() {
+    pause();
+    if (suspendedAt < 0) {
+      suspendedAt = scheduler.now();
+    }
+  }
+
   public void resume() {
+    if (suspendedAt >= 0) {
+      Duration missed = Duration.ofNanos(scheduler.now() - suspendedAt);
+      missedNanos += missed.toNanos();
+      suspendedAt = -1;
+      scheduler.after(Duration.ofSeconds(1), () -> jumpClock(missed));
+    }
     paused = false;
     heldByPause.forEach(this::schedule);
     heldByPause.clear();
@@ -96,12 +115,12 @@ public final class SimulatedNode implements Environment {
 
   @Override
   public long nanos() {
-    return monotonicOrigin + scheduler.now();
+    return monotonicOrigin + ranNanos();
   }
 
   @Override
   public long wallMicros() {
-    return START_MICROS + wallOffsetMicros + scheduler.now() / 1_000;
+    return START_MICROS + wallOffsetMicros + ranNanos() / 1_000;
   }
 
   /** The same on any machine, or a seed would not replay on another. */
@@ -122,7 +141,9 @@ public final class SimulatedNode implements Environment {
 
   @Override
   public Alarm after(Duration delay, Runnable action) {
-    return scheduler.after(delay, () -> start("alarm", action));
+    var alarm = new NodeAlarm(action);
+    alarm.set(delay);
+    return alarm;
   }
 
   @Override
@@ -133,6 +154,10 @@ public final class SimulatedNode implements Environment {
   @Override
   public Thread startDedicated(String name, Runnable work) {
     return start(name, work);
+  }
+
+  private long ranNanos() {
+    return (suspendedAt < 0 ? scheduler.now() : suspendedAt) - missedNanos;
   }
 
   private void schedule(Runnable turn) {
@@ -155,6 +180,43 @@ public final class SimulatedNode implements Environment {
     } catch (ReflectiveOperationException | RuntimeException e) {
       throw new IllegalStateException(
           "the simulation needs JDK 25 with --add-opens java.base/java.lang=ALL-UNNAMED", e);
+    }
+  }
+
+  /** Goes by this node's clock, so it is put off by as long as the node is suspended meanwhile. */
+  private final class NodeAlarm implements Alarm {
+    private final Runnable action;
+    private Alarm timer = () -> {};
+    private boolean cancelled;
+
+    NodeAlarm(Runnable action) {
+      this.action = action;
+    }
+
+    void set(Duration delay) {
+      if (cancelled) {
+        return;
+      }
+      long behindBefore = scheduler.now() - ranNanos();
+      timer =
+          scheduler.after(
+              delay,
+              () -> {
+                long missed = scheduler.now() - ranNanos() - behindBefore;
+                if (missed == 0) {
+                  start("alarm", action);
+                } else if (suspendedAt < 0) {
+                  set(Duration.ofNanos(missed));
+                } else {
+                  heldByPause.add(() -> set(Duration.ofNanos(missed)));
+                }
+              });
+    }
+
+    @Override
+    public void cancel() {
+      timer.cancel();
+      cancelled = true;
     }
   }
 }

@@ -19,6 +19,15 @@ public interface LogWriter extends AutoCloseable {
   CompletableFuture<Long> append(byte[] entry);
 
   /**
+   * Tries to prove what a successful append does, that no fence had finished when this was called,
+   * without storing anything. False proves nothing, and is all that some storage can say: the
+   * caller must then append. Never blocks, and completes on a thread that must not be blocked.
+   */
+  default CompletableFuture<Boolean> confirmUnfenced() {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /**
    * Allows entries below {@code before} to be dropped; storage may keep some of them. Fails with
    * {@code FENCED}, and drops nothing, once the log is fenced.
    */

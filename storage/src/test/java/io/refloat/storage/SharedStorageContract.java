@@ -250,6 +250,15 @@ public abstract class SharedStorageContract {
   }
 
   @Test
+  void aFencedWriterIsNeverConfirmed() {
+    try (LogWriter writer = storage.createLog(path)) {
+      writer.append(entry(0)).join();
+      other.fenceLog(path);
+      assertThat(writer.confirmUnfenced().join()).isFalse();
+    }
+  }
+
+  @Test
   void aFencedWriterIsNeverAcknowledgedAndCannotTrim() {
     try (LogWriter writer = storage.createLog(path)) {
       writer.append(entry(0)).join();

@@ -34,7 +34,9 @@ final class ServerCommand extends NodeCommand {
       paramLabel = "N",
       description =
           "How long reads are answered after an append, and so how long the next owner of a shard"
-              + " waits. 0 confirms every read and trusts no clock. Default: 50.")
+              + " waits. 0 confirms every read with storage and trusts no clock. Give more, such as"
+              + " 50, only if this machine is never suspended and its clock never stands still:"
+              + " it could then return overwritten values. Default: 0.")
   private long leaseMillis = ServerSettings.DEFAULT_LEASE.toMillis();
 
   @Option(

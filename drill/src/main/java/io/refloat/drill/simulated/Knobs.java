@@ -2,7 +2,6 @@ package io.refloat.drill.simulated;
 
 import io.refloat.coordinator.balancing.BalancerSettings;
 import io.refloat.environment.Timeouts;
-import io.refloat.server.ServerSettings;
 import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import java.time.Duration;
@@ -28,8 +27,6 @@ record Knobs(
     AheadPace ahead,
     long shortTailBytes,
     Timeouts timeouts) {
-
-  private static final int SHIPPED_LEASE_MILLIS = (int) ServerSettings.DEFAULT_LEASE.toMillis();
 
   /** With the shipped limits on time, but for the one on silence. */
   Knobs(
@@ -70,7 +67,7 @@ record Knobs(
         random.nextInt(1, 4),
         oneOf(random, 1, 4, 12),
         oneOf(random, 40, 100, 250),
-        Duration.ofMillis(oneOf(random, 0, SHIPPED_LEASE_MILLIS, 200, 200, 3_000)),
+        Duration.ofMillis(oneOf(random, 0, 50, 200, 200, 3_000)),
         new FlushThresholds(
             oneOf(random, 256, 16_384) << 10,
             oneOf(random, 32, 16_384) << 10,

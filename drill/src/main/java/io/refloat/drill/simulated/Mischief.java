@@ -184,7 +184,7 @@ final class Mischief {
   private Runnable strike(Kind kind, Member<?> victim) {
     switch (kind) {
       case KILL -> victim.kill();
-      case PAUSE -> victim.process().pause();
+      case PAUSE -> pause(victim);
       case LOSE_POWER -> {
         links.isolate(victim.host);
         victim.kill();
@@ -195,9 +195,9 @@ final class Mischief {
       case STALL_STORAGE -> victim.storageStalled = true;
       case FAIL_STORAGE -> victim.storageFailures = oneOf(List.of(0.01, 0.1, 0.5));
       case KILL_AT_A_STORAGE_CALL -> victim.trap = trap(victim::kill);
-      case PAUSE_AT_A_STORAGE_CALL -> victim.trap = trap(() -> victim.process().pause());
+      case PAUSE_AT_A_STORAGE_CALL -> victim.trap = trap(() -> pause(victim));
       case PAUSE_BEFORE_AN_APPEND_IS_ANSWERED ->
-          victim.trap = new Member.Trap(Faults.Call.APPEND, true, () -> victim.process().pause());
+          victim.trap = new Member.Trap(Faults.Call.APPEND, true, () -> pause(victim));
       case JUMP_CLOCK ->
           victim.process().jumpClock(Duration.ofSeconds(random.nextInt(-4_000, 4_000)));
       case BAD_WEATHER -> links.set(weather());
@@ -209,6 +209,16 @@ final class Mischief {
       links.reconnect(victim.host);
       victim.heal();
     };
+  }
+
+  /** Without a lease, as shipped, no read may be stale even if its server's clocks stood still. */
+  private void pause(Member<?> victim) {
+    if (knobs.lease().isZero() && store.servers.contains(victim) && random.nextBoolean()) {
+      log.info("At {}: the clocks of {} stand still too", store.simulation.elapsed(), victim);
+      victim.process().suspend();
+    } else {
+      victim.process().pause();
+    }
   }
 
   private void cutOneWay(Member<?> victim) {

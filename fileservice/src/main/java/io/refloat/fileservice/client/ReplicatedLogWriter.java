@@ -5,6 +5,8 @@ import io.refloat.environment.Signal;
 import io.refloat.fileservice.client.PeerHealth.Cost;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.Frames;
+import io.refloat.protocol.files.ConfirmRequest;
+import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
@@ -58,6 +60,9 @@ final class ReplicatedLogWriter implements LogWriter {
   private final AtomicBoolean ticking = new AtomicBoolean();
   private final Thread sender;
 
+  /** Null once it has been left: the writer seals it then, and no fence need ask its copies. */
+  private volatile @Nullable OpenSegment lastAcknowledgedIn;
+
   // The sender's own.
   private @Nullable CopyStreams current;
   private @Nullable Claim claim;
@@ -91,6 +96,30 @@ final class ReplicatedLogWriter implements LogWriter {
     CompletableFuture<Long> number = queue.add(entry, !isSender());
     news.raise();
     return number;
+  }
+
+  /** A fence ends only once a token of each segment is gone, so all of them must be found good. */
+  @Override
+  public CompletableFuture<Boolean> confirmUnfenced() {
+    OpenSegment segment = lastAcknowledgedIn;
+    if (segment == null || failure.get() != null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return CompletableFuture.allOf(
+            segment.grants().stream()
+                .map(grant -> confirm(segment, grant))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, refusal) -> refusal == null);
+  }
+
+  private CompletableFuture<?> confirm(OpenSegment segment, OpenSegment.Grant grant) {
+    var request =
+        ConfirmRequest.newBuilder()
+            .setNode(grant.node().name())
+            .setSegment(segment.id().toProto())
+            .setToken(grant.token());
+    return nodes.call(
+        grant.node(), CopiesGrpc.getConfirmMethod(), request.build(), nodes.timeouts().call());
   }
 
   @Override
@@ -192,6 +221,7 @@ final class ReplicatedLogWriter implements LogWriter {
   private void acknowledge(CopyStreams streams) {
     streams.advance();
     if (streams.stored().end() > queue.acknowledged()) {
+      lastAcknowledgedIn = streams.segment();
       queue.acknowledge(streams.stored().end());
       progressAtNanos = environment.nanos();
     } else if (streams.hasNewsForFollowers()
@@ -273,6 +303,7 @@ final class ReplicatedLogWriter implements LogWriter {
 
   private void leave() {
     if (current != null) {
+      lastAcknowledgedIn = null;
       current.close();
       keeper.seal(current.segment(), current.stored());
       current = null;

@@ -14,6 +14,8 @@ import io.refloat.protocol.Callers;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.AppendReply;
 import io.refloat.protocol.files.AppendRequest;
+import io.refloat.protocol.files.ConfirmReply;
+import io.refloat.protocol.files.ConfirmRequest;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.CreateReply;
 import io.refloat.protocol.files.CreateRequest;
@@ -91,6 +93,7 @@ final class CopiesService implements AutoCloseable {
         CopiesGrpc.getCreateMethod(),
         CreateRequest::getNode,
         request -> writes.answer(() -> create(request)));
+    add(routes, CopiesGrpc.getConfirmMethod(), ConfirmRequest::getNode, this::confirm);
     add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
 
     add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
@@ -152,6 +155,15 @@ final class CopiesService implements AutoCloseable {
     }
     return new AppendStream(
         call, new AppendStream.Host(name, store, folder, writes, streamPermits::release));
+  }
+
+  private CompletableFuture<ConfirmReply> confirm(ConfirmRequest request) {
+    SegmentId segment = SegmentId.of(request.getSegment());
+    Optional<LiveCopy> copy = store.live(segment).filter(it -> it.token() == request.getToken());
+    if (copy.isEmpty() || copy.get().isRevoked()) {
+      throw Refusals.tokenGone(segment);
+    }
+    return CompletableFuture.completedFuture(ConfirmReply.getDefaultInstance());
   }
 
   /** A witness answers from memory, so a fence does not wait for its disk. */

@@ -112,6 +112,27 @@ class LogWriterFaultsTest extends FaultScenario {
             });
   }
 
+  @Test
+  void aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy() throws Exception {
+    LocalFileService service = start(3, 1);
+    LogWriter writer = service.connect().createLog(PATH);
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              writer.append(new byte[0]).join();
+              service.nodes().forEach(node -> node.disk().hang());
+              boolean confirmed = writer.confirmUnfenced().join();
+              service.nodes().forEach(node -> node.disk().heal());
+              return confirmed;
+            });
+
+    // A fence may have reached that copy alone.
+    service.holders(current(service)).getLast().close();
+
+    assertThat(writer.confirmUnfenced().join()).isFalse();
+  }
+
   /** Hazard 3: storage rejects a sync, yet a waiting writer is told of success. */
   @Test
   void nothingIsAcknowledgedWhileOnlyOneDiskWorks() throws Exception {

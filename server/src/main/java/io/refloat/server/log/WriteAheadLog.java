@@ -30,6 +30,9 @@ public final class WriteAheadLog {
   /** The edit that fills an entry may run past this, but never past what storage allows. */
   private static final int FULL_ENTRY_BYTES = 2 << 20;
 
+  /** About what storage keeps of an entry besides its bytes. */
+  private static final int EMPTY_ENTRY_BYTES = 64;
+
   private static final int APPENDS_IN_FLIGHT = 2;
 
   private final LogWriter writer;
@@ -105,6 +108,23 @@ public final class WriteAheadLog {
     entry.awaited = true;
     work.raise();
     return entry.acknowledged;
+  }
+
+  /**
+   * The same for a caller that may do it all the time. The entry takes room in the log even if it
+   * is empty, so that whatever keeps a log of edits short keeps one of these short too.
+   */
+  CompletableFuture<Boolean> commitCounted() {
+    Entry entry = next;
+    entry.leastBytes = EMPTY_ENTRY_BYTES;
+    entry.awaited = true;
+    work.raise();
+    return entry.acknowledged;
+  }
+
+  /** See {@link LogWriter#confirmUnfenced}. */
+  CompletableFuture<Boolean> confirmUnfenced() {
+    return writer.confirmUnfenced();
   }
 
   /** No edit added after this call goes before the result. */
@@ -199,7 +219,7 @@ public final class WriteAheadLog {
     // first of these, and the read lease on the second.
     var append = new Append(next, environment.nanos(), !edits.isEmpty());
     inFlight.add(append);
-    next = new Entry(append.entry().position.after(size));
+    next = new Entry(append.entry().position.after(Math.max(size, append.entry().leastBytes)));
     CompletableFuture<Boolean> durable = append.entry().acknowledged;
     applied = applied.thenCombine(durable, (earlier, own) -> earlier && own && apply(edits));
     writer.append(bytes.array()).whenComplete((_, failure) -> settle(append, failure));
@@ -240,6 +260,8 @@ public final class WriteAheadLog {
 
     /** Somebody wants it sent, even with no edits. */
     volatile boolean awaited;
+
+    volatile int leastBytes;
 
     Entry(LogPosition position) {
       this.position = position;

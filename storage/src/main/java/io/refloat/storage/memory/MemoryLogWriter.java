@@ -15,6 +15,7 @@ final class MemoryLogWriter implements LogWriter {
   private static final int MAX_UNACKNOWLEDGED_BYTES = 2 * MAX_ENTRY_BYTES;
 
   private final MemoryStorage client;
+  private final Environment environment;
   private final StoredLog log;
   private final Signal work;
   private final Semaphore room = new Semaphore(MAX_UNACKNOWLEDGED_BYTES, true);
@@ -25,6 +26,7 @@ final class MemoryLogWriter implements LogWriter {
 
   private MemoryLogWriter(MemoryStorage client, Environment environment, StoredLog log) {
     this.client = client;
+    this.environment = environment;
     this.log = log;
     this.work = new Signal(environment);
   }
@@ -48,6 +50,15 @@ final class MemoryLogWriter implements LogWriter {
     }
     work.raise();
     return append.done();
+  }
+
+  /** It meets the faults of an append, since it goes the same way. */
+  @Override
+  public CompletableFuture<Boolean> confirmUnfenced() {
+    return CompletableFuture.supplyAsync(
+            () -> failure == null && client.carryOut(Faults.Call.APPEND, log.name(), log::isLive),
+            work -> environment.start("confirm " + log.name(), work))
+        .exceptionally(_ -> false);
   }
 
   @Override

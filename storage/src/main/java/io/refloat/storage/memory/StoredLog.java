@@ -51,6 +51,10 @@ final class StoredLog implements Stored {
     return number;
   }
 
+  synchronized boolean isLive() {
+    return !fenced;
+  }
+
   synchronized void trim(long before) {
     requireLive();
     long newFirst = Math.clamp(before, first, end());

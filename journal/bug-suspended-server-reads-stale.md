@@ -1,0 +1,32 @@
+# A suspended server returned overwritten values
+
+Id: K6. Status: fixed.
+
+**How it showed.** A server's machine was suspended, its shards went to an heir, and the heir acknowledged new values. When the
+server woke, it answered reads with the old ones. The hunt's reproduction is `SuspendedServer`.
+
+**Cause.** Each append let the server answer reads for 50 ms, by its monotonic clock. That clock stands still while a machine is
+suspended, so the woken server thought that it had some of its lease left. A hypervisor can stop the wall clock too, so no second clock would help.
+
+**Fix.** The default lease is 0. After it has read, a server asks storage whether its log is still unfenced, and answers only then.
+Reads that come while one such question is under way share the next (`Confirmations`).
+
+- The file service has a new call, `Confirm`. A file node answers it from memory, if the token for the log's current segment is still good. Every copy must say
+  yes, since a fence can end after reaching one. Nothing is written or synced, so full or hanging disks do not matter.
+- If there is no yes within 100 ms (the limit on a copy's lag), the server appends an empty entry instead. That is what leaves a slow node, and what learns of a fence.
+  It is also what happens with file nodes of an older version, and always on HDFS.
+- Those entries count as 64 bytes of log each. Before, an empty entry counted as nothing, so one unflushed edit could have held on to half an hour of them.
+  Now flushing, splitting ahead and trimming treat them like any trickle of writes.
+
+**Twins that were looked for,** by reading. An unmet condition is logged like any change. "No such family" and scans go through the same confirmation.
+The waits of heirs and of closed shards are for a dead owner's lease, and there is none to wait for now. The coordinator answers only after an append
+that followed its work, and the catalog's leader only after a poll of its members. Neither uses a clock for that.
+One use remains: a woken server that was not replaced has the cluster's time too early, until its next heartbeat is answered. Meanwhile it may
+return cells that expired while it slept.
+
+**Tests.** `ReadLeaseTest.asShippedAServerWhoseClocksStoodStillAnswersNoStaleRead`, and the three after it.
+`SharedStorageContract.aFencedWriterIsNeverConfirmed`. `LogWriterFaultsTest.aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy`.
+The simulation draws leases of 0, 50, 200 and 3,000 ms as before. With 0, half of a server's pauses now stop its clocks and timers too.
+
+**Cost.** The default of `--lease-ms` went from 50 to 0, and the file nodes' protocol has one more call. Every read waits for one or two
+round trips to three file nodes, or on HDFS for a sync. A file node that falls silent holds reads up for about 100 ms. Recoveries no longer wait 50 ms.

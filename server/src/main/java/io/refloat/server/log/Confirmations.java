@@ -1,0 +1,69 @@
+package io.refloat.server.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.refloat.environment.Environment;
+import io.refloat.server.life.Lifetime;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out from storage, by no clock, that the log is still this server's. One round is under way
+ * at a time, and all who come meanwhile share the next.
+ *
+ * <p>Storage is first asked in the way that stores nothing. If that gives no yes in good time, an
+ * append decides: it is what leaves a slow node behind, and what learns of a fence.
+ */
+final class Confirmations {
+  private final WriteAheadLog log;
+  private final Duration patience;
+  private final Lifetime lifetime;
+
+  // Guarded by this.
+  private boolean underWay;
+  private @Nullable CompletableFuture<Boolean> next;
+
+  Confirmations(WriteAheadLog log, Duration patience, Lifetime lifetime) {
+    this.log = log;
+    this.patience = patience;
+    this.lifetime = lifetime;
+  }
+
+  /** True if no fence had finished at some moment after this call began. Never blocks. */
+  CompletableFuture<Boolean> fresh() {
+    var first = new CompletableFuture<Boolean>();
+    synchronized (this) {
+      if (underWay) {
+        next = next == null ? first : next;
+        return next;
+      }
+      underWay = true;
+    }
+    begin(first);
+    return first;
+  }
+
+  private void begin(CompletableFuture<Boolean> round) {
+    var unfenced = new CompletableFuture<Boolean>();
+    Environment.Alarm late = lifetime.environment().after(patience, () -> unfenced.complete(false));
+    log.confirmUnfenced().whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
+    unfenced
+        .whenComplete((_, _) -> late.cancel())
+        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : log.commitCounted())
+        .thenAccept(round::complete)
+        .thenRun(this::beginNext);
+  }
+
+  private void beginNext() {
+    CompletableFuture<Boolean> round;
+    synchronized (this) {
+      round = next;
+      next = null;
+      underWay = round != null;
+    }
+    if (round != null) {
+      begin(round);
+    }
+  }
+}
