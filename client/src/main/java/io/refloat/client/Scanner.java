@@ -34,7 +34,9 @@ public final class Scanner implements Iterable<Row> {
   /** Of a row that is returned whole, which it must be held in memory to be. */
   private static final long MAX_ROW_BYTES = 256 << 20;
 
-  /** A try fails only if the row's server seals or moves the row's shard in the middle of it. */
+  /**
+   * A try fails only if the row changes, and its shard is moved or compacted, in the middle of it.
+   */
   private static final int MAX_TRIES_AT_A_ROW = 10;
 
   private final RowTransport router;
@@ -167,6 +169,7 @@ public final class Scanner implements Iterable<Row> {
         ScanRequest.newBuilder()
             .setRange(KeyRange.newBuilder().setStart(from).setEnd(scan.end()))
             .setSelection(scan.cells().selection)
+            .setAcceptsCutColumns(true)
             .setFollowsShortPage(lastPageWasShort)
             .setMaxRows((int) Math.min(rowsLeft, MAX_PAGE_ROWS));
     if (cut != null) {
@@ -222,6 +225,9 @@ public final class Scanner implements Iterable<Row> {
                 .map(it -> List.of(it.family(), it.qualifier()))
                 .distinct()
                 .count();
+    if (row.after.hasTimestampMicros()) {
+      row.columns--; // it is counted with the piece that ends it
+    }
     if (!scan.pieces()) {
       row.cells.addAll(piece.cells());
       row.bytes += reply.getSerializedSize();

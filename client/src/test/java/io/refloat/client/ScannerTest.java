@@ -83,6 +83,36 @@ class ScannerTest {
   }
 
   @Test
+  void aColumnThatIsCutCountsOnceTowardsTheLimitOnColumns() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          var limits = new ArrayList<Integer>();
+          serverOfCells(cluster).onScan =
+              request -> {
+                limits.add(request.getSelection().getMaxColumns());
+                var reply = ScanReply.newBuilder();
+                reply.addRowsBuilder().setKey(copyFromUtf8("c")).addCellsBuilder().setFamily("f");
+                if (request.getAcceptsCutColumns() && limits.size() < 3) {
+                  reply.getCutBuilder().setTimestampMicros(0);
+                }
+                return reply.build();
+              };
+
+          Row row =
+              cluster
+                  .table()
+                  .scan(Scan.prefix("c").select(Cells.NEWEST.firstColumns(1)))
+                  .iterator()
+                  .next();
+
+          assertThat(row.cells()).hasSize(3);
+          assertThat(limits).containsExactly(1, 1, 1);
+        });
+  }
+
+  @Test
   void aRowThatIsCutComesWholeUnlessPiecesWereAskedFor() {
     withTable(
         table ->

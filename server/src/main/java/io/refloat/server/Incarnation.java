@@ -25,6 +25,7 @@ import io.refloat.server.serving.Reads;
 import io.refloat.server.serving.Writes;
 import io.refloat.server.upkeep.LogTrimmer;
 import io.refloat.server.upkeep.Upkeep;
+import io.refloat.shard.HeldTables;
 import io.refloat.shard.ShardContext;
 import io.refloat.shard.file.BlockCache;
 import io.refloat.storage.LogWriter;
@@ -68,17 +69,20 @@ final class Incarnation {
             log,
             new FileReports(number, process.coordinator(), settings.timeouts().call(), lifetime));
     var cache = new BlockCache(settings.blockCacheBytes(0));
+    var heldTables = new HeldTables(process.environment());
     var context =
         new ShardContext(
             process.environment(),
             process.storage(),
             cache,
             process.budget(),
+            heldTables,
             settings.shardSettings());
     memory =
         new MemoryGauge(
             process.environment(),
             shards,
+            heldTables,
             log,
             settings.flush().memoryBytes(),
             settings.flush().memoryLimit(),

@@ -5,6 +5,7 @@ import static io.refloat.protocol.data.Refusal.Reason.OVERLOADED;
 import static io.refloat.server.ReadBacklogTest.slowFetchesOf;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
@@ -13,6 +14,7 @@ import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Column;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.ScanReply;
@@ -21,12 +23,14 @@ import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.protocol.table.KeyRange;
 import io.refloat.protocol.table.TableSchema;
+import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults.Call;
 import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -198,6 +202,38 @@ class SchedulingTest {
           }
 
           assertThat(scans).map(it -> it.join()).map(ScanReply::getRowsCount).containsOnly(1);
+        });
+  }
+
+  @Test
+  void flushedTablesThatWaitingReadsHoldCountTowardsTheServersMemory() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(20).toList();
+          shards.forEach(shard -> coldRows(bed, server, shard, 1));
+          var files = new Testbed.Gate(Call.READ_FILE, "");
+          Set<String> cold = bed.stored("").stream().map(StoragePath::name).collect(toSet());
+          server
+              .storage()
+              .inject((call, name) -> cold.contains(name) ? files.fateOf(call, name) : Fate.PROMPT);
+
+          int megabytesHeld = 0;
+          for (ShardRecord shard : shards) {
+            Outcome put = server.write(bed.changes.put(shard, "large", "v".repeat(2 << 20)));
+            megabytesHeld += put.hasRefusal() ? 0 : 2;
+            server.readLater(shard, "r0");
+            bed.sleep(ofMillis(10));
+            server.obey(shard.flush(1));
+            bed.sleep(ofMillis(200));
+          }
+
+          assertThat(megabytesHeld).as("of a limit of 25").isBetween(10, 26);
+          files.open();
+          bed.sleep(ofSeconds(1));
+          server.put(shards.getFirst(), "small", "v");
         });
   }
 

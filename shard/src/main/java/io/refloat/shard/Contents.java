@@ -13,20 +13,37 @@ import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** A shard's current {@link Sources}, and reading them. Reads take no lock. */
+/** A shard's current {@link Sources}, and reading them. Reads from memory take no lock. */
 final class Contents {
+  /** Sources that a read has entered, and the last edit that it sees in their memory tables. */
+  record View(Sources sources, long through) {}
+
+  private record Stored(List<SortedFile> files, Readers readers) {}
+
   private final Environment environment;
+  private final HeldTables heldTables;
+  private final BooleanSupplier abandoned;
   private final AtomicReference<Sources> sources;
 
-  Contents(Environment environment, Sources initial) {
-    this.environment = environment;
+  Contents(ShardContext context, Sources initial, BooleanSupplier abandoned) {
+    this.environment = context.environment();
+    this.heldTables = context.heldTables();
+    this.abandoned = abandoned;
     sources = new AtomicReference<>(initial);
+  }
+
+  /** Whether its server has stopped counting it. */
+  boolean isAbandoned() {
+    return abandoned.getAsBoolean();
   }
 
   Sources current() {
@@ -39,36 +56,87 @@ final class Contents {
   }
 
   /**
-   * Runs a read over the edits up to a counter. That is asked for only after the sources are held:
-   * with an earlier one, the read might need versions that a flush has since left out.
+   * Enters the sources with the edits up to a counter. That is asked for only after they are held:
+   * with an earlier one, the read might need versions that a flush has since left out. And the live
+   * table must be the same afterwards, or the counter may cover edits that are in the next.
    */
-  <T> T read(
-      LongSupplier through, ReadStart start, ReadScope scope, Function<List<CellCursor>, T> read) {
-    Sources held = hold();
-    try {
-      if (scope.mayWait()) {
-        fetchSideBySide(held.stored(), start, scope);
+  View enter(LongSupplier through) {
+    while (true) {
+      Sources held = hold();
+      long counter = through.getAsLong();
+      if (held.live().equals(current().live())) {
+        return new View(held, counter);
       }
-      Predicate<SortedFile> needed = file -> start.mayNeed(file, scope);
-      return read.apply(
-          held.cursors(through.getAsLong(), needed, file -> start.cursorOf(file, scope)));
-    } finally {
       held.readers().leave();
     }
+  }
+
+  /** Keeps a view, as far as there is room, for the further pieces of a row that it has cut. */
+  void keep(View view) {
+    heldTables.keep(this, view.through(), view.sources());
+  }
+
+  /** Null if it has been let go, or if some of its files may be deleted by now. */
+  @Nullable View enterKept(long counter) {
+    Sources kept = heldTables.keptAt(this, counter);
+    return kept != null && kept.readers().equals(current().readers()) && kept.readers().enter()
+        ? new View(kept, counter)
+        : null;
+  }
+
+  void finishKept(long counter) {
+    heldTables.finished(this, counter);
+  }
+
+  /** Has the server count the memory tables of {@code held}, even once they are replaced. */
+  HeldTables.Hold count(Sources held) {
+    return heldTables.hold(this, held);
+  }
+
+  /**
+   * Runs a read. While it waits for storage, the memory tables that it holds are counted. It holds
+   * none while it waits for memory, which another client can keep it doing for a minute, and so it
+   * may be run more than once.
+   */
+  <T> T read(
+      Supplier<View> enter,
+      ReadStart start,
+      ReadScope scope,
+      BiFunction<View, List<CellCursor>, T> read) {
+    if (scope.mayWait()) {
+      fetchSideBySide(start, scope);
+    }
+    Predicate<SortedFile> needed = file -> start.mayNeed(file, scope);
+    return scope.beginAgainForMemory(
+        () -> {
+          View view = enter.get();
+          Sources held = view.sources();
+          try (var _ = scope.mayWait() ? count(held) : null) {
+            return read.apply(
+                view, held.cursors(view.through(), needed, file -> start.cursorOf(file, scope)));
+          } finally {
+            held.readers().leave();
+          }
+        });
   }
 
   /**
    * A merge seeks in one file after another, and on a cold shard would add up their round trips.
    */
-  private void fetchSideBySide(List<SortedFile> stored, ReadStart start, ReadScope scope) {
-    List<SortedFile> cold = stored.stream().filter(start::wouldWaitFor).toList();
-    if (cold.size() >= 2) {
-      scope.rehearse(() -> Fetches.forEach(environment, cold, file -> start.prefetch(file, scope)));
+  private void fetchSideBySide(ReadStart start, ReadScope scope) {
+    Stored held = holdOnly(Sources::stored);
+    try {
+      List<SortedFile> cold = held.files().stream().filter(start::wouldWaitFor).toList();
+      if (cold.size() >= 2) {
+        scope.rehearse(() -> Fetches.forEach(environment, cold, it -> start.prefetch(it, scope)));
+      }
+    } finally {
+      held.readers().leave();
     }
   }
 
   Midpoint midpoint(Function<SortedFile, FileSample> sample) {
-    Sources held = hold();
+    Stored held = holdOnly(Sources::files);
     try {
       return Midpoint.of(held.files().stream().map(sample).toList());
     } finally {
@@ -77,12 +145,18 @@ final class Contents {
   }
 
   void prefetch(HotBlocks.Batch batch, ReadScope scope) {
-    Sources held = hold();
+    Stored held = holdOnly(Sources::stored);
     try {
-      batch.fetch(held.stored(), scope);
+      batch.fetch(held.files(), scope);
     } finally {
       held.readers().leave();
     }
+  }
+
+  /** For work that needs no memory table, and so must keep none alive while it waits. */
+  private Stored holdOnly(Function<Sources, List<SortedFile>> files) {
+    Sources held = hold();
+    return new Stored(files.apply(held), held.readers());
   }
 
   private Sources hold() {
@@ -97,9 +171,9 @@ final class Contents {
       LongSupplier through, byte[] row, Supplier<ReadPlan> plan, long maxBytes, ReadScope scope) {
     ReadStart start = ReadStart.ofRow(row);
     return read(
-        through,
+        () -> enter(through),
         start,
         scope,
-        cursors -> Reads.row(cursors, start.key(), plan.get(), maxBytes, scope));
+        (_, cursors) -> Reads.row(cursors, start.key(), plan.get(), maxBytes, scope));
   }
 }

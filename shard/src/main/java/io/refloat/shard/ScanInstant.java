@@ -1,8 +1,11 @@
 package io.refloat.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.Page;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.Scan;
 import io.refloat.shard.model.Schema;
@@ -14,28 +17,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The edit as of which one page is read: the latest durable one, or for the rest of a cut row the
- * one that its first piece saw. Nothing is pinned between pieces. Memtables can leave later edits
- * out, and a reader that meets one anywhere else reports that the row has changed.
+ * one that its first piece saw. The first piece's sources are {@linkplain HeldTables kept} for
+ * that, but may be lost. The rest is then read from the present ones. Memtables can leave later
+ * edits out, and a reader that meets one anywhere else reports that the row has changed.
  *
  * <p>A row also loses cells without any edit, when they expire or its table is altered or dropped.
  * So the rest is read at the first piece's time too, and only under its schema.
  */
 final class ScanInstant {
   private final long epoch;
+  private final Contents contents;
   private final LongSupplier durableThrough;
+  private final boolean isFirst;
   private final byte[] row;
   private final Selection selection;
   private final @Nullable Sequence firstPiece;
   private final long firstMicros;
   private final long firstSchema;
   private long counter;
+  private boolean readsKept;
   private boolean altered;
   private boolean expires;
 
-  ScanInstant(Epoch epoch, LongSupplier durableThrough, Scan scan) {
+  ScanInstant(Epoch epoch, Contents contents, LongSupplier durableThrough, Scan scan) {
     RowPosition after = scan.after();
     this.epoch = epoch.value();
+    this.contents = contents;
     this.durableThrough = durableThrough;
+    isFirst = after == null;
     row = scan.range().start();
     firstPiece =
         after == null || after.epoch() == 0 ? null : new Sequence(after.epoch(), after.counter());
@@ -44,13 +53,26 @@ final class ScanInstant {
     firstSchema = after == null ? 0 : after.schema();
   }
 
-  /** Chooses the last counter that memtables show, once the read holds its sources. */
-  long choose() {
-    counter = durableThrough.getAsLong();
-    if (firstPiece != null && firstPiece.epoch() == epoch) {
-      counter = Math.min(counter, firstPiece.counter());
+  /** Enters the sources to read from, and chooses the last counter that memtables show. */
+  Contents.View choose() {
+    boolean goesOn = firstPiece != null && firstPiece.epoch() == epoch;
+    long last = goesOn ? requireNonNull(firstPiece).counter() : Long.MAX_VALUE;
+    Contents.View view = goesOn ? contents.enterKept(last) : null;
+    readsKept = view != null;
+    if (view == null) {
+      view = contents.enter(() -> Math.min(durableThrough.getAsLong(), last));
     }
-    return counter;
+    counter = view.through();
+    return view;
+  }
+
+  /** Keeps the view of a first piece, until the last has been read. */
+  void keepForTheRest(Contents.View view, Page page) {
+    if (isFirst && page.cut() != null) {
+      contents.keep(view);
+    } else if (readsKept && page.cut() == null) {
+      contents.finishKept(counter);
+    }
   }
 
   Sequence chosen() {
@@ -70,7 +92,9 @@ final class ScanInstant {
 
   /** Whether the page, now that it has been read, may lack cells that the first piece could see. */
   boolean isSpoiled(List<SortedFile> files, long agreedMicros) {
-    return altered || mayHaveDroppedExpiredCells(agreedMicros) || mayHaveMissedADelete(files);
+    return altered
+        || (!readsKept
+            && (mayHaveDroppedExpiredCells(agreedMicros) || mayHaveMissedADelete(files)));
   }
 
   /** Rewrites go by the agreed time, and that of an earlier owner is not known. */

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * One opening of one shard. It keeps no threads: every method runs on its caller's, and any number
@@ -54,7 +55,7 @@ public final class Shard {
     History history = context.newHistory();
     var files = new FileMaker(context, host, range);
     Sources sources = new Loader(context, opening, history).load(files, cancelled);
-    contents = new Contents(context.environment(), sources);
+    contents = new Contents(context, sources, inFlight::isAbandoned);
     writes = new WritePath(host, opening, contents, inFlight, history);
     runs = new RunMaker(context, opening, contents, files);
     upkeep = new Upkeep(host, contents, writes, files, !opening.inheritances().isEmpty());
@@ -75,7 +76,8 @@ public final class Shard {
    * Prepares a change and gives its edit to {@link ShardHost#log}, unless its outcome is already
    * known. The future completes, never exceptionally, once the outcome is durable. A condition or
    * an increment reads its row within {@code scope}, and sees edits still in flight; other changes
-   * never read. Whatever one change waits for, it holds up no other.
+   * never read. Whatever one change waits for, it holds up no change of another row, and those of
+   * its own only if that row is too large to be read under the lock.
    */
   public CompletableFuture<Outcome> write(Change change, ReadScope scope) {
     return writes.write(change, scope);
@@ -91,13 +93,22 @@ public final class Shard {
    * maxBytes}. A bad request is an {@code InvalidRequestException}.
    */
   public Row get(byte[] row, Selection selection, int maxBytes, ReadScope scope) {
+    return get(row, () -> plan(selection), maxBytes, scope);
+  }
+
+  /** The same, but a column that alone holds {@code maxBytes} is cut between two versions. */
+  public Row getCuttingColumns(byte[] row, Selection selection, int maxBytes, ReadScope scope) {
+    return get(row, () -> plan(selection).cuttingColumns(true), maxBytes, scope);
+  }
+
+  private Row get(byte[] row, Supplier<ReadPlan> plan, int maxBytes, ReadScope scope) {
     if (!range.contains(row)) {
       throw new InvalidRequestException("the row lies outside the shard");
     }
-    return contents.row(inFlight::durableThrough, row, () -> plan(selection), maxBytes, scope);
+    return contents.row(inFlight::durableThrough, row, plan, maxBytes, scope);
   }
 
-  /** The same for a caller that has no deadline. */
+  /** As {@link #get}, for a caller that has no deadline. */
   public Row get(byte[] row, Selection selection, int maxBytes) {
     return unhurried(scope -> get(row, selection, maxBytes, scope));
   }
@@ -107,16 +118,19 @@ public final class Shard {
     if (!range.contains(scan.range().start())) {
       throw new InvalidRequestException("the scan starts outside the shard");
     }
-    var instant = new ScanInstant(epoch, inFlight::durableThrough, scan);
+    var instant = new ScanInstant(epoch, contents, inFlight::durableThrough, scan);
     long work = context.settings().pageWork();
     Page page =
         contents.read(
             instant::choose,
             ReadStart.ofScan(scan.range()),
             scope,
-            cursors ->
-                Reads.page(
-                    cursors, instant.chosen(), range, scan, instant.plan(host), work, scope));
+            (view, cursors) -> {
+              ReadPlan plan = instant.plan(host).cuttingColumns(scan.cutsColumns());
+              Page read = Reads.page(cursors, instant.chosen(), range, scan, plan, work, scope);
+              instant.keepForTheRest(view, read);
+              return read;
+            });
     return instant.isSpoiled(contents.current().files(), host.agreedMicros())
         ? Page.ROW_CHANGED
         : page;

@@ -14,6 +14,7 @@ public record ShardContext(
     SharedStorage storage,
     BlockCache cache,
     MemoryBudget budget,
+    HeldTables heldTables,
     ShardSettings settings) {
   History newHistory() {
     return new History(settings.retryMemoryBytes());

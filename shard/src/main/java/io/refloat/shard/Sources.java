@@ -6,7 +6,9 @@ import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.memory.MemoryTable;
 import io.refloat.shard.run.Run;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -86,6 +88,17 @@ record Sources(
 
   long heapBytes() {
     return live.heapBytes() + unflushed.heapBytes() + inherited.heapBytes();
+  }
+
+  /** The parts of {@link #heapBytes}, none of which equals any but itself. */
+  Map<Object, Long> heapBytesByTable() {
+    Map<Object, Long> tables = new HashMap<>();
+    tables.put(live, live.heapBytes());
+    unflushed.frozen().forEach(frozen -> tables.put(frozen.table(), frozen.table().heapBytes()));
+    unflushed.runs().forEach(run -> tables.put(run, run.heapBytes()));
+    inherited.tables().forEach(table -> tables.put(table, table.heapBytes()));
+    inherited.runs().forEach(run -> tables.put(run, run.heapBytes()));
+    return tables;
   }
 
   static <T> List<T> plus(List<T> first, List<T> second) {

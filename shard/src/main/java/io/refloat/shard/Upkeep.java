@@ -64,7 +64,9 @@ final class Upkeep {
     try {
       Sources before = contents.replace(current -> current.withFlushed(file));
       if (!inherited.runs().isEmpty()) {
-        before.readers().drain(); // the report lets their files be deleted
+        try (var _ = contents.count(before)) {
+          before.readers().drain(); // the report lets their files be deleted
+        }
       }
       flushed = new Flushed(checkpoint.asOf().counter(), true);
       report(Sources.plus(inherited.spilled(), List.of(file)), List.of());

@@ -10,18 +10,14 @@ import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.model.Change;
 import io.refloat.shard.model.ChangeId;
-import io.refloat.shard.model.Column;
-import io.refloat.shard.model.Condition;
 import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Outcome;
-import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Schema;
-import io.refloat.shard.model.Selection;
-import io.refloat.shard.read.ReadPlan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns changes into edits, one at a time. An edit goes into the memory table and the retry memory
@@ -38,8 +34,10 @@ final class WritePath {
     }
   }
 
-  /** More than the largest change's counters and the largest value of a condition take. */
-  private static final long MAX_BYTES_READ = 32 << 20;
+  /** Asked under the lock. */
+  private interface Source {
+    Premises premises(Schema schema, long nowMicros);
+  }
 
   /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
   private static final long MAX_STAMP_LEAD = 1L << 62;
@@ -51,9 +49,11 @@ final class WritePath {
   private final Opening opening;
   private final Contents contents;
   private final InFlight inFlight;
+  private final Premises.Reader reader;
 
   // The lock guards the rest. What is volatile is also read without it.
   private final Lock lock = new ReentrantLock();
+  private final RowClaims claims = new RowClaims(lock);
   private final History history;
   private CompletableFuture<Outcome> lastEdit =
       CompletableFuture.completedFuture(new Outcome.Applied(List.of()));
@@ -68,37 +68,85 @@ final class WritePath {
     this.opening = opening;
     this.contents = contents;
     this.inFlight = inFlight;
+    this.reader = new Premises.Reader(contents, this::lastCounter);
     this.history = history;
     this.retryMemoryBytes = history.heapBytes();
   }
 
   /**
-   * Nothing waits under the lock. A change that needs storage reads its row first without it, which
-   * pins the blocks, and then again under it. That fails only if a flush or a compaction has
-   * brought a new file meanwhile, and then only that file is left to fetch.
+   * Nothing waits under the lock, and nothing takes long there. A change that needs storage or
+   * memory reads its row first without it, which pins the blocks and reserves the memory, and then
+   * again under it. If that is not enough, as when the row is very wide, it claims the row, and
+   * uses what it reads without the lock.
    */
   CompletableFuture<Outcome> write(Change change, ReadScope scope) {
-    List<Column> columnsRead = Draft.columnsRead(change);
-    boolean blind = columnsRead.isEmpty() && !(change.condition() instanceof Condition.OnCells);
-    if (blind || !scope.mayWait()) {
-      return writeUnderLock(change, columnsRead, scope);
+    Source underLock =
+        (schema, now) -> {
+          if (claims.isClaimed(change.row())) {
+            throw ReadScope.wouldWait();
+          }
+          return reader.read(change, schema, now, scope);
+        };
+    if (!scope.mayWait()) {
+      return writeUnderLock(change, underLock);
     }
+    CompletableFuture<Outcome> outcome = tryToWrite(change, underLock, scope);
+    if (outcome == null && !claims.isClaimed(change.row())) {
+      scope.rehearse(() -> readWithoutLock(change, scope));
+      scope.dropResult();
+      outcome = tryToWrite(change, underLock, scope);
+    }
+    return outcome != null
+        ? outcome
+        : claims.whileClaimed(change.row(), scope, () -> writeClaimed(change, scope));
+  }
+
+  /** Goes round again only if the table was altered, or a cell that it has read has expired. */
+  private CompletableFuture<Outcome> writeClaimed(Change change, ReadScope scope) {
     while (true) {
-      scope.allowWaiting(false);
-      try {
-        return writeUnderLock(change, columnsRead, scope);
-      } catch (ReadScope.WouldWaitException _) {
-        scope.allowWaiting(true);
-        fetchRow(change, columnsRead, scope);
-      } finally {
-        scope.allowWaiting(true);
-        scope.dropResult();
+      CompletableFuture<Outcome> outcome =
+          tryToWrite(change, readWithoutLock(change, scope), scope);
+      if (outcome != null) {
+        return outcome;
       }
+      scope.letOthersRun();
     }
   }
 
-  private CompletableFuture<Outcome> writeUnderLock(
-      Change change, List<Column> columnsRead, ReadScope scope) {
+  private Source readWithoutLock(Change change, ReadScope scope) {
+    try {
+      Premises read = reader.read(change, host.schema(), host.nowMicros(), scope);
+      return (schema, now) -> {
+        if (!read.stillHold(schema, now)) {
+          throw ReadScope.wouldWait();
+        }
+        return read;
+      };
+    } catch (InvalidRequestException e) {
+      // It is told under the lock, where a retry gets its first outcome instead.
+      return (_, _) -> {
+        throw e;
+      };
+    }
+  }
+
+  /** Null, with nothing changed, if the premises cannot be had at once. */
+  private @Nullable CompletableFuture<Outcome> tryToWrite(
+      Change change, Source source, ReadScope scope) {
+    scope.allowWaiting(false);
+    try {
+      CompletableFuture<Outcome> outcome = writeUnderLock(change, source);
+      scope.dropResult();
+      return outcome;
+    } catch (ReadScope.WouldWaitException _) {
+      scope.dropResult();
+      return null;
+    } finally {
+      scope.allowWaiting(true);
+    }
+  }
+
+  private CompletableFuture<Outcome> writeUnderLock(Change change, Source source) {
     lockSoon();
     try {
       if (stopped || inFlight.isAbandoned()) {
@@ -115,9 +163,7 @@ final class WritePath {
         // The first attempt may be in flight. It is durable once the newest edit is.
         return lastEdit.thenApply(last -> last instanceof Outcome.Decided ? known : last);
       }
-      return known != null
-          ? CompletableFuture.completedFuture(known)
-          : log(change, columnsRead, scope);
+      return known != null ? CompletableFuture.completedFuture(known) : log(change, source);
     } catch (InvalidRequestException e) {
       return CompletableFuture.completedFuture(new Outcome.Invalid(requireNonNull(e.getMessage())));
     } finally {
@@ -152,19 +198,12 @@ final class WritePath {
     }
   }
 
-  private CompletableFuture<Outcome> log(Change change, List<Column> columnsRead, ReadScope scope) {
+  private CompletableFuture<Outcome> log(Change change, Source source) {
     Schema schema = host.schema();
     long now = host.nowMicros();
-    Row newest = newest(change.row(), columnsRead, schema, now, scope);
-    if (newest.more()) {
-      throw new InvalidRequestException("the cells to increment are too large to be counters");
-    }
-    Row selected = selected(change, schema, now, scope);
-    if (selected.more()) {
-      throw new InvalidRequestException("the cells that the condition selects are too large");
-    }
+    Premises premises = source.premises(schema, now);
     long timestamp = history.nextTimestamp(now);
-    var draft = new Draft(change, schema, newest.cells(), selected.cells(), now, timestamp);
+    var draft = new Draft(change, schema, premises.newest(), premises.selected(), now, timestamp);
     long counter = lastCounter + 1;
     byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
 
@@ -177,33 +216,6 @@ final class WritePath {
     inFlight.add(edit);
     host.log(edit);
     return edit.outcome().copy();
-  }
-
-  private void fetchRow(Change change, List<Column> columns, ReadScope scope) {
-    Schema schema = host.schema();
-    List<Column> known = columns.stream().filter(column -> schema.has(column.family())).toList();
-    scope.rehearse(() -> newest(change.row(), known, schema, host.nowMicros(), scope));
-    try {
-      scope.rehearse(() -> selected(change, schema, host.nowMicros(), scope));
-    } catch (InvalidRequestException _) {
-      // It is found again under the lock, where a retry gets its first outcome instead.
-    }
-  }
-
-  private Row selected(Change change, Schema schema, long now, ReadScope scope) {
-    if (!(change.condition() instanceof Condition.OnCells condition)) {
-      return new Row(change.row(), List.of(), false);
-    }
-    var plan = new ReadPlan(condition.selection(), schema, now);
-    return contents.row(() -> lastCounter, change.row(), () -> plan, MAX_BYTES_READ, scope);
-  }
-
-  private Row newest(byte[] row, List<Column> columns, Schema schema, long now, ReadScope scope) {
-    if (columns.isEmpty()) {
-      return new Row(row, List.of(), false);
-    }
-    var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
-    return contents.row(() -> lastCounter, row, () -> plan, MAX_BYTES_READ, scope);
   }
 
   /**

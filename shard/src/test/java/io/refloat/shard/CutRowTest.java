@@ -8,20 +8,27 @@ import static io.refloat.shard.fixture.Words.show;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.shard.fixture.Background;
 import io.refloat.shard.fixture.HostedShard;
+import io.refloat.shard.fixture.ShardRecord;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.fixture.Words;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.KeyRange;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Page;
 import io.refloat.shard.model.RowPosition;
 import io.refloat.shard.model.Scan;
+import io.refloat.shard.model.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that do not fit in one reply, which here has room for one column. */
 class CutRowTest {
@@ -58,7 +65,86 @@ class CutRowTest {
   }
 
   @Test
-  void piecesAddUpToTheRowAtTheFirstUnlessTheReaderIsTold() throws InterruptedException {
+  void aRowThatIsWrittenSealedAndFlushedBetweenItsPiecesIsStillReadAsOfTheFirst()
+      throws InterruptedException {
+    shard.write("row", put("g:1", "old"), put("g:2", "old"), put("g:3", "old"));
+    RowPosition after = piece(null).cut();
+
+    shard.write("row", put("g:2", "new"));
+    shard.seal();
+    Page second = piece(after);
+    shard.write("row", new Mutation.DeleteRow());
+    shard.flush();
+    assertThat(cluster.heldTables().measure(Long.MAX_VALUE)).isPositive();
+    Page third = piece(second.cut());
+
+    assertThat(second.rows()).flatMap(Words::show).containsExactly("g:2=old");
+    assertThat(third.rows()).flatMap(Words::show).containsExactly("g:3=old");
+    assertThat(cluster.heldTables().measure(Long.MAX_VALUE)).isZero();
+  }
+
+  @Test
+  void whatIsKeptForARowsPiecesIsTakenBackWhenThereIsNoRoom() throws InterruptedException {
+    shard.write("row", put("g:1", "old"), put("g:2", "old"));
+    RowPosition after = piece(null).cut();
+    shard.write("row", put("g:2", "new"));
+    shard.flush();
+
+    assertThat(cluster.heldTables().measure(0)).isZero();
+    assertThat(piece(after).rowChanged()).isTrue();
+  }
+
+  @Test
+  void anEditThatComesWhileTheFirstPieceWaitsForStorageIsInEveryPieceOrInNone() throws Exception {
+    for (int file = 0; file < 2; file++) {
+      shard.write("row", put("g:1", "old"), put("g:2", "old"));
+      shard.flush();
+    }
+    ShardRecord record = shard.close();
+    cluster.replaceCache(0);
+    shard = cluster.open(record);
+    shard.write("other", put("g:", ""));
+    CountDownLatch storage = cluster.holdNextCall();
+    var first = new Background<>(() -> piece(null));
+    first.awaitBlocked();
+    shard.shard().beginSeal();
+    shard.write("row", put("g:1", "new"), put("g:2", "new"));
+    storage.countDown();
+
+    List<String> cells = new ArrayList<>(show(first.result().rows().getFirst()));
+    cells.addAll(show(piece(first.result().cut()).rows().getFirst()));
+
+    assertThat(cells).isIn(List.of("g:1=old", "g:2=old"), List.of("g:1=new", "g:2=new"));
+  }
+
+  @Test
+  void aColumnIsCutBetweenVersionsAndItsLimitsHoldAcrossThePieces() {
+    for (int version = 1; version <= 5; version++) {
+      shard.write("row", put("f:a", "a" + version), put("f:b", "b" + version));
+    }
+
+    assertThat(piecesOfVersions(2)).containsExactly("f:a=a5", "f:a=a4", "f:b=b5", "f:b=b4");
+    assertThat(piecesOfVersions(9))
+        .containsExactly("f:a=a5", "f:a=a4", "f:a=a3", "f:b=b5", "f:b=b4", "f:b=b3");
+  }
+
+  private List<String> piecesOfVersions(int versions) {
+    var selection = new Selection(List.of(), List.of(), versions, 0, 0, 0);
+    List<String> pieces = new ArrayList<>();
+    RowPosition after = null;
+    do {
+      var range = new KeyRange(bytes("row"), bytes("row\0"));
+      Page page = shard.shard().scan(new Scan(range, selection, after, 10, 1, true));
+      pieces.add(String.join(" ", show(page.rows().getFirst())));
+      after = page.cut();
+    } while (after != null);
+    return pieces;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, Long.MAX_VALUE})
+  void piecesAddUpToTheRowAtTheFirstUnlessTheReaderIsTold(long roomToKeep)
+      throws InterruptedException {
     RandomGenerator random = new SplittableRandom(1);
     int whole = 0;
     for (int read = 0; read < 1_500; read++) {
@@ -72,6 +158,7 @@ class CutRowTest {
       page.rows().forEach(row -> found.addAll(show(row)));
       while (page.cut() != null) {
         disturb(random);
+        cluster.heldTables().measure(roomToKeep);
         page = piece(page.cut());
         page.rows().forEach(row -> found.addAll(show(row)));
       }

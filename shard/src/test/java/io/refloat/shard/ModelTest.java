@@ -239,6 +239,20 @@ class ModelTest {
         from = page.resumeAt();
       }
       assertThat(show(rows)).isEqualTo(show(model.scan(range, selection)));
+      assertThat(show(scanCellByCell(range, selection))).isEqualTo(show(rows));
+    }
+
+    private List<Row> scanCellByCell(KeyRange range, Selection selection) {
+      List<Row> rows = new ArrayList<>();
+      RowPosition after = null;
+      for (byte[] from = range.start(); from != null; ) {
+        var scan = new Scan(new KeyRange(from, range.end()), selection, after, 1, 1, true);
+        Page page = shardOf(from).shard().scan(scan);
+        rows.addAll(page.rows());
+        after = page.cut();
+        from = page.resumeAt();
+      }
+      return rows;
     }
 
     private void split(int at) throws InterruptedException {

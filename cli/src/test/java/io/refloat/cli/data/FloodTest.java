@@ -29,9 +29,13 @@ import io.refloat.protocol.data.ScanRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -40,13 +44,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Valid requests from many connections, which together need several times a real server's heap. All
  * are answered in the end, by the same incarnation.
  */
 class FloodTest {
-  private static final String HEAP = "-Xmx512m";
+  private static final String HEAP = "-Xmx256m";
   private static final String BUFFERS = "-XX:MaxDirectMemorySize=512m";
   private static final int CLIENTS = 8;
   private static final int VERSIONS = 3;
@@ -89,65 +95,94 @@ class FloodTest {
     throwaway.close();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void oneAtATime(Flood flood) {
+    flood.run.accept(flood.table() + "-alone");
+  }
+
   @Test
-  void scansOfManyLargeVersions() {
-    createWithALargeRow("scanned");
+  void allAtOnce() {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Stream.of(Flood.values())
+          .map(it -> CompletableFuture.runAsync(() -> it.run.accept(it.table()), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Flood {
+    SCANNED(FloodTest::scansOfManyLargeVersions),
+    DEEP(FloodTest::scansOfRowsThatAreLargeThoughNoValueIs),
+    WRITTEN(FloodTest::largePutsThatAreReadFlushedAndCompactedMeanwhile),
+    CHANGED(FloodTest::conditionsOnALargeValueAndIncrementsBesideIt),
+    UNREAD(FloodTest::callersThatNeverReadTheirReplies);
+
+    private final Consumer<String> run;
+
+    Flood(Consumer<String> run) {
+      this.run = run;
+    }
+
+    String table() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private static void scansOfManyLargeVersions(String name) {
+    createWithALargeRow(name);
     Scan scan = Scan.all().select(Cells.NEWEST.versions(VERSIONS));
 
     assertThat(
             flood(
-                "scanned",
+                name,
                 32,
                 (table, _) ->
                     table.scan(scan).nextPageAsync().thenApply(it -> it.get(0).cells().size())))
         .containsOnly(VERSIONS);
   }
 
-  /** Each value is a hundredth of the heap, so that a server with a cap on values takes it too. */
-  @Test
-  void scansOfRowsThatAreLargeThoughNoValueIs() {
+  /** Each value is a fiftieth of the heap, so that a server with a cap on values takes it too. */
+  private static void scansOfRowsThatAreLargeThoughNoValueIs(String name) {
     int versions = 6;
     List<Family> families = List.of(Family.named("f").withMaxVersions(versions));
-    clients.getFirst().admin().run(OperationRequest.createTable("deep", families, List.of()));
+    clients.getFirst().admin().run(OperationRequest.createTable(name, families, List.of()));
     for (int i = 0; i < versions; i++) {
       ByteString value = LARGEST.substring(0, 5_000_000);
-      clients.getFirst().table("deep").write(RowChange.of("doc").put("f", BODY, value));
+      clients.getFirst().table(name).write(RowChange.of("doc").put("f", BODY, value));
     }
     Scan scan = Scan.all().select(Cells.NEWEST.versions(versions));
 
     assertThat(
             flood(
-                "deep",
+                name,
                 32,
                 (table, _) ->
                     table.scan(scan).nextPageAsync().thenApply(it -> it.get(0).cells().size())))
         .containsOnly(versions);
   }
 
-  @Test
-  void largePutsThatAreReadFlushedAndCompactedMeanwhile() {
-    create("written");
+  private static void largePutsThatAreReadFlushedAndCompactedMeanwhile(String name) {
+    create(name);
 
-    assertThat(flood("written", 48, FloodTest::putAndReadBack)).containsOnly(true);
+    assertThat(flood(name, 48, FloodTest::putAndReadBack)).containsOnly(true);
   }
 
-  @Test
-  void conditionsOnALargeValueAndIncrementsBesideIt() {
-    createWithALargeRow("changed");
+  private static void conditionsOnALargeValueAndIncrementsBesideIt(String name) {
+    createWithALargeRow(name);
     RowChange conditional = RowChange.of("doc").put("f", "q", "v").onlyIfAbsent("f", BODY);
     RowChange increment = RowChange.of("doc").increment("f", copyFromUtf8("again"), 1);
 
-    assertThat(
-            flood("changed", 64, (table, i) -> table.writeAsync(i < 32 ? conditional : increment)))
+    assertThat(flood(name, 64, (table, i) -> table.writeAsync(i < 32 ? conditional : increment)))
         .flatMap(result -> result.applied() ? result.counters() : List.of())
         .containsExactlyInAnyOrderElementsOf(
             IntStream.rangeClosed(1, 32).mapToObj(n -> (long) n).toList());
   }
 
-  @Test
-  void callersThatNeverReadTheirReplies() {
-    ShardInfo shard = createWithALargeRow("unread");
-    Table table = clients.getFirst().table("unread");
+  private static void callersThatNeverReadTheirReplies(String name) {
+    ShardInfo shard = createWithALargeRow(name);
+    Table table = clients.getFirst().table(name);
     table.write(RowChange.of("small").put("f", "q", "v"));
     Address server = throwaway.cluster().layout().withRole(Role.SERVER).getFirst().address();
     var scan = ScanRequest.newBuilder().setShardId(shard.id()).setTimeoutMillis(3_000).build();

@@ -3,6 +3,7 @@ package io.refloat.server.hosting;
 import io.refloat.environment.Environment;
 import io.refloat.server.inheritance.Heir;
 import io.refloat.server.log.WriteAheadLog;
+import io.refloat.shard.HeldTables;
 import io.refloat.shard.Shard;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,6 +28,7 @@ public final class MemoryGauge implements Heir.Memory {
 
   private final Environment environment;
   private final HostedShards shards;
+  private final HeldTables heldTables;
   private final WriteAheadLog log;
   private final long flushedDownTo;
   private final long limit;
@@ -36,6 +38,9 @@ public final class MemoryGauge implements Heir.Memory {
   private final AtomicInteger replays = new AtomicInteger();
   private volatile Measurement last = new Measurement(0, 0);
 
+  /** Of tables that only reads still hold. No flush frees it. */
+  private volatile long outdated;
+
   /**
    * Memory tables are flushed while they take over {@code flushBytes}. After each measurement,
    * {@code lend} is told how much of that they leave unused.
@@ -43,6 +48,7 @@ public final class MemoryGauge implements Heir.Memory {
   public MemoryGauge(
       Environment environment,
       HostedShards shards,
+      HeldTables heldTables,
       WriteAheadLog log,
       long flushBytes,
       long limitBytes,
@@ -50,6 +56,7 @@ public final class MemoryGauge implements Heir.Memory {
     this.lend = lend;
     this.environment = environment;
     this.shards = shards;
+    this.heldTables = heldTables;
     this.log = log;
     this.flushedDownTo = flushBytes;
     this.limit = limitBytes;
@@ -69,6 +76,8 @@ public final class MemoryGauge implements Heir.Memory {
       Shard shard = hosted.loaded();
       bytes += shard == null ? 0 : shard.usage().memoryTableBytes();
     }
+    // What is merely kept for later must not be why anybody's writes are refused.
+    outdated = heldTables.measure(limit - limit / 8 - bytes - promised.get() - held.get());
     last = new Measurement(bytes, logOffset);
     return bytes;
   }
@@ -80,7 +89,7 @@ public final class MemoryGauge implements Heir.Memory {
   }
 
   private long bytes() {
-    return tableBytes() + promised.get() + held.get();
+    return tableBytes() + outdated + promised.get() + held.get();
   }
 
   public long freeBytes() {

@@ -117,13 +117,14 @@ final class CallRunner<A, R> {
     private final List<Integer> indexes = new ArrayList<>();
     private final List<Supplier<A>> begun = new ArrayList<>();
     private long replyBytes;
+    private long moves;
 
     Group(MemoryMeter meter) {
       this.meter = meter;
     }
 
     boolean tryFromMemory(int index) {
-      if (replyBytes >= Reads.REPLY_BYTES) {
+      if (replyBytes >= Reads.REPLY_BYTES || moves >= ReadScope.MOST_MOVES_AT_ONCE) {
         return false;
       }
       ReadScope scope = ReadScope.immediate(meter);
@@ -137,6 +138,7 @@ final class CallRunner<A, R> {
         // Work that is thrown away counts too. Otherwise a batch of gets that each copy megabytes,
         // and then must wait or are refused, would keep its turn and its memory for minutes.
         replyBytes += scope.copiedBytes() / 2;
+        moves += scope.moves();
         scope.dropBlocks();
       }
     }

@@ -33,7 +33,7 @@ public final class Reads {
   /** A reply takes no further row once it holds this much, and a larger row is cut. */
   static final int REPLY_BYTES = 1 << 20;
 
-  /** A row is cut only between columns, so one column with many versions could outgrow a reply. */
+  /** Not every caller lets a column be cut, and one with many versions could outgrow a reply. */
   private static final int MAX_RESULT_BYTES = GrpcNetwork.MAX_MESSAGE_BYTES - 4 * REPLY_BYTES;
 
   private final HostedShards shards;
@@ -82,7 +82,8 @@ public final class Reads {
       return switch (Route.find(shards, get.getShardId(), key)) {
         case Route.Elsewhere(Refusal refusal) -> refused(refusal);
         case Route.Here here -> {
-          var row = ReplyWire.row(here.shard().get(key, selection, REPLY_BYTES, scope));
+          var row =
+              ReplyWire.row(here.shard().getCuttingColumns(key, selection, REPLY_BYTES, scope));
           checkFits(row.getSerializedSize());
           yield Got.newBuilder().setRow(row).build();
         }

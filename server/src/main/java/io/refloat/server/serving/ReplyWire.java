@@ -72,6 +72,9 @@ final class ReplyWire {
           .setCounter(cut.counter())
           .setMicros(cut.micros())
           .setSchema(cut.schema());
+      if (cut.isWithinColumn()) {
+        reply.getCutBuilder().setTimestampMicros(cut.timestamp());
+      }
     }
     return reply.setRowChanged(page.rowChanged()).build();
   }

@@ -84,7 +84,8 @@ final class RequestWire {
         selection(request.getSelection()),
         request.hasAfter() ? position(request.getAfter()) : null,
         maxRows == 0 ? ROWS_PER_PAGE : Math.min(maxRows, ROWS_PER_PAGE),
-        maxBytes);
+        maxBytes,
+        request.getAcceptsCutColumns());
   }
 
   private static RowPosition position(RowPositionOrBuilder position) {
@@ -92,6 +93,7 @@ final class RequestWire {
         || position.getFamilyId() == Integer.MAX_VALUE
         || position.getEpoch() < 0
         || position.getCounter() < 0
+        || position.getTimestampMicros() < 0
         || position.getMicros() < 0) {
       throw new InvalidRequestException("no scan was ever cut at that position");
     }
@@ -101,7 +103,8 @@ final class RequestWire {
         position.getEpoch(),
         position.getCounter(),
         position.getMicros(),
-        position.getSchema());
+        position.getSchema(),
+        position.hasTimestampMicros() ? position.getTimestampMicros() : RowPosition.WHOLE_COLUMN);
   }
 
   private static List<Mutation> mutations(ChangeOrBuilder change) {

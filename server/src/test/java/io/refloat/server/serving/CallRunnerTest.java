@@ -12,18 +12,18 @@ import io.refloat.shard.file.ReadScope;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CallRunnerTest {
   private static final int GETS = 100;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void workThatIsThrownAwayEndsTheFirstTurnAsWorkThatIsKeptDoes(boolean refused)
+  @EnumSource
+  void workThatIsThrownAwayEndsTheFirstTurnAsWorkThatIsKeptDoes(Waste waste)
       throws InterruptedException {
     var environment = Environment.system();
     var budget = new MemoryBudget(environment, 32 << 20);
-    var gets = new GetsThatStopHalfway(refused);
+    var gets = new GetsThatStopHalfway(waste);
     var reply = new TrackedReply<List<Boolean>>();
     var terms = new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> {});
     var call = new PendingCall<>(gets, terms, environment, reply);
@@ -39,24 +39,30 @@ class CallRunnerTest {
     reply.sent().complete(true);
   }
 
-  /** From memory, each copies megabytes and then is refused, or finds no room for more. */
+  enum Waste {
+    REFUSED,
+    NO_ROOM,
+    DEAD_CELLS
+  }
+
+  /** From memory, each does much work, and then is refused or must wait. */
   private static final class GetsThatStopHalfway implements RowOperations<Boolean, List<Boolean>> {
-    private final boolean refused;
+    private final Waste waste;
     int triedFromMemory;
 
-    GetsThatStopHalfway(boolean refused) {
-      this.refused = refused;
+    GetsThatStopHalfway(Waste waste) {
+      this.waste = waste;
     }
 
     @Override
     public Supplier<Boolean> begin(int index, ReadScope scope) {
       if (!scope.mayWait()) {
         triedFromMemory++;
-        scope.chargeResult(4 << 20);
-        if (refused) {
-          scope.dropResult();
-        } else {
-          scope.chargeResult(20 << 20);
+        scope.chargeResult(waste == Waste.DEAD_CELLS ? 0 : 4 << 20);
+        switch (waste) {
+          case REFUSED -> scope.dropResult();
+          case NO_ROOM -> scope.chargeResult(20 << 20);
+          case DEAD_CELLS -> scope.noteMoves(ReadScope.MOST_MOVES_AT_ONCE);
         }
       }
       return () -> true;

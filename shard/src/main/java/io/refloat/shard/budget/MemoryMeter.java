@@ -3,7 +3,11 @@ package io.refloat.shard.budget;
 import io.refloat.environment.Deadline;
 import io.refloat.shard.budget.MemoryBudget.Reservation;
 import io.refloat.shard.budget.MemoryBudget.Use;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,8 @@ public final class MemoryMeter implements AutoCloseable {
 
   /** A read that holds more than this is a {@link Use#LARGE_READ}. */
   public static final long SMALL_READ_BYTES = 512 << 10;
+
+  private static final Duration PAUSE = Duration.ofNanos(20_000);
 
   private final MemoryBudget budget;
   private final @Nullable Deadline deadline;
@@ -39,7 +45,7 @@ public final class MemoryMeter implements AutoCloseable {
     }
   }
 
-  /** The work's deadline passed while it waited for memory. */
+  /** The work's deadline has passed. */
   public static final class LateException extends RuntimeException {
     private LateException() {
       super(null, null, false, false);
@@ -83,6 +89,62 @@ public final class MemoryMeter implements AutoCloseable {
   /** Never waits for the budget. Counts nothing if it returns false. */
   public boolean tryCharge(long bytes) {
     return charge(bytes, false);
+  }
+
+  /**
+   * Waits until {@code bytes} more are reserved, and half as much again as it holds. So work that
+   * begins again whenever it is short does that only a few times.
+   */
+  public void awaitRoomFor(long bytes) {
+    long wanted;
+    lock.lock();
+    try {
+      wanted = Math.min(bytes + used / 2, limit - used);
+    } finally {
+      lock.unlock();
+    }
+    charge(wanted);
+    refund(wanted);
+  }
+
+  /** Waits for other work, but like any wait here not past the deadline. */
+  public void await(CompletableFuture<?> other) {
+    try {
+      if (deadline == null) {
+        other.get();
+      } else {
+        deadline.environment().await(other, deadline.remaining());
+      }
+    } catch (TimeoutException _) {
+      throw new LateException();
+    } catch (InterruptedException _) {
+      throw interrupted();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("what is waited for never fails", e);
+    }
+  }
+
+  /**
+   * Lets a client's long work give way to others'. A yield would not reach other processors'
+   * queues.
+   */
+  public void pause() {
+    if (deadline == null) {
+      return;
+    }
+    if (deadline.hasPassed()) {
+      throw new LateException();
+    }
+    try {
+      deadline.environment().sleep(PAUSE);
+    } catch (InterruptedException _) {
+      throw interrupted();
+    }
+  }
+
+  private static CancellationException interrupted() {
+    Thread.currentThread().interrupt();
+    return new CancellationException("interrupted while waiting");
   }
 
   /** The work no longer holds {@code bytes}. They stay reserved for what it does next. */
@@ -142,9 +204,8 @@ public final class MemoryMeter implements AutoCloseable {
       boolean covered = used + bytes <= reserved || reserve(used + bytes + STEP_BYTES, mayWait);
       used += covered ? bytes : 0;
       return covered;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new CancellationException("interrupted while waiting for memory");
+    } catch (InterruptedException _) {
+      throw interrupted();
     } finally {
       lock.unlock();
     }

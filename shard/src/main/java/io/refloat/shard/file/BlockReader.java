@@ -68,7 +68,7 @@ final class BlockReader implements Function<Extent, byte[]> {
     if (block == null) {
       block = checked(path, extent, () -> fetch(extent));
     }
-    if (cache != null && scope.pins(cells)) {
+    if (cache != null && scope.pins(cells, block.length)) {
       scope.pin(path, extent.offset(), block, chargedForBlock);
       chargedForBlock = 0;
     }

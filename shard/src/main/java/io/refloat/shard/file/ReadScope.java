@@ -4,12 +4,15 @@ import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.storage.StoragePath;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one read holds, and whether it may wait. A read is first tried without waiting, on a thread
  * that has other work to do, or under a shard's lock. If it would need storage, or memory that is
- * not free, it ends with a {@link WouldWaitException}, and is made again by a thread of its own.
+ * not free, or would take long, it ends with a {@link WouldWaitException}, and is made again by a
+ * thread of its own.
  *
  * <p>A read that waits pins the blocks that it will come back to. The cache is no place to leave
  * them: once it is full it turns new blocks away, and just when storage is slowest.
@@ -22,15 +25,39 @@ public final class ReadScope {
     }
   }
 
+  /** Ends a try that must let go of something before it waits for {@code bytes} more. */
+  private static final class ShortOfMemoryException extends RuntimeException {
+    final long bytes;
+
+    ShortOfMemoryException(long bytes) {
+      super(null, null, false, false);
+      this.bytes = bytes;
+    }
+  }
+
+  /** Of cursors, in a read that may not wait: some tens of milliseconds. */
+  public static final long MOST_MOVES_AT_ONCE = 100_000;
+
+  /** About a millisecond's worth. Cheap threads are never preempted. */
+  private static final long MOVES_BETWEEN_PAUSES = 4_096;
+
+  /** Enough for a block of each file. Past that a read holds one block at a time, as a get does. */
+  private static final long MOST_PINNED_CELL_BYTES = 2 << 20;
+
   private record Place(StoragePath file, long offset) {}
 
   private final MemoryMeter meter;
   private volatile boolean mayWait;
   private volatile boolean pinsCells;
+  private volatile boolean beginsAgain;
+
+  // The reading thread's own.
+  private long moves;
 
   // Guarded by this, since files are fetched from side by side.
   private @Nullable Map<Place, byte[]> pinned;
   private long pinnedBytes;
+  private long pinnedCellBytes;
   private long cursorBytes;
   private long resultBytes;
   private long copiedBytes;
@@ -54,24 +81,75 @@ public final class ReadScope {
     return mayWait;
   }
 
-  /** Runs a read that will be made again, and keeps every block that it uses for then. */
+  /** For other work that finds that it would have to wait. */
+  public static WouldWaitException wouldWait() {
+    return new WouldWaitException();
+  }
+
+  /** Runs a read that will be made again, and keeps the first blocks that it uses for then. */
   public void rehearse(Runnable read) {
     boolean before = pinsCells;
     pinsCells = true;
-    dropCursors();
-    dropResult();
     try {
       read.run();
     } finally {
       pinsCells = before;
       dropCursors();
-      dropResult();
+    }
+  }
+
+  /**
+   * Runs a read that must not wait for memory in its middle. If there is none, the read is ended,
+   * and run again once there is more than it had needed. Its cursors end with it.
+   */
+  public <T> T beginAgainForMemory(Supplier<T> read) {
+    long resultBefore = resultBytes();
+    while (true) {
+      beginsAgain = true;
+      try {
+        return read.get();
+      } catch (ShortOfMemoryException e) {
+        meter.awaitRoomFor(e.bytes);
+        dropResultAbove(resultBefore);
+      } finally {
+        beginsAgain = false;
+        dropCursors();
+      }
     }
   }
 
   /** Until it is allowed again, the read gives up rather than wait. */
   public void allowWaiting(boolean allowed) {
     mayWait = allowed;
+    moves = 0;
+  }
+
+  /** Counts the work of passing cells, live or dead, so that no read keeps a processor for long. */
+  public void noteMoves(long more) {
+    moves += more;
+    if (moves >= (mayWait ? MOVES_BETWEEN_PAUSES : MOST_MOVES_AT_ONCE)) {
+      requireMayWait();
+      moves = 0;
+      letOthersRun();
+    }
+  }
+
+  /** How many there have been, in a read that may not wait. */
+  public long moves() {
+    return moves;
+  }
+
+  /** Steps aside for a moment, and ends the read if its deadline has passed. */
+  public void letOthersRun() {
+    meter.pause();
+  }
+
+  /** Waits for other work, and gives back its memory first, which that work may be waiting for. */
+  public void awaitEmptyHanded(CompletableFuture<?> other) {
+    dropResult();
+    dropBlocks();
+    meter.trim();
+    meter.await(other);
   }
 
   /** Counts a cell that is about to be copied into the result. */
@@ -98,6 +176,7 @@ public final class ReadScope {
     synchronized (this) {
       bytes = pinnedBytes;
       pinnedBytes = 0;
+      pinnedCellBytes = 0;
       pinned = null;
     }
     refund(bytes);
@@ -106,10 +185,14 @@ public final class ReadScope {
 
   /** The result will not be sent. */
   public void dropResult() {
+    dropResultAbove(0);
+  }
+
+  private void dropResultAbove(long kept) {
     long bytes;
     synchronized (this) {
-      bytes = resultBytes;
-      resultBytes = 0;
+      bytes = resultBytes - kept;
+      resultBytes = kept;
     }
     refund(bytes);
   }
@@ -141,8 +224,15 @@ public final class ReadScope {
     }
   }
 
-  boolean pins(boolean cells) {
-    return mayWait && (pinsCells || !cells);
+  /** Whether a block is to be pinned. If so, the caller must do that. */
+  boolean pins(boolean cells, int bytes) {
+    if (!mayWait || !cells || !pinsCells) {
+      return mayWait && !cells;
+    }
+    synchronized (this) {
+      pinnedCellBytes += bytes;
+      return pinnedCellBytes <= MOST_PINNED_CELL_BYTES;
+    }
   }
 
   synchronized byte @Nullable [] pinned(StoragePath file, long offset) {
@@ -158,10 +248,10 @@ public final class ReadScope {
   }
 
   private void charge(long bytes) {
-    if (mayWait) {
+    if (mayWait && !beginsAgain) {
       meter.charge(bytes);
     } else if (!meter.tryCharge(bytes)) {
-      throw new WouldWaitException();
+      throw mayWait ? new ShortOfMemoryException(bytes) : new WouldWaitException();
     }
   }
 

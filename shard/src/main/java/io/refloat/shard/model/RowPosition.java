@@ -8,6 +8,25 @@ package io.refloat.shard.model;
  *     is read as of that edit, or not at all. With 0, the rest is read as it is now.
  * @param micros the time by which the first piece left out expired cells
  * @param schema the {@linkplain Schema#fingerprint fingerprint} of the first piece's schema
+ * @param timestamp of the last version returned, if the column has more; or {@link #WHOLE_COLUMN}
  */
 public record RowPosition(
-    int family, byte[] qualifier, long epoch, long counter, long micros, long schema) {}
+    int family,
+    byte[] qualifier,
+    long epoch,
+    long counter,
+    long micros,
+    long schema,
+    long timestamp) {
+  public static final long WHOLE_COLUMN = -1;
+
+  /** After all of a column. */
+  public RowPosition(
+      int family, byte[] qualifier, long epoch, long counter, long micros, long schema) {
+    this(family, qualifier, epoch, counter, micros, schema, WHOLE_COLUMN);
+  }
+
+  public boolean isWithinColumn() {
+    return timestamp != WHOLE_COLUMN;
+  }
+}

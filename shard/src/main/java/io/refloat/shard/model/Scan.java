@@ -9,6 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param after for the row at the range's start only: go on from where it was cut
  * @param maxRows at least 1
  * @param maxBytes the page ends once it holds this much; it may be passed by one column
+ * @param cutsColumns a column that alone holds {@code maxBytes} is cut between two versions
  */
 public record Scan(
-    KeyRange range, Selection selection, @Nullable RowPosition after, int maxRows, int maxBytes) {}
+    KeyRange range,
+    Selection selection,
+    @Nullable RowPosition after,
+    int maxRows,
+    int maxBytes,
+    boolean cutsColumns) {
+  public Scan(
+      KeyRange range, Selection selection, @Nullable RowPosition after, int maxRows, int maxBytes) {
+    this(range, selection, after, maxRows, maxBytes, false);
+  }
+}

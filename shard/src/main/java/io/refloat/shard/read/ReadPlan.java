@@ -26,6 +26,7 @@ public final class ReadPlan {
   private final Selection selection;
   private final Schema schema;
   private final long nowMicros;
+  private boolean cutsColumns;
 
   /** An unknown family is an {@link InvalidRequestException}. */
   public ReadPlan(Selection selection, Schema schema, long nowMicros) {
@@ -48,6 +49,16 @@ public final class ReadPlan {
         part.qualifiers().add(column.qualifier());
       }
     }
+  }
+
+  /** Whether a column that alone fills a reply is cut between two versions. Returns this plan. */
+  public ReadPlan cuttingColumns(boolean cuts) {
+    cutsColumns = cuts;
+    return this;
+  }
+
+  boolean cutsColumns() {
+    return cutsColumns;
   }
 
   private Part part(Family family, @Nullable NavigableSet<byte[]> qualifiers) {

@@ -25,7 +25,7 @@ final class RowReader {
   /** Counted for each cell besides its names and value, so that tiny cells fill a reply too. */
   private static final int CELL_OVERHEAD = 24;
 
-  /** A column cannot be cut, so this is what bounds the memory of a read of many versions. */
+  /** Where a column may not be cut, this is what bounds the memory of a read of many versions. */
   private static final int MAX_EXCESS_BYTES = 64 << 20;
 
   /** The objects that carry a cell from here to the wire. */
@@ -48,14 +48,17 @@ final class RowReader {
   /** No cell that the reader meets may be later than this. */
   private Sequence asOf = Sequence.LAST;
 
+  private @Nullable RowPosition resumed;
+  private long movesNoted;
   private boolean changed;
   private int lastFamily;
   private long bytes;
   private long uncharged;
   private int columns;
   private boolean cut;
+  private boolean cutWithinColumn;
 
-  /** The row is cut, between two columns, once it holds {@code maxBytes}. */
+  /** The row is cut once it holds {@code maxBytes}: between two columns, unless the plan says. */
   RowReader(MergedCursor cursor, ReadPlan plan, StoredCell row, long maxBytes, ReadScope scope) {
     this.scope = scope;
     this.cursor = cursor;
@@ -64,10 +67,13 @@ final class RowReader {
     this.maxBytes = maxBytes;
 
     this.resumeAt = this.row;
+    this.movesNoted = cursor.moves();
   }
 
   void resume(RowPosition position) {
-    resumeAt = row.beforeColumn(position.family(), position.qualifier()).afterAllOf(Kind.PUT);
+    StoredCell column = row.beforeColumn(position.family(), position.qualifier());
+    resumeAt = position.isWithinColumn() ? column : column.afterAllOf(Kind.PUT);
+    resumed = position;
     if (position.epoch() != 0) {
       asOf = new Sequence(position.epoch(), position.counter());
     }
@@ -88,7 +94,8 @@ final class RowReader {
         first.epoch(),
         first.counter(),
         plan.nowMicros(),
-        plan.schema().fingerprint());
+        plan.schema().fingerprint(),
+        cutWithinColumn ? cells.getLast().timestampMicros() : RowPosition.WHOLE_COLUMN);
   }
 
   Row read() {
@@ -108,6 +115,7 @@ final class RowReader {
         part = plan.partFrom(cell.family());
       }
     }
+    noteMoves();
     settle();
     return new Row(row.copyRow(), cells, cut);
   }
@@ -125,6 +133,7 @@ final class RowReader {
     var versions = new VersionFilter(part.family(), plan.nowMicros());
     StoredCell cell;
     while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
+      noteMoves();
       byte[] qualifier = cell.copyQualifier();
       byte[] wanted = part.qualifiers() == null ? qualifier : part.qualifiers().ceiling(qualifier);
       if (wanted == null) {
@@ -145,12 +154,16 @@ final class RowReader {
   /** A full row is cut only once it is known to have a further cell to return. */
   private void readVersions(
       ReadPlan.Part part, VersionFilter versions, Column column, StoredCell end, Sequence deleted) {
+    long returnedFrom = returnedFrom(part, column);
+    long bytesBefore = bytes;
+    int taken = 0;
     int first = cells.size();
     boolean full = isFull();
     StoredCell cell;
     while ((cell = cursor.current()) != null
         && cell.compareTo(end) < 0
         && cell.timestamp() >= part.lowestTimestamp()) {
+      noteMoves();
       Sequence sequence = cell.sequence();
       changed |= asOf.isBefore(sequence);
       if (sequence.isBefore(deleted)) {
@@ -158,14 +171,19 @@ final class RowReader {
         continue;
       }
       if (versions.isVisible(cell) && !plan.isTooNew(cell.timestamp())) {
-        if (full) {
+        cutWithinColumn =
+            plan.cutsColumns() && cells.size() > first && bytes - bytesBefore >= maxBytes;
+        if (full || cutWithinColumn) {
           cut = true;
-          return;
+          break;
         }
-        charge(cell);
-        add(new Cell(column, cell.timestamp(), cell.copyValue()));
+        taken++;
+        if (returnedFrom == RowPosition.WHOLE_COLUMN || cell.timestamp() < returnedFrom) {
+          charge(cell);
+          add(new Cell(column, cell.timestamp(), cell.copyValue()));
+        }
       }
-      if (versions.isExhausted() || cells.size() - first == plan.maxVersions()) {
+      if (versions.isExhausted() || taken == plan.maxVersions()) {
         break;
       }
       cursor.next();
@@ -174,6 +192,23 @@ final class RowReader {
       columns++;
       lastFamily = part.family().id();
     }
+  }
+
+  /**
+   * The timestamp from which on an earlier page has returned the column. Those versions are gone
+   * through again, since they count towards the limits.
+   */
+  private long returnedFrom(ReadPlan.Part part, Column column) {
+    return resumed != null
+            && resumed.family() == part.family().id()
+            && Arrays.equals(resumed.qualifier(), column.qualifier())
+        ? resumed.timestamp()
+        : RowPosition.WHOLE_COLUMN;
+  }
+
+  private void noteMoves() {
+    scope.noteMoves(cursor.moves() - movesNoted);
+    movesNoted = cursor.moves();
   }
 
   /** Passes any tombstones of a kind here, and returns the latest of them and {@code deleted}. */
