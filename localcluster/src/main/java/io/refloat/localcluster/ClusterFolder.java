@@ -115,7 +115,9 @@ record ClusterFolder(Path root) {
   /** Also makes the nodes' folders, whose names must outlast a power cut as their data does. */
   void writePlan(MachinePlan plan) throws IOException {
     for (Node node : plan.nodes()) {
-      Files.createDirectories(data(node));
+      if (!Files.isSymbolicLink(data(node))) { // to a disk that need not be mounted yet
+        Files.createDirectories(data(node));
+      }
       sync(home(node));
     }
     sync(nodes());

@@ -5,6 +5,7 @@ import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -15,7 +16,11 @@ record NodeLauncher(ClusterFolder folder, Site site) {
   private static final String MAIN_CLASS = "io.refloat.cli.Main";
 
   OsProcess launch(Node node, Function<List<String>, ProcessBuilder> session) throws IOException {
-    Files.createDirectories(folder.data(node));
+    Path data = folder.data(node);
+    if (Files.isSymbolicLink(data) && !Files.exists(data)) {
+      throw new IOException(data + " is a link to a disk that is not mounted, or is gone");
+    }
+    Files.createDirectories(data);
     Files.createDirectories(folder.logs());
     List<String> command = Jvm.command(folder.home(node).resolve("jvm.options"));
     command.add(1, ProcessTable.mark(folder) + node.name());

@@ -8,6 +8,7 @@ import io.refloat.storage.HdfsPlugin;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,10 @@ final class NodeProcesses {
         .toList();
   }
 
-  /** Starts those of {@code nodes} that are dead, resumes the rest, and waits for nothing. */
+  /**
+   * Starts those of {@code nodes} that are dead, resumes the rest, and waits for nothing. One that
+   * cannot be started is named once all the others have been tried.
+   */
   void launch(Collection<Node> nodes, Site site, Function<List<String>, ProcessBuilder> session)
       throws IOException {
     refresh();
@@ -69,11 +73,19 @@ final class NodeProcesses {
       GatewayPlugin.load();
     }
     var launcher = new NodeLauncher(folder, site);
+    var failures = new ArrayList<String>();
     for (Node node : nodes) {
-      if (living(node).isEmpty()) {
-        requireFreePort(node, site.listen(node));
-        byName.put(node.name(), launcher.launch(node, session));
+      try {
+        if (living(node).isEmpty()) {
+          requireFreePort(site.listen(node));
+          byName.put(node.name(), launcher.launch(node, session));
+        }
+      } catch (IOException e) {
+        failures.add("cannot start %s: %s".formatted(node, e.getMessage()));
       }
+    }
+    if (!failures.isEmpty()) {
+      throw new IllegalStateException(String.join("; ", failures));
     }
   }
 
@@ -138,10 +150,9 @@ final class NodeProcesses {
   }
 
   /** Otherwise a stranger on the port would pass for the node's having started. */
-  private static void requireFreePort(Node node, Address address) {
+  private static void requireFreePort(Address address) throws IOException {
     if (Ports.accepts(address)) {
-      throw new IllegalStateException(
-          "cannot start %s: another program has its port %d".formatted(node, node.port()));
+      throw new IOException("another program has its port " + address.port());
     }
   }
 }

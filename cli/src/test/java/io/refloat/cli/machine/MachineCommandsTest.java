@@ -74,6 +74,19 @@ class MachineCommandsTest {
   }
 
   @Test
+  void aDiskThatIsMissingKeepsOnlyItsOwnNodeDown() throws IOException {
+    Path home = Files.createDirectories(folder.resolve(STORE + "/nodes/" + STORE + "-file-node-1"));
+    Files.createSymbolicLink(home.resolve("data"), folder.resolve("not-mounted/refloat"));
+
+    Invocation start = refloat(up(STORE, "--file-nodes 2"));
+
+    assertThat(start.exitCode()).isEqualTo(1);
+    assertThat(start.err()).contains(STORE + "-file-node-1");
+    assertThat(status(STORE).findValuesAsText("state")).containsExactly("dead", "running");
+    assertThat(start.err()).contains("not mounted");
+  }
+
+  @Test
   void aMachineThatWasNeverSetUpIsDownAndCannotBeStartedAsBefore() {
     succeed("machine down" + dirOf(STORE));
     assertThat(refloat("machine up" + dirOf(STORE)).err()).contains("no machine has been set up");
