@@ -1,5 +1,6 @@
 package io.refloat.cli.cluster;
 
+import io.refloat.cli.catalog.CatalogLayout;
 import io.refloat.cli.catalog.RepairReport;
 import io.refloat.cli.cluster.StatusReport.NodeStatus;
 import io.refloat.cli.cluster.StatusReport.Operations;
@@ -268,8 +269,9 @@ public final class StatusCommand extends Subcommand {
       Optional<CatalogView> catalog,
       List<String> waiting) {
     Optional<ClusterStatus> status = view.status();
+    List<NodeStatus> all = nodes.toList();
     return new StatusReport(
-        nodes.toList(),
+        all,
         view.servers().stream()
             .filter(ServerStatus::getDrained)
             .map(ServerStatus::getName)
@@ -296,6 +298,27 @@ public final class StatusCommand extends Subcommand {
                 waiting.stream(),
                 status.filter(ClusterStatus::getTimeInDoubt).map(_ -> TIME_IN_DOUBT).stream())
             .toList(),
+        CatalogLayout.weakness(racksOfCatalog(all)).stream().toList(),
         view.console().orElse(null));
+  }
+
+  /** A remote member does not tell its rack, but another node on its machine may. */
+  private static List<String> racksOfCatalog(List<NodeStatus> nodes) {
+    return nodes.stream()
+        .filter(node -> node.role().equals(Role.CATALOG.label()))
+        .map(member -> member.rack() != null ? member.rack() : rackAt(hostOf(member), nodes))
+        .toList();
+  }
+
+  private static String rackAt(String host, List<NodeStatus> nodes) {
+    return nodes.stream()
+        .filter(node -> hostOf(node).equals(host))
+        .flatMap(node -> Stream.ofNullable(node.rack()))
+        .findFirst()
+        .orElse(host);
+  }
+
+  private static String hostOf(NodeStatus node) {
+    return Address.parse(node.address()).host();
   }
 }

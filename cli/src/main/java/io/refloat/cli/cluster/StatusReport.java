@@ -11,6 +11,7 @@ import io.refloat.localcluster.CoordinatorView;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.ClusterStatus;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@code refloat status}. What nobody could be asked about is null. */
@@ -25,6 +26,7 @@ record StatusReport(
     @Nullable LossListing lost,
     @Nullable Long clusterId,
     List<String> waiting,
+    List<String> warnings,
     @Nullable String console) {
   private static final int LOST_RANGES_SHOWN = 20;
 
@@ -92,7 +94,9 @@ record StatusReport(
     return summary()
         + (data == null ? "" : data.text())
         + (repair == null ? "" : "\n" + repair.text())
-        + waiting.stream().map(why -> "\n" + why + ".").collect(joining())
+        + Stream.concat(waiting.stream(), warnings.stream())
+            .map(why -> "\n" + why + ".")
+            .collect(joining())
         + (console == null ? "" : "\nConsole: " + console)
         + (lost == null || lost.total() == 0 ? "" : "\n\n" + lost.text(LOST_RANGES_SHOWN))
         + quarantineText();

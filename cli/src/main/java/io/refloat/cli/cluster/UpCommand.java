@@ -23,9 +23,12 @@ import picocli.CommandLine.Option;
       "Start the local cluster, or whatever of it is dead or paused, and wait until it serves.",
       "A cluster keeps the numbers of racks and nodes that it was first given."
     },
-    footer = {"refloat cluster up", "refloat cluster up --racks 5 --servers 10 --cluster big"})
+    footer = {"refloat cluster up", "refloat cluster up --racks 6 --servers 12 --cluster big"})
 final class UpCommand extends Subcommand {
-  @Option(names = "--racks", paramLabel = "N", description = "Default: 4.")
+  @Option(
+      names = "--racks",
+      paramLabel = "N",
+      description = "Default: 5, so that each member of the catalog has its own.")
   private @Nullable Integer racks;
 
   @Option(names = "--servers", paramLabel = "N", description = "Default: one a rack, at least 3.")
@@ -70,7 +73,7 @@ final class UpCommand extends Subcommand {
     if (givenCredentials().isPresent()) {
       throw new CommandFailure("a local cluster makes its own certificates; give --tls");
     }
-    int rackCount = requireNonNullElse(racks, 4);
+    int rackCount = requireNonNullElse(racks, 5);
     var usual = new ClusterShape(rackCount, Math.max(rackCount, 3), Math.max(rackCount, 4), 2, 5);
     LocalCluster local = LocalCluster.openOrCreate(cluster().folder(), askedOr(usual), tls);
     if (tls && local.credentials(AccessRole.NODE).isEmpty()) {

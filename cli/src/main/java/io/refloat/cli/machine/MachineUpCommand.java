@@ -1,5 +1,6 @@
 package io.refloat.cli.machine;
 
+import io.refloat.cli.catalog.CatalogLayout;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.PassedOptions;
 import io.refloat.cli.frame.StorageOption;
@@ -126,6 +127,8 @@ final class MachineUpCommand extends MachineSubcommand {
     if (!System.getProperty("java.vm.info", "").contains("sharing")) {
       output().note("There is no start-up cache that fits; 'refloat prepare' records one.");
     }
+    CatalogLayout.weakness(shared.catalog().stream().map(Address::host).toList())
+        .ifPresent(warning -> output().note(warning + "."));
     output().progress("starting " + machine.nodes().size() + " nodes");
     machine.up();
     printNodes(machine);

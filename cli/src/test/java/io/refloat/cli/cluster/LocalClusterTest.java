@@ -94,6 +94,30 @@ class LocalClusterTest {
   }
 
   @Test
+  void theUsualCatalogBearsALostRackAndARestartTogether() throws Exception {
+    succeed("cluster up --servers 3 --coordinators 2");
+    LocalCluster cluster = LocalCluster.open(folder);
+    succeed("table create t --family f --shards 3");
+    succeed("put t 0 f:q low");
+    succeed("put t f f:q high");
+
+    cluster.refresh();
+    cluster.kill(cluster.layout().inRack("rack-1"));
+    cluster.restart(named(cluster, "catalog-3"));
+    cluster.kill(named(cluster, "server-3"));
+
+    assertThat(succeed("scan t --tsv").out()).contains("low", "high");
+    assertThat(succeed("status --json").json().get("warnings")).isEmpty();
+  }
+
+  @Test
+  void statusWarnsOfACatalogThatDoesNot() throws Exception {
+    LocalCluster.openOrCreate(folder, new ClusterShape(4, 4, 4, 2, 5));
+
+    assertThat(succeed("status").out()).contains("can leave 3 of the catalog's 5 members");
+  }
+
+  @Test
   void aNodeThatCannotStartSaysWhy() throws Exception {
     var shape = ClusterShape.storageOnly(3, 3);
     Node node = LocalCluster.openOrCreate(folder, shape).layout().node("file-node-1");
