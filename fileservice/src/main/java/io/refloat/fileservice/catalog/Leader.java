@@ -27,6 +27,7 @@ import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -101,6 +102,10 @@ final class Leader implements AutoCloseable {
               "file node %s belongs to catalog %d, and this is catalog %d"
                   .formatted(node.name(), heartbeat.getCatalog(), catalogId()))
           .asRuntimeException();
+    }
+    Optional<Address> namesake = liveness.namesakeOf(node);
+    if (namesake.isPresent()) {
+      return NodeHeartbeatReply.newBuilder().setNamesake(namesake.get().toString()).build();
     }
     environment.await(liveness.heard(node), patience);
     heartbeat.getDamagedList().forEach(copy -> repair.reportDamage(node.name(), copy));

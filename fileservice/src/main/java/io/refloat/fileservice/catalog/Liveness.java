@@ -4,11 +4,13 @@ import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +43,18 @@ final class Liveness {
     this.ticksUntilDead = timeouts.silence().dividedBy(TICK);
     this.ticksUntilOverdue = Math.max(ticksUntilDead * 3 / 8, 3);
     this.leadership = leadership;
+  }
+
+  /**
+   * Where another node of this one's name is running. Each of two would pass for the other on an
+   * empty disk. So a node that has only moved must wait until its old self is overdue.
+   */
+  Optional<Address> namesakeOf(NodeRecord node) {
+    return Optional.ofNullable(leadership.state().nodes().named(node.name()))
+        .filter(known -> known.alive() && known.boot() != node.boot())
+        .filter(known -> silentTicks.getOrDefault(known.name(), 0) < ticksUntilOverdue)
+        .map(NodeRecord::address)
+        .filter(address -> !address.equals(node.address()));
   }
 
   /** The future completes once the catalog has the node as it describes itself. */

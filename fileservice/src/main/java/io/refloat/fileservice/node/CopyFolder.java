@@ -6,10 +6,10 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.refloat.fileservice.folder.FolderFormat;
+import io.refloat.fileservice.folder.FolderLock;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -29,28 +29,30 @@ final class CopyFolder implements AutoCloseable {
   static final int BUCKETS = 64;
 
   private static final String COPIES = "copies-v1";
+  private static final String IDENTITY = "identity";
   private static final String DRAFT = ".draft";
 
   private final RationedDisk disk;
   private final Path copies;
   private final Path identity;
-  private final FileChannel lock;
+  private final FolderLock lock;
 
-  private CopyFolder(Disk disk, Path root, FileChannel lock) {
+  private CopyFolder(Disk disk, Path root, FolderLock lock) {
     this.disk = new RationedDisk(disk, root);
     this.copies = root.resolve(COPIES);
-    this.identity = root.resolve("identity");
+    this.identity = root.resolve(IDENTITY);
     this.lock = lock;
   }
 
   /** Takes the folder for this process alone, and clears away what a crash left half fetched. */
   static CopyFolder open(Path root, String node, Disk disk) throws IOException {
+    FolderFormat.require(root, IDENTITY);
     Files.createDirectories(root);
-    var folder = new CopyFolder(disk, root, disk.open(root.resolve("lock"), CREATE, WRITE));
+    FolderLock lock =
+        FolderLock.take(root, disk.open(FolderLock.in(root), CREATE, WRITE))
+            .orElseThrow(() -> new IOException("another file node is using it"));
+    var folder = new CopyFolder(disk, root, lock);
     try {
-      if (!folder.tryLock()) {
-        throw new IOException("another file node is using it");
-      }
       String owner = folder.identity().map(Identity::node).orElse(node);
       if (!owner.equals(node)) {
         throw new IOException("it belongs to file node " + owner + ", not " + node);
@@ -77,11 +79,22 @@ final class CopyFolder implements AutoCloseable {
     }
   }
 
+  /** Fails once another node's disk, or an earlier one of this node's, is mounted over ours. */
+  void requireNotReplaced() {
+    if (lock.look() == FolderLock.Found.ANOTHER) {
+      throw lock.replaced();
+    }
+  }
+
   /** Durable on return. A write that is torn reads as none. */
   void writeIdentity(Identity owner) throws IOException {
+    requireNotReplaced();
+    Path root = identity.resolveSibling(".");
+    FolderFormat.record(root);
+    sync(root);
     Files.write(identity, owner.encode());
     sync(identity);
-    sync(identity.resolveSibling("."));
+    sync(root);
   }
 
   /** Makes an empty copy, which must be new. It is not durable before {@link #syncName}. */
@@ -114,6 +127,7 @@ final class CopyFolder implements AutoCloseable {
 
   /** Not durable: a copy that comes back is garbage again. */
   void delete(SegmentId segment) throws IOException {
+    requireNotReplaced();
     Files.deleteIfExists(pathOf(segment));
   }
 
@@ -136,14 +150,6 @@ final class CopyFolder implements AutoCloseable {
   public void close() throws IOException {
     disk.close();
     lock.close();
-  }
-
-  private boolean tryLock() throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
-    }
   }
 
   private CopyFile make(SegmentId segment, Path path, OpenOption... options) throws IOException {

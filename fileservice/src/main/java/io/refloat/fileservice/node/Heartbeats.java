@@ -10,6 +10,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.NodeHeartbeat;
+import io.refloat.protocol.files.NodeHeartbeatReply;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class Heartbeats {
   private final CopyFolder folder;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
   private boolean bound;
+  private String namesake = "";
   private volatile Disk.Space lastSpace;
   private volatile boolean heard;
   private final Metrics.Counter damaged;
@@ -81,6 +83,7 @@ final class Heartbeats {
   void run(NodeInfo self, RepairPace pace) {
     try {
       while (!Thread.currentThread().isInterrupted()) {
+        folder.requireNotReplaced(); // ends the process, and with it the tokens of hidden copies
         beat(self, pace);
         environment.sleep(EVERY);
       }
@@ -104,10 +107,16 @@ final class Heartbeats {
       heartbeat.setCatalog(catalog.id(patience));
       bindOnce(new Identity(self.getName(), heartbeat.getCatalog()));
       network.bindTo(heartbeat.getCatalog());
-      pace.follow(
-          catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience).getRepair());
-      reports.forEach(unreported::remove);
-      heard = true;
+      NodeHeartbeatReply reply =
+          catalog.call(CatalogGrpc.getHeartbeatMethod(), heartbeat.build(), patience);
+      heard = reply.getNamesake().isEmpty();
+      if (heard) {
+        pace.follow(reply.getRepair());
+        reports.forEach(unreported::remove);
+      } else if (!reply.getNamesake().equals(namesake)) {
+        log.warn("Cannot join while another {} runs at {}", self.getName(), reply.getNamesake());
+      }
+      namesake = reply.getNamesake();
     } catch (StorageException e) {
       heard = false;
       log.debug("The catalog did not hear a heartbeat: {}", e.getMessage());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.MoreCollectors;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.protocol.Address;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +123,44 @@ class CatalogGroupTest {
       assertThat(catalog.names()).containsAll(names);
       assertThat(catalog.diskOf(behind).resolve("raft-1")).doesNotExist();
     }
+  }
+
+  @Test
+  void aMemberThatIsBehindCatchesUpThoughTheOnlySnapshotInReachHasRotted() {
+    try (var catalog = new LocalCatalog(root, 3, s -> s.withSnapshotEvery(20)).startAll()) {
+      Address leader = catalog.leader();
+      Address behind = catalog.membersOtherThan(leader).getFirst();
+      catalog.cables().isolate(behind);
+      List<String> names = createMany(catalog, "missed", 200);
+      catalog.stop(catalog.membersOtherThan(leader, behind).getFirst());
+
+      for (Address member : catalog.membersOtherThan(behind)) {
+        rotSnapshots(catalog.diskOf(member));
+      }
+      catalog.cables().heal();
+
+      catalog.create("needs-a-majority");
+      assertThat(catalog.names()).containsAll(names);
+    }
+  }
+
+  /** Tries again if a newer snapshot takes the place of one meanwhile. */
+  private static void rotSnapshots(Path disk) {
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              try (Stream<Path> files = Files.walk(disk)) {
+                Path snapshot =
+                    files
+                        .filter(file -> file.getFileName().toString().contains("snapshot"))
+                        .collect(MoreCollectors.onlyElement());
+                byte[] bytes = Files.readAllBytes(snapshot);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(snapshot, bytes, StandardOpenOption.WRITE);
+              }
+            });
   }
 
   @Test

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
+import io.refloat.fileservice.catalog.CatalogNode;
+import io.refloat.fileservice.catalog.CatalogSettings;
 import io.refloat.fileservice.catalog.LocalCatalog;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
@@ -22,8 +24,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +124,81 @@ class IdentityTest {
       catalog.startAll();
       assertThat(catalog.newClient().id(PATIENCE)).isEqualTo(cluster);
     }
+  }
+
+  /** Both would vote as one member, and each would take the other's votes for its own. */
+  @Test
+  void aCatalogMemberThatAdvertisesAnothersAddressIsKeptOut() {
+    try (var catalog = LocalCatalog.started(root, 5)) {
+      Address original = catalog.members().getFirst();
+      Address copy = catalog.members().getLast();
+      catalog.create("file");
+      catalog.stop(copy);
+      var copied = new CatalogSettings(original, catalog.members(), catalog.diskOf(copy));
+
+      try (var _ = CatalogNode.start(copied.withListen(copy))) {
+        Awaitility.await()
+            .atMost(PATIENCE)
+            .failFast(() -> catalog.hasJoined(copy))
+            .during(Duration.ofSeconds(3))
+            .until(() -> !catalog.hasJoined(copy));
+      }
+
+      assertThat(catalog.names()).containsExactly("file");
+    }
+  }
+
+  /** The node's tokens would vouch for copies that are hidden under the mount. */
+  @Test
+  void aFileNodeStopsWhenAnotherDiskIsMountedOverItsFolder() throws IOException {
+    try (var service = new LocalFileService(root, 1, 1)) {
+      List<Address> catalog = service.catalog().members();
+      service.nodes().forEach(LocalNode::close);
+      Path folder = root.resolve("mount-point");
+      Files.createSymbolicLink(folder, Files.createDirectory(root.resolve("bare")));
+
+      try (var _ = new LocalNode("late", "r", folder, catalog)) {
+        Awaitility.await().atMost(PATIENCE).until(() -> isLive(service, "late"));
+        Path link = Files.createSymbolicLink(root.resolve("link"), root.resolve("node-0"));
+        Files.move(link, folder, StandardCopyOption.ATOMIC_MOVE);
+
+        Awaitility.await()
+            .dontCatchUncaughtExceptions() // which is how a node's process is ended
+            .atMost(PATIENCE)
+            .until(() -> !isLive(service, "late"));
+      }
+    }
+  }
+
+  /**
+   * Each would in turn pass for the other on an empty disk, and say that its copies are missing.
+   */
+  @Test
+  void aSecondFileNodeIsRefusedTheNameOfOneThatRuns() {
+    try (var service = new LocalFileService(root, 1, 1)) {
+      LocalNode first = service.nodes().getFirst();
+      LocalCatalog catalog = service.catalog();
+      Supplier<String> listed =
+          () -> catalog.client().status(PATIENCE).getFileNodes(0).getAddress();
+
+      try (var second =
+          new LocalNode(first.name(), "r", root.resolve("other"), catalog.members())) {
+        Awaitility.await()
+            .pollInterval(Duration.ofMillis(10))
+            .failFast(() -> listed.get().equals(second.address().toString()))
+            .during(Duration.ofSeconds(2))
+            .atMost(PATIENCE)
+            .until(() -> true);
+
+        first.close();
+        Awaitility.await().atMost(PATIENCE).until(listed::get, second.address().toString()::equals);
+      }
+    }
+  }
+
+  private static boolean isLive(LocalFileService service, String node) {
+    return service.catalog().client().status(PATIENCE).getFileNodesList().stream()
+        .anyMatch(info -> info.getName().equals(node) && info.getAlive());
   }
 
   private static void awaitMarked(LocalCatalog catalog) {

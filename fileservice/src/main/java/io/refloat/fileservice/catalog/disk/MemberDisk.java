@@ -1,11 +1,14 @@
 package io.refloat.fileservice.catalog.disk;
 
 import io.refloat.fileservice.catalog.disk.RaftFolder.Contents;
+import io.refloat.fileservice.folder.FolderFormat;
+import io.refloat.fileservice.folder.FolderLock;
+import io.refloat.fileservice.folder.FolderLock.Found;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.files.group.Description.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -25,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * A member's data directory. It holds numbered {@link RaftFolder}s, of which the highest counts, so
  * that one rename puts another member's files in the place of ours. While Ratis runs, only {@link
  * #folder} may be used.
+ *
+ * <p>A disk may be mounted at the directory at any time. Nothing is changed on the strength of an
+ * inspection of what lay there before.
  */
 public final class MemberDisk implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(MemberDisk.class);
@@ -32,9 +38,10 @@ public final class MemberDisk implements AutoCloseable {
 
   private final Path directory;
   private final Roster seeds;
-  private final FileChannel lock;
   private final ClusterIdFile idFile;
+  private volatile FolderLock lock;
   private volatile long clusterId;
+  private volatile boolean marked;
   private volatile long number;
   private Disk condition = Disk.DAMAGED;
   private String damage = "";
@@ -43,23 +50,50 @@ public final class MemberDisk implements AutoCloseable {
 
   /** Locks the directory. {@code seeds} are the members until the log names some. */
   public MemberDisk(Path directory, List<Address> seeds) throws IOException {
-    this.directory = Files.createDirectories(directory);
+    this.directory = directory;
     this.seeds = Roster.of(seeds);
     this.lock = lock(directory);
     this.idFile = new ClusterIdFile(directory.resolve("cluster-id"));
     this.clusterId = idFile.read();
   }
 
-  /** The cluster that the directory belongs to, or 0 if it does not say. */
+  /** The cluster that the directory belongs to, or 0 if it has never said. */
   public long clusterId() {
     return clusterId;
   }
 
   /** Marks the directory as that cluster's, unless it is marked. Ratis may be running. */
   public void markAs(long cluster) throws IOException {
-    if (clusterId != cluster) {
-      idFile.write(cluster);
+    if (!marked) {
+      requireSameDirectory();
+      if (idFile.read() != cluster) {
+        idFile.write(cluster);
+      }
       clusterId = cluster;
+      marked = true;
+    }
+  }
+
+  /** Fails if this is no longer the directory that was inspected. Ratis may be running. */
+  public void requireSameDirectory() throws IOException {
+    if (lock.look() != Found.THE_SAME) {
+      throw new IOException(directory + " has been emptied, or a disk has been mounted there");
+    }
+  }
+
+  /**
+   * Inspects the disk again unless what was found is good, and still true.
+   *
+   * @throws IllegalStateException if the process must end, because the disk that is there now may
+   *     be another cluster's, or is of another format
+   */
+  public synchronized void refresh() {
+    // A damaged disk may only have been full.
+    if (condition == Disk.DAMAGED || hasChanged()) {
+      inspect();
+    }
+    if (mayBeOfAnotherCluster()) {
+      throw lock.replaced();
     }
   }
 
@@ -68,7 +102,8 @@ public final class MemberDisk implements AutoCloseable {
     contents = Contents.NOTHING;
     term = 0;
     try {
-      number = numbers().stream().mapToLong(Long::longValue).max().orElse(0);
+      followMount();
+      number = highestNumber();
       if (number > 0) {
         Contents found = folder().recover(seeds.members().size() == 1);
         term = Math.max(folder().readTerm(), found.last().term());
@@ -109,6 +144,7 @@ public final class MemberDisk implements AutoCloseable {
    */
   public synchronized void raiseTerm(long atLeast) throws IOException {
     if (condition == Disk.USED) {
+      requireSameDirectory();
       long raised = Math.max(term, atLeast);
       folder().writeTerm(raised);
       term = raised;
@@ -117,6 +153,7 @@ public final class MemberDisk implements AutoCloseable {
 
   /** An empty folder to copy into, in the place of the last one. */
   public RaftFolder newDraft() throws IOException {
+    requireSameDirectory();
     var draft = new RaftFolder(directory.resolve("draft"));
     FileUtils.deleteFully(draft.root());
     Files.createDirectories(draft.files());
@@ -131,6 +168,11 @@ public final class MemberDisk implements AutoCloseable {
     Durably.sync(draft.files().resolve(".."));
     Durably.sync(draft.root());
     Durably.sync(directory.resolve(".."));
+    if (hasChanged()) {
+      throw new IOException(directory + " has changed since it was inspected");
+    }
+    FolderFormat.record(directory);
+    Durably.sync(directory);
     Durably.rename(draft.root(), folder(number + 1).root());
     number++;
     SnapshotFile snapshot = found.snapshot();
@@ -141,7 +183,8 @@ public final class MemberDisk implements AutoCloseable {
     term = newTerm;
     condition = Disk.USED;
     for (long other : numbers()) {
-      if (other != number) {
+      if (other < number) {
+        requireSameDirectory();
         FileUtils.deleteFully(folder(other).root());
       }
     }
@@ -154,6 +197,39 @@ public final class MemberDisk implements AutoCloseable {
     } catch (IOException e) {
       log.warn("Cannot unlock {}", directory, e);
     }
+  }
+
+  /** Takes whatever directory has come in the place of ours. */
+  private void followMount() throws IOException {
+    if (mayBeOfAnotherCluster()) {
+      throw new IOException(lock.replaced().getMessage());
+    }
+    if (lock.look() != Found.THE_SAME) {
+      FolderLock former = lock;
+      lock = lock(directory);
+      marked = false;
+      former.close();
+    }
+    if (clusterId == ClusterBinding.UNKNOWN) {
+      clusterId = idFile.read();
+    }
+  }
+
+  /** A process belongs to one cluster for life. */
+  private boolean mayBeOfAnotherCluster() {
+    return clusterId != ClusterBinding.UNKNOWN && lock.look() == Found.ANOTHER;
+  }
+
+  private boolean hasChanged() {
+    try {
+      return lock.look() != Found.THE_SAME || highestNumber() != number;
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  private long highestNumber() throws IOException {
+    return numbers().stream().mapToLong(Long::longValue).max().orElse(0);
   }
 
   private RaftFolder folder(long numbered) {
@@ -170,18 +246,13 @@ public final class MemberDisk implements AutoCloseable {
     }
   }
 
-  private static FileChannel lock(Path directory) throws IOException {
+  private static FolderLock lock(Path directory) throws IOException {
+    FolderFormat.require(directory, "raft-*");
+    Files.createDirectories(directory);
     var file =
         FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      if (file.tryLock() != null) {
-        return file;
-      }
-    } catch (OverlappingFileLockException e) {
-      log.debug("This very process holds {}", directory, e);
-    }
-    file.close();
-    throw new IOException(directory + " is in use by another catalog member");
+            FolderLock.in(directory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    return FolderLock.take(directory, file)
+        .orElseThrow(() -> new IOException(directory + " is in use by another catalog member"));
   }
 }

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -46,7 +47,13 @@ final class CatalogMachine extends BaseStateMachine {
   private final Environment environment;
   private final Runnable onLeadershipChange;
   private final RunFailure failure;
+
+  /** Held while the state changes, while it is frozen, and while a writer is started. */
+  private final ReentrantLock applying = new ReentrantLock();
+
   private LogEntryProto configuration;
+  private Position applied;
+  private LogEntryProto configurationWhenApplied;
   private long nextSnapshotIndex;
   private volatile @Nullable SnapshotFile snapshot;
   private volatile @Nullable Thread writer;
@@ -61,7 +68,7 @@ final class CatalogMachine extends BaseStateMachine {
       RunFailure failure)
       throws IOException {
     SnapshotFile found = disk.snapshot();
-    Position applied = found == null ? Position.NONE : found.last();
+    this.applied = found == null ? Position.NONE : found.last();
     this.state = found == null ? new CatalogState() : found.load();
     this.folder = disk.folder();
     this.logNames = new LogNames(folder);
@@ -71,6 +78,7 @@ final class CatalogMachine extends BaseStateMachine {
     this.failure = failure;
     this.configuration = found == null ? LogEntryProto.getDefaultInstance() : found.configuration();
     this.nextSnapshotIndex = applied.index() + snapshotEvery;
+    this.configurationWhenApplied = configuration;
     this.snapshot = found;
     setLastAppliedTermIndex(TermIndex.valueOf(applied.term(), applied.index()));
   }
@@ -94,16 +102,38 @@ final class CatalogMachine extends BaseStateMachine {
       syncLeadersLogNames(entry.getTerm());
     }
     Command command = commandOf(entry);
-    Message reply =
-        command.getTerm() == entry.getTerm()
-            ? new Applied(Change.of(command).applyTo(state))
-            : Message.EMPTY;
-    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    Thread last = writer;
-    if (entry.getIndex() >= nextSnapshotIndex && (last == null || !last.isAlive())) {
-      beginSnapshot(new Position(entry.getTerm(), entry.getIndex()));
+    applying.lock();
+    try {
+      Message reply =
+          command.getTerm() == entry.getTerm()
+              ? new Applied(Change.of(command).applyTo(state))
+              : Message.EMPTY;
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      applied = new Position(entry.getTerm(), entry.getIndex());
+      configurationWhenApplied = configuration;
+      if (entry.getIndex() >= nextSnapshotIndex && mayBeginToWrite()) {
+        writer = environment.startDedicated("catalog-snapshot", freeze());
+      }
+      return CompletableFuture.completedFuture(reply);
+    } finally {
+      applying.unlock();
     }
-    return CompletableFuture.completedFuture(reply);
+  }
+
+  /**
+   * Reads the snapshot through in the background, and writes a new one from memory if it has
+   * rotted. The next regular one might never come: it may need the member that wants to copy this.
+   */
+  void mendSnapshot() {
+    applying.lock();
+    try {
+      SnapshotFile latest = snapshot;
+      if (latest != null && mayBeginToWrite()) {
+        writer = environment.startDedicated("catalog-snapshot", () -> replaceIfDamaged(latest));
+      }
+    } finally {
+      applying.unlock();
+    }
   }
 
   @Override
@@ -144,7 +174,12 @@ final class CatalogMachine extends BaseStateMachine {
   /** Returns once no snapshot is being written. */
   @Override
   public void close() throws IOException {
-    closed = true;
+    applying.lock();
+    try {
+      closed = true;
+    } finally {
+      applying.unlock();
+    }
     Thread last = writer;
     try {
       if (last != null) {
@@ -165,11 +200,31 @@ final class CatalogMachine extends BaseStateMachine {
     }
   }
 
-  private void beginSnapshot(Position last) {
-    nextSnapshotIndex = last.index() + snapshotEvery;
-    SnapshotFile file = SnapshotFile.in(folder.files(), last, configuration);
-    var frozen = new FrozenState(state);
-    writer = environment.startDedicated("catalog-snapshot", () -> write(file, frozen));
+  private boolean mayBeginToWrite() {
+    Thread last = writer;
+    return !closed && (last == null || !last.isAlive());
+  }
+
+  private void replaceIfDamaged(SnapshotFile file) {
+    try {
+      SnapshotFile.check(file.path());
+    } catch (IOException e) {
+      log.warn("Writing a new snapshot, because {}", e.getMessage());
+      freeze().run();
+    }
+  }
+
+  /** Returns the work of writing out the state as it is now. */
+  private Runnable freeze() {
+    applying.lock();
+    try {
+      nextSnapshotIndex = applied.index() + snapshotEvery;
+      SnapshotFile file = SnapshotFile.in(folder.files(), applied, configurationWhenApplied);
+      var frozen = new FrozenState(state);
+      return () -> write(file, frozen);
+    } finally {
+      applying.unlock();
+    }
   }
 
   private void write(SnapshotFile file, FrozenState frozen) {
@@ -177,7 +232,7 @@ final class CatalogMachine extends BaseStateMachine {
       file.write(frozen, () -> closed);
       SnapshotFile older = snapshot;
       snapshot = file;
-      if (older != null) {
+      if (older != null && !older.path().equals(file.path())) {
         Files.deleteIfExists(older.path());
       }
       // Some log stays, so that a follower that is only a little behind need not copy everything.

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,12 +144,22 @@ public final class Member implements GroupView, AutoCloseable {
       if (running != null) {
         return running.standingAfterRaisingTo(term);
       }
+      // "Empty" must not be said of a folder over which the catalog has since been mounted.
+      disk.requireSameDirectory();
       if (term > 0) {
         disk.raiseTerm(term);
       }
       return disk.standing();
     } finally {
       handover.unlock();
+    }
+  }
+
+  /** Another member is about to copy our files, and will try again if they prove damaged. */
+  void aboutToBeCopied() {
+    Replica running = replica;
+    if (running != null) {
+      running.mendSnapshot();
     }
   }
 
@@ -182,6 +193,8 @@ public final class Member implements GroupView, AutoCloseable {
   private boolean join() throws InterruptedException {
     long complainedNanos = environment.nanos();
     for (int failures = 1; !closed; failures++) {
+      disk.refresh();
+      network.bindTo(disk.clusterId());
       try {
         rejoin.attempt();
         obstacle = null;
@@ -224,13 +237,16 @@ public final class Member implements GroupView, AutoCloseable {
     // This process has watched its disk all along, so it needs no census, and no majority.
     try {
       Position needed = Collections.max(List.of(last, Position.from(behind.getNeeded())));
-      rejoin.copyFromAny(List.of(Address.parse(behind.getLeader())), needed, 0);
+      Stream<Address> leader = Stream.of(Address.parse(behind.getLeader()));
+      rejoin.copyFromAny(
+          Stream.concat(leader, peers.others().stream()).distinct().toList(), needed, 0);
     } catch (IOException e) {
       log.warn("Catalog member {} is behind, and {}", peers.self(), e.getMessage());
     }
   }
 
   private Replica startRatis() throws IOException {
+    disk.requireSameDirectory();
     Standing vouchedFor = disk.standing();
     rosterOnDisk = vouchedFor.roster();
     rejoin.remember(new Promised(vouchedFor.term(), vouchedFor.last()));
@@ -274,6 +290,7 @@ public final class Member implements GroupView, AutoCloseable {
   /** Fails if Ratis has. A catalog's id is its cluster's, and is known once its log has begun. */
   private void look(Replica running) throws IOException {
     running.requireSound();
+    disk.requireSameDirectory();
     if (running.catalogId() != 0) {
       network.bindTo(running.catalogId());
       disk.markAs(running.catalogId());

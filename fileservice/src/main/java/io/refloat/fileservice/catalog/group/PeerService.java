@@ -75,10 +75,12 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
     }
     return member.standingAfterRaisingTo(request.getRaiseTermTo()).toMessage().toBuilder()
         .setClusterId(disk.clusterId())
+        .setMember(peers.self().toString())
         .build();
   }
 
   private ListFilesReply listFiles() throws IOException {
+    member.aboutToBeCopied();
     return ListFilesReply.newBuilder().addAllNames(disk.folder().names()).build();
   }
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -123,18 +124,29 @@ final class Peers {
     var request = DescribeRequest.newBuilder().addAllGroup(group()).setRaiseTermTo(raiseTermTo);
     var standings = new ConcurrentHashMap<Address, Standing>();
     var clusters = new ConcurrentHashMap<Long, Address>();
+    var namesakes = new CopyOnWriteArrayList<Address>();
     var pending = new CountDownLatch(members.size());
     for (Address member : members) {
       network
           .call(member, CatalogPeerGrpc.getDescribeMethod(), request.build(), DESCRIBE)
           .thenAccept(
               reply -> {
-                standings.put(member, Standing.from(reply));
-                clusters.put(reply.getClusterId(), member);
+                if (reply.getMember().equals(member.toString())) {
+                  standings.put(member, Standing.from(reply));
+                  clusters.put(reply.getClusterId(), member);
+                } else if (reply.getMember().equals(self.toString())) {
+                  namesakes.add(member);
+                }
               })
           .whenComplete((ignored, failure) -> pending.countDown());
     }
     pending.await();
+    // Two processes that vote under one name could elect two leaders. We may have heard ourselves.
+    if (!namesakes.isEmpty()) {
+      throw new IllegalStateException(
+          "the members at %s advertise %s; each must advertise its own address"
+              .formatted(namesakes, self));
+    }
     // Only a member with a new disk can hear two. It must not cast the deciding vote between them.
     clusters.remove(ClusterBinding.UNKNOWN);
     if (clusters.size() > 1) {

@@ -53,10 +53,6 @@ final class Rejoin {
 
   /** One attempt. Its failure says what the member is waiting for. */
   void attempt() throws IOException, InterruptedException {
-    if (disk.damage().isPresent()) {
-      // It may only have been full, or slow to mount.
-      disk.inspect();
-    }
     Census census = takeCensus(newTerm);
     if (newTerm == 0 && census.verdict() == Verdict.OVERLAPS_EVERY_MAJORITY) {
       // Those heard move to a new term, and only then say where their logs end. After that the

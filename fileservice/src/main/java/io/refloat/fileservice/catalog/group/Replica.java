@@ -130,6 +130,10 @@ final class Replica implements AutoCloseable {
     return machine.state().namespace().firstEra();
   }
 
+  void mendSnapshot() {
+    machine.mendSnapshot();
+  }
+
   Position last() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = machine.getLatestSnapshot();

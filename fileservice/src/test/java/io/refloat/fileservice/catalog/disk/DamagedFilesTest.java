@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.fileservice.catalog.LocalCatalog;
+import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,6 +110,7 @@ class DamagedFilesTest {
       }
     }
 
+    FolderFormat.record(root);
     try (var disk = new MemberDisk(root, GROUP)) {
       disk.inspect();
 
