@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** How to start another JVM on the same classes as this one. */
 public final class Jvm {
+  /** The {@code refloat} command. */
+  public static final String MAIN_CLASS = "io.refloat.cli.Main";
+
   private Jvm() {}
 
   /** The program and its options. Most are written to {@code optionsFile}, to keep ps readable. */

@@ -38,6 +38,20 @@ public record NodeDisk(Path path) {
     Files.move(saved(), path);
   }
 
+  /** Leaves an empty folder in the disk's place, as its mount point would be. */
+  public void unmount() throws IOException {
+    Files.move(path, unmounted());
+    Files.createDirectory(path);
+  }
+
+  /** Puts the disk back, also under a node that runs. What was in the mount point is gone. */
+  public void mount() throws IOException {
+    Path hidden = path.resolveSibling("under-the-mount");
+    ClusterFolder.deleteTree(hidden);
+    Files.move(path, hidden);
+    Files.move(unmounted(), path);
+  }
+
   /**
    * Damages each file with probability {@code share}, by flipping a bit, zeroing a sector's worth
    * or cutting off its end. Returns how many it damaged.
@@ -73,6 +87,10 @@ public record NodeDisk(Path path) {
     try (Stream<Path> paths = Files.walk(path)) {
       return paths.sorted().toList();
     }
+  }
+
+  private Path unmounted() {
+    return path.resolveSibling("unmounted");
   }
 
   private Path saved() {

@@ -13,8 +13,6 @@ import java.util.stream.Collectors;
 
 /** Starts a node with the {@code refloat run} command that an operator would type. */
 record NodeLauncher(ClusterFolder folder, Site site) {
-  private static final String MAIN_CLASS = "io.refloat.cli.Main";
-
   OsProcess launch(Node node, Function<List<String>, ProcessBuilder> session) throws IOException {
     Path data = folder.data(node);
     if (Files.isSymbolicLink(data) && !Files.exists(data)) {
@@ -26,7 +24,7 @@ record NodeLauncher(ClusterFolder folder, Site site) {
     command.add(1, ProcessTable.mark(folder) + node.name());
     command.add("-XX:ErrorFile=" + folder.logs().resolve(node.name() + "-crash.log"));
     command.addAll(site.jvmOptions(node));
-    command.add(MAIN_CLASS);
+    command.add(Jvm.MAIN_CLASS);
     command.addAll(arguments(node));
     command.addAll(0, site.priority());
     ProcessBuilder builder = session.apply(command);

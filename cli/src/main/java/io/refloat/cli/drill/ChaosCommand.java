@@ -2,7 +2,12 @@ package io.refloat.cli.drill;
 
 import io.refloat.drill.Drill;
 import io.refloat.drill.chaos.ChaosDrill;
+import io.refloat.drill.chaos.Extra;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,9 +36,33 @@ final class ChaosCommand extends DrillSubcommand {
       description = "Have the cluster itself move, split and merge shards all the time.")
   private boolean eagerBalancer;
 
+  @Option(names = "--racks", paramLabel = "N", description = "Each has one file node. Default: 5.")
+  private int racks = 5;
+
+  @Option(
+      names = "--extras",
+      arity = "0..1",
+      split = ",",
+      paramLabel = "KIND",
+      description =
+          "Add these requests and faults, or with none named all of them:"
+              + " ${COMPLETION-CANDIDATES}. The drill then takes longer.")
+  private @Nullable List<Extra> extras;
+
   @Override
   protected Drill drill() {
     return new ChaosDrill(
-        Duration.ofMillis(Math.round(minutes * 60_000)), gateway ? 2 : 0, eagerBalancer);
+        Duration.ofMillis(Math.round(minutes * 60_000)),
+        gateway ? 2 : 0,
+        eagerBalancer,
+        racks,
+        chosenExtras());
+  }
+
+  private Set<Extra> chosenExtras() {
+    if (extras == null) {
+      return Set.of();
+    }
+    return extras.isEmpty() ? EnumSet.allOf(Extra.class) : EnumSet.copyOf(extras);
   }
 }

@@ -18,6 +18,7 @@ import io.refloat.localcluster.Tuning;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Storms of faults for {@code length}, on a cluster that is kept busy with traffic and operations.
@@ -26,8 +27,11 @@ import java.util.List;
  *
  * @param eagerBalancer whether the cluster's own moves, splits and merges happen all the time, on
  *     top of the load's operations. Otherwise they have the shipped thresholds, and are rare.
+ * @param racks each with one file node. With under five, the catalog has three members
  */
-public record ChaosDrill(Duration length, int gateways, boolean eagerBalancer) implements Drill {
+public record ChaosDrill(
+    Duration length, int gateways, boolean eagerBalancer, int racks, Set<Extra> extras)
+    implements Drill {
   /** Five racks, so that the catalog has five members and two racks can be lost at once. */
   static final ClusterShape SHAPE = new ClusterShape(5, 4, 5, 2);
 
@@ -70,11 +74,15 @@ public record ChaosDrill(Duration length, int gateways, boolean eagerBalancer) i
     if (!length.isPositive()) {
       throw new IllegalArgumentException("a drill must last for some time");
     }
+    if (racks < 3) {
+      throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
+    }
   }
 
   @Override
   public Findings run(DrillRun run) throws IOException, InterruptedException {
-    LocalCluster cluster = run.prepareCluster(SHAPE);
+    LocalCluster cluster =
+        run.prepareCluster(new ClusterShape(racks, SHAPE.servers(), racks, SHAPE.coordinators()));
     if (cluster.layout().racks().size() < 3) {
       throw new IllegalArgumentException("with under three racks, one rack holds too many copies");
     }
@@ -85,7 +93,7 @@ public record ChaosDrill(Duration length, int gateways, boolean eagerBalancer) i
         var model = modelLoad(run, client, stage.table());
         var lookout = new Lookout(cluster.layout());
         var catalog = new CatalogWatch(cluster.layout(), REPAIRED_WITHIN)) {
-      return new Season(run, stage, model, hardware, lookout, catalog).last(length);
+      return new Season(run, stage, model, hardware, lookout, catalog, extras).last(length);
     }
   }
 

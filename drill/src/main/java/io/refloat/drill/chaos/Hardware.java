@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,11 @@ public final class Hardware implements AutoCloseable {
   /** See {@link Controls#limitDisk}. It holds for every node, whatever else they suffer. */
   void limitDisks(long bytes, long freeBytes) {
     controls.values().forEach(node -> node.limitDisk(bytes, freeBytes));
+  }
+
+  /** For what no {@link Fault} describes. */
+  Controls controlsOf(Node node) {
+    return Objects.requireNonNull(controls.get(node));
   }
 
   /** See {@link Controls#recordAfresh}. */

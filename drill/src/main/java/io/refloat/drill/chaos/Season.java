@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ final class Season {
   private final CatalogWatch catalog;
   private final CorruptDisks corrupt;
   private final Troubles troubles;
+  private final Extras extras;
   private final Dice dice;
   private final Tally tally = new Tally();
   private final Storm.Parts parts;
@@ -57,7 +59,8 @@ final class Season {
       ModelLoad model,
       Hardware hardware,
       Lookout lookout,
-      CatalogWatch catalog) {
+      CatalogWatch catalog,
+      Set<Extra> chosen) {
     this.model = model;
     this.run = run;
     this.stage = stage;
@@ -71,6 +74,7 @@ final class Season {
         Stream.of(Harm.values()).filter(harm -> hardware.obstacleTo(harm).isEmpty()).toList();
     dice = new Dice(layout, lookout, possible, random.split());
     troubles = new Troubles(run, stage.cluster(), hardware, corrupt, random.split());
+    extras = new Extras(run, stage, hardware, troubles, chosen);
     parts = new Storm.Parts(run, load, lookout, dice, troubles, tally);
   }
 
@@ -78,12 +82,18 @@ final class Season {
   Drill.Findings last(Duration length) throws IOException, InterruptedException {
     startLoad();
     long end = load.now() + length.toNanos();
-    try {
+    try (extras) {
+      extras.start();
       while (load.now() < end && run.violations().isEmpty()) {
         Duration left = Duration.ofNanos(end - load.now());
         Duration drawn = dice.between(SHORTEST_STORM, LONGEST_STORM);
         weather(drawn.compareTo(left) < 0 ? drawn : left);
+        end += extras.isDue(false) ? takeExtraTurn() : 0;
       }
+      while (extras.isDue(true)) {
+        takeExtraTurn();
+      }
+      extras.finish();
       run.step("scanning the table");
       model.readAll();
       load.scanAll();
@@ -153,6 +163,15 @@ final class Season {
     troubles.checkForExits();
   }
 
+  /** Returns the nanoseconds that it took. */
+  private long takeExtraTurn() throws IOException, InterruptedException {
+    long from = load.now();
+    extras.takeTurn();
+    awaitWhole();
+    catalog.awaitRepair(List.of());
+    return load.now() - from;
+  }
+
   private void restartEverything() throws IOException, InterruptedException {
     run.step("restarting everything");
     strikeBriefly(Harm.CLUSTER_LOSS, layout.nodes());
@@ -201,6 +220,7 @@ final class Season {
         tally.byMoment(),
         reached(),
         model.figures(),
+        extras.checked(),
         notInjected,
         seconds(tally.totalExcused()),
         seconds(tally.longestWait()),

@@ -142,6 +142,11 @@ public final class Load implements AutoCloseable {
     return RowRange.ofKeys(shard.start().toByteArray(), shard.end().toByteArray());
   }
 
+  /** Whether faults or load can explain the failure of a valid request. */
+  public static boolean isPassing(RefloatException failure) {
+    return Ledger.isPassing(failure);
+  }
+
   /** The table's shards, as the coordinator has them now. */
   public List<ShardInfo> shards() {
     return client.admin().shards(plan.table());

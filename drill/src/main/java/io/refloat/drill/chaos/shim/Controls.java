@@ -35,7 +35,9 @@ public final class Controls {
   private static final int DISK_BYTES = 64;
   private static final int DISK_FREE_BYTES = 72;
   private static final int LOSS_PERCENT = 80;
-  private static final int BYTES = LOSS_PERCENT + (1 << 16);
+  private static final int SUSPENDED = LOSS_PERCENT + (1 << 16);
+  private static final int STOPPED_AT = SUSPENDED + Long.BYTES;
+  private static final int BYTES = STOPPED_AT + Long.BYTES;
 
   private final Path home;
   private final ByteBuffer shared;
@@ -52,6 +54,18 @@ public final class Controls {
 
   public void shiftWallClock(Duration offset) {
     shared.putLong(CLOCK_OFFSET, offset.toNanos());
+  }
+
+  /** Has the monotonic clock stand still. The node must be paused, or it could see it go back. */
+  public void stopMonotonicClock() {
+    shared.putLong(STOPPED_AT, System.nanoTime() - shared.getLong(SUSPENDED));
+  }
+
+  /** Has the monotonic clock go on from where it was stopped. */
+  public void startMonotonicClock() {
+    shared.putLong(SUSPENDED, System.nanoTime() - shared.getLong(STOPPED_AT));
+    VarHandle.fullFence();
+    shared.putLong(STOPPED_AT, 0);
   }
 
   /** Makes each sync and each positioned read take this much longer. */

@@ -16,6 +16,8 @@ struct control {
   int64_t disk_bytes;      /* if not 0, the disk has this size */
   int64_t disk_free_bytes; /* and this much of it is free, which the shim keeps count of */
   uint8_t loss_percent[PORTS]; /* of the packets from the node that listens on each port */
+  int64_t suspended_nanos; /* for so long in all, the monotonic clock has stood still */
+  int64_t stopped_at_nanos; /* if not 0, it stands still now, and shows this */
 };
 
 /* Never null. It is all zeros, so that nothing is amiss, until the file has been mapped. */

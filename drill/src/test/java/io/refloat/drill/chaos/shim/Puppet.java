@@ -43,6 +43,7 @@ final class Puppet {
     try {
       return switch (order[0]) {
         case "time" -> System.currentTimeMillis();
+        case "nanos" -> System.nanoTime();
         case "listen" -> listen();
         case "call" -> call(Integer.parseInt(order[1]), Duration.parse(order[2]));
         case "connect" -> connect(Integer.parseInt(order[1]));

@@ -122,6 +122,19 @@ class ShimTest {
   }
 
   @Test
+  void theMonotonicClockStandsStillAndGoesOnFromWhereItStood() throws Exception {
+    Shimmed node = start();
+    node.controls.stopMonotonicClock();
+    long stood = Long.parseLong(node.ask("nanos"));
+    assertThat(node.ask("nanos")).isEqualTo(Long.toString(stood));
+
+    long before = System.nanoTime();
+    node.controls.startMonotonicClock();
+
+    assertThat(Long.parseLong(node.ask("nanos")) - stood).isBetween(1L, System.nanoTime() - before);
+  }
+
+  @Test
   void aCutLinkIsSilentToOldAndNewConnectionsAndSparesOtherNodes() throws Exception {
     Shimmed callee = start();
     Shimmed connected = start();
