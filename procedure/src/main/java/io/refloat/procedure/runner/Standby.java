@@ -124,6 +124,8 @@ final class Standby<S, C, E> {
   /** Reads on, and says whether it is time to take over. */
   private boolean follow(Replica<S, C, E> replica) throws InterruptedException {
     long start = environment.nanos();
+    // A snapshot or a lost takeover moves the replica too, and the read may fail.
+    position = replica.position();
     Replica.Found found;
     try {
       found = replica.read(isKnownDead() ? Duration.ZERO : poll);

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -138,6 +139,33 @@ class TakeoverTest {
               "the takeover", ofMillis(200), () -> told.stream().anyMatch(Member::isActive));
           fleet.pass(ofSeconds(5));
           assertThat(told).extracting(Member::generation).containsOnly(4L);
+        });
+  }
+
+  /** On HDFS an open log cannot be read once its DataNodes have restarted. */
+  @ParameterizedTest
+  @CsvSource({"a, 500", "b, 6000"})
+  void theGenerationsBeforeASnapshotAreNotTakenForFailedClaims(String name, int withinMillis) {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation);
+          for (int restarts = 0; restarts < 7; restarts++) {
+            fleet.startActive("a").node().kill();
+          }
+          Member last = fleet.startActive("a");
+          fleet.pass(ofSeconds(15));
+          last.node().kill();
+
+          var fenced = new AtomicBoolean();
+          Faults unreadableUntilFenced =
+              (call, _) -> {
+                fenced.compareAndSet(false, call == Call.FENCE);
+                return call == Call.READ_LOG && !fenced.get() ? new Fate.Refuse() : Fate.PROMPT;
+              };
+          Member next = fleet.start(name, _ -> unreadableUntilFenced);
+
+          simulation.await("a takeover", ofMillis(withinMillis), next::isActive);
         });
   }
 
