@@ -79,7 +79,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
     deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
-    checks = new CheckService(term);
+    checks = new CheckService(term, deadLogs::troubleWith);
     admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks, clock);
     inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());

@@ -3,17 +3,21 @@ package io.refloat.coordinator.api;
 import io.grpc.Status;
 import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.state.Image;
+import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Invariants;
 import io.refloat.coordinator.state.Loss;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.CheckReply;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.ListLossesRequest;
 import io.refloat.storage.StorageException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +30,13 @@ public final class CheckService {
 
   private final Term term;
   private final LossSurvey losses;
+  private final Function<Incarnation, Optional<String>> fenceTrouble;
   private @Nullable CompletableFuture<ListLossesReply> latestGlance;
   private @Nullable CompletableFuture<CheckReply> latest;
 
-  public CheckService(Term term) {
+  /** {@code fenceTrouble} says why a dead server's log could not be fenced, if so. */
+  public CheckService(Term term, Function<Incarnation, Optional<String>> fenceTrouble) {
+    this.fenceTrouble = fenceTrouble;
     this.term = term;
     this.losses = new LossSurvey(term);
   }
@@ -75,6 +82,13 @@ public final class CheckService {
     for (String path : needed) {
       String why = unlisted.contains(path) ? "is missing from shared storage" : "cannot be read";
       violations.add(path + " is needed, but " + why);
+    }
+    for (Incarnation server : LossSurvey.unfenced(lost.image())) {
+      String path = StorageLayout.serverLog(server.value());
+      fenceTrouble
+          .apply(server)
+          .filter(_ -> !needed.contains(path))
+          .ifPresent(why -> violations.add(path + " is needed, but cannot be fenced: " + why));
     }
     return CheckReply.newBuilder()
         .setShards(image.shards().size())

@@ -90,7 +90,7 @@ record LossSurvey(Term term) {
   }
 
   /** A server is given shards only once it has a log. */
-  private static List<Incarnation> unfenced(Image image) {
+  static List<Incarnation> unfenced(Image image) {
     return image.recoveries().stream()
         .filter(recovery -> recovery.needsLog() && !recovery.orphans().isEmpty())
         .map(Recovery::incarnation)

@@ -20,6 +20,9 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,7 @@ public final class DeadLogs {
   private final Term term;
   private final Leases leases;
   private final Loads loads;
+  private final Map<Incarnation, String> troubles = new ConcurrentHashMap<>();
 
   public DeadLogs(Term term, Leases leases, Loads loads) {
     this.term = term;
@@ -44,9 +48,15 @@ public final class DeadLogs {
     term.engine().post(transaction -> fence(transaction.state(), server, 1));
   }
 
+  /** Why the last attempt to fence its log failed, unless that is missing. For any thread. */
+  public Optional<String> troubleWith(Incarnation server) {
+    return Optional.ofNullable(troubles.get(server));
+  }
+
   /** Tries until it succeeds: nothing may happen to the server's shards before. */
   private void fence(ClusterState state, Incarnation server, int attempt) {
     if (!needsFence(state, server)) {
+      troubles.remove(server);
       return;
     }
     boolean mustExist = holdsWantedEdits(state, server);
@@ -55,10 +65,11 @@ public final class DeadLogs {
         "fence " + path,
         () -> mustExist ? term.storage().fenceExistingLog(path) : term.storage().fenceLog(path),
         (transaction, answer) -> {
+          troubles.remove(server);
           switch (answer) {
             case Answer.Replied(FencedLog fenced) -> bequeath(transaction, server, fenced);
             case Answer.Failed(Throwable cause) -> {
-              complain(path, cause, attempt);
+              complain(server, path, cause, attempt);
               transaction.after(
                   RETRY.after(attempt), later -> fence(later.state(), server, attempt + 1));
             }
@@ -79,9 +90,10 @@ public final class DeadLogs {
         .anyMatch(orphan -> !(state.shard(orphan).goal() instanceof Goal.Discarded));
   }
 
-  private void complain(StoragePath path, Throwable cause, int attempt) {
+  private void complain(Incarnation server, StoragePath path, Throwable cause, int attempt) {
     if (!(cause instanceof StorageException e && e.reason() == StorageException.Reason.NOT_FOUND)) {
       log.warn("Cannot fence {} yet: {}", path, cause.toString());
+      troubles.put(server, String.valueOf(cause.getMessage()));
     } else if (Integer.bitCount(attempt) == 1) {
       alarm(
           "The log {} is missing, and may have held acknowledged writes. Its shards stay offline"

@@ -13,6 +13,7 @@ import io.refloat.protocol.admin.Operation;
 import io.refloat.simulation.RecordedMetrics;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,29 @@ class ObservabilityTest {
               .filteredOn(operation -> operation.getKind().equals("hold_table"))
               .extracting(Operation::getSubmitter)
               .containsExactly("alice (unverified)", "anonymous (unverified)");
+        });
+  }
+
+  @Test
+  void aCheckNamesALogForAsLongAsItCannotBeFenced() {
+    PlainCluster.run(
+        cluster -> {
+          var admin = cluster.client.admin();
+          cluster.create("t", 1).write(RowChange.of("0").put("f", "q", "v"));
+          var owner = cluster.ownerOf("t");
+          String log = StorageLayout.serverLog(owner.getIncarnation());
+          cluster.coordinatorFaults = Faults.on(Faults.Call.FENCE, log, new Faults.Fate.Refuse());
+          cluster.kill(owner.getName());
+          cluster.sleep(Duration.ofSeconds(10));
+
+          assertThat(admin.check().getViolationsList())
+              .singleElement()
+              .asString()
+              .startsWith(log + " is needed, but cannot be fenced: ");
+
+          cluster.coordinatorFaults = Faults.NONE;
+          assertThat(cluster.client.table("t").get("0")).isPresent();
+          assertThat(admin.check().getViolationsList()).isEmpty();
         });
   }
 

@@ -21,6 +21,7 @@ import io.refloat.server.StorageServer;
 import io.refloat.simulation.RecordedMetrics;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -39,6 +40,7 @@ final class PlainCluster {
   final Simulation simulation;
   final MemoryStorage storage;
   final RefloatClient client;
+  Faults coordinatorFaults = Faults.NONE;
   private final BalancerSettings balancer;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
 
@@ -88,7 +90,12 @@ final class PlainCluster {
             CoordinatorSettings.of(node.host(), "rack", COORDINATOR).withBalancer(balancer));
     nodes.put(node.host(), node);
     node.start(
-        "main", () -> Coordinator.start(settings, node, node.network(), shared.connect(node)));
+        "main",
+        () -> {
+          MemoryStorage own = shared.connect(node);
+          own.inject((call, name) -> coordinatorFaults.fateOf(call, name));
+          Coordinator.start(settings, node, node.network(), own);
+        });
   }
 
   void startServer(String name, MemoryStorage shared) {
