@@ -67,6 +67,17 @@ public record NodeDisk(Path path) {
     return damaged;
   }
 
+  /** Spares the small files, among which are those that say whose disk it is. */
+  public void cutInHalf() throws IOException {
+    for (Path path : tree()) {
+      if (Files.isRegularFile(path) && Files.size(path) > 4_096) {
+        try (var file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+          file.truncate(file.size() / 2);
+        }
+      }
+    }
+  }
+
   private static void damage(Path path, RandomGenerator random) throws IOException {
     try (var file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       long at = random.nextLong(file.size());

@@ -1,6 +1,7 @@
 package io.refloat.cli.drill;
 
 import io.refloat.drill.Drill;
+import io.refloat.drill.chaos.BadDisk;
 import io.refloat.drill.chaos.PowerLossDrill;
 import io.refloat.localcluster.Tuning;
 import java.time.Duration;
@@ -43,15 +44,22 @@ final class PowerLossCommand extends MeasuringSubcommand {
   private int logMb;
 
   @Option(
+      names = "--bad-disk",
+      paramLabel = "HOW",
+      description =
+          "One disk of storage comes back old, cut or empty from each loss. Default: none.")
+  private BadDisk badDisk = BadDisk.NONE;
+
+  @Option(
       names = "--like-chaos",
       description = "Use the cluster, settings and traffic of 'drill chaos' instead of a shape.")
   private boolean likeChaos;
 
   @Override
   protected Drill drill() {
-    var plan = new PowerLossDrill.Plan(losses, outage, calm, dataMb, logMb);
+    var plan = new PowerLossDrill.Plan(losses, outage, calm, dataMb, logMb, badDisk);
     return likeChaos
-        ? PowerLossDrill.likeChaos(nodeOptions(), plan)
+        ? PowerLossDrill.likeChaos(nodeOptions(), storage(), plan)
         : new PowerLossDrill(
             shape().cluster(), nodeOptions().after(Tuning.DEFAULTS), shape()::load, plan);
   }

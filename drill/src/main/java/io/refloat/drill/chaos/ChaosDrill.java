@@ -47,7 +47,7 @@ public record ChaosDrill(
    * that flushes, compactions, snapshots and trimming happen all the time, and that many a dead log
    * is long enough for splitters.
    */
-  static final Tuning TUNING =
+  static final Tuning TUNING_ON_ANY_STORAGE =
       Tuning.DEFAULTS
           .withJvmOptions(
               _ -> true,
@@ -67,8 +67,13 @@ public record ChaosDrill(
           .withArguments(
               node -> node.role() == Role.SERVER && !splitsAhead(node.name()), "--split-ahead-kb=0")
           .withArguments(
-              node -> node.role() == Role.COORDINATOR, "--snapshot-every=300", "--short-tail-kb=16")
-          .withArguments(node -> node.role() == Role.CATALOG, "--snapshot-every=500");
+              node -> node.role() == Role.COORDINATOR,
+              "--snapshot-every=300",
+              "--short-tail-kb=16");
+
+  static final Tuning TUNING =
+      TUNING_ON_ANY_STORAGE.withArguments(
+          node -> node.role() == Role.CATALOG, "--snapshot-every=500");
 
   public ChaosDrill {
     if (!length.isPositive()) {

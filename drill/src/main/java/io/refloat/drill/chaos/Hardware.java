@@ -6,6 +6,7 @@ import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ public final class Hardware implements AutoCloseable {
   public static final Node CLIENTS = new Node("clients", Role.SERVER, "none", Controls.CLIENTS);
 
   private final Map<Node, Controls> controls = new LinkedHashMap<>();
+  private final boolean hasLinks;
   private Map<String, String> environment = Map.of();
   private @Nullable String whyNoShim;
 
@@ -31,8 +33,11 @@ public final class Hardware implements AutoCloseable {
     for (Node node : cluster.layout().nodes()) {
       controls.put(node, new Controls(cluster.workingFolder(node), node.port()));
     }
+    // A NameNode sends clients to the address that a DataNode called from, where nobody listens.
+    hasLinks = cluster.layout().hdfs().isEmpty();
+    Path folder = cluster.folder().resolve("shim");
     try {
-      environment = Shim.build(cluster.folder().resolve("shim")).environment();
+      environment = (hasLinks ? Shim.build(folder) : Shim.buildWithoutLinks(folder)).environment();
     } catch (IOException e) {
       whyNoShim = "the fault shim cannot be built: " + e.getMessage();
     }
@@ -47,6 +52,9 @@ public final class Hardware implements AutoCloseable {
   public Optional<String> obstacleTo(Harm harm) {
     if (harm.needsShim() && whyNoShim != null) {
       return Optional.of(whyNoShim);
+    }
+    if (harm.isOfLinks() && !hasLinks) {
+      return Optional.of("the fault shim cannot lose packets on HDFS");
     }
     return controls.values().stream()
         .flatMapToInt(node -> node.linksError().stream())

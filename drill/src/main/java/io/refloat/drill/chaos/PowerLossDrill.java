@@ -20,7 +20,9 @@ import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.CoordinatorView;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.LocalCluster;
+import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
+import io.refloat.localcluster.StorageKind;
 import io.refloat.localcluster.Tuning;
 import io.refloat.protocol.admin.ClusterStatus;
 import io.refloat.protocol.admin.ServerStatus;
@@ -55,8 +57,11 @@ public record PowerLossDrill(
    * @param calm how long the cluster is left to warm up, to be measured, and after each return
    * @param dataMb what each server has in files
    * @param logMb what is written to each server before each loss, beside the live traffic
+   * @param badDisk what each loss does to one disk of storage. It is the same one every time, so
+   *     that no repair need be waited for
    */
-  public record Plan(int losses, Duration outage, Duration calm, int dataMb, int logMb) {
+  public record Plan(
+      int losses, Duration outage, Duration calm, int dataMb, int logMb, BadDisk badDisk) {
     public Plan {
       DataAtRest.requireSize(dataMb);
       DataAtRest.requireSize(logMb);
@@ -101,9 +106,10 @@ public record PowerLossDrill(
       Map<String, Double> cpuS) {}
 
   /** With the cluster, the settings and the traffic of {@link ChaosDrill}. */
-  public static PowerLossDrill likeChaos(NodeOptions options, Plan plan) {
-    return new PowerLossDrill(
-        ChaosDrill.SHAPE, options.after(ChaosDrill.TUNING), ChaosDrill::loadFor, plan);
+  public static PowerLossDrill likeChaos(NodeOptions options, StorageKind storage, Plan plan) {
+    Tuning tuning =
+        storage == StorageKind.HDFS ? ChaosDrill.TUNING_ON_ANY_STORAGE : ChaosDrill.TUNING;
+    return new PowerLossDrill(ChaosDrill.SHAPE, options.after(tuning), ChaosDrill::loadFor, plan);
   }
 
   @Override
@@ -117,6 +123,7 @@ public record PowerLossDrill(
       Map<String, Double> calmCores = calmCores(run, stage);
       var timelines = new ArrayList<Timeline>();
       for (int loss = 0; loss < plan.losses(); loss++) {
+        plan.badDisk().prepare(cluster, victim(run, cluster));
         writeLog(run, stage);
         timelines.add(loseAndReturn(run, stage, hardware));
         run.pass(plan.calm(), "the cluster is back");
@@ -125,6 +132,11 @@ public record PowerLossDrill(
       List<Return> returns = timelines.stream().map(it -> summary(it, report)).toList();
       return new Findings(report.acknowledgedWrites(), new Figures(calmCores, returns));
     }
+  }
+
+  private static Node victim(DrillRun run, LocalCluster cluster) {
+    List<Node> disks = cluster.layout().withRole(Role.FILE_NODE);
+    return disks.get(Math.floorMod(run.seed(), disks.size()));
   }
 
   private int rowBytes(DrillRun run) {
@@ -173,6 +185,7 @@ public record PowerLossDrill(
     long cut = traffic.now();
     cluster.kill(layout.nodes());
     hardware.losePower(layout.nodes(), new SplittableRandom(run.seed() + cut));
+    plan.badDisk().inflict(cluster.disk(victim(run, cluster)));
     run.pass(plan.outage(), "every node has lost power");
 
     run.step("starting every node");

@@ -14,10 +14,19 @@ public record Shim(Path library) {
   private static final List<String> SOURCES =
       List.of("control.h", "control.c", "clock.c", "disk.c", "links.c");
   private static final String COMPILE =
-      "gcc -O2 -shared -fPIC -pthread -o shim.so control.c clock.c disk.c links.c -ldl";
+      "gcc -O2 -shared -fPIC -pthread -o shim.so control.c clock.c disk.c -ldl";
 
   /** Compiles it in {@code folder}, or throws with the reason why this machine cannot. */
   public static Shim build(Path folder) throws IOException, InterruptedException {
+    return build(folder, "links.c");
+  }
+
+  /** One that loses no packets, and so leaves alone the addresses that connections come from. */
+  public static Shim buildWithoutLinks(Path folder) throws IOException, InterruptedException {
+    return build(folder, "");
+  }
+
+  private static Shim build(Path folder, String links) throws IOException, InterruptedException {
     if (!System.getProperty("os.name").equals("Linux")) {
       throw new IOException("it needs Linux");
     }
@@ -27,7 +36,7 @@ public record Shim(Path library) {
           folder.resolve(source), Resources.toByteArray(Resources.getResource(Shim.class, source)));
     }
     Process gcc =
-        new ProcessBuilder(COMPILE.split(" "))
+        new ProcessBuilder((COMPILE + " " + links).split(" "))
             .directory(folder.toFile())
             .redirectErrorStream(true)
             .start();
