@@ -5,6 +5,9 @@ was built for that. HDFS was not: a writer talks to a pipeline of three DataNode
 what can be done to a file (renaming it, deleting it, taking its lease) goes unnoticed by whoever is writing it. This entry
 comes from reading the source of Hadoop 3.5.0. Options that are not in bold were reasoned about and not built.
 
+**The fence no longer uses lease recovery**, which lost writes. It stops the DataNodes and copies the segment itself, as
+[this page](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) tells. That replaces step 2 below, and the ways past a fence are barred as before.
+
 ## The shape
 
 A log is a directory with one child, called `open` or `fenced`, which holds the segments. Each is an HDFS file of one block,
@@ -70,6 +73,4 @@ there before it says "absent", so a NameNode that was formatted again is an erro
 
 ## What is weaker than on our file service
 
-- If lease recovery reaches only a DataNode that has lost its copy, HDFS drops the block although the other two may return.
-  We notice, because no segment is ever empty, and fail with `CORRUPT`. The entries are gone.
 - A read of part of a segment fetches it from its start, which is why segments end at 8 MB. Locators save no call to the NameNode.

@@ -20,6 +20,8 @@ No healthy server was evicted in any run that reached its fault. The longest wai
 
 ## The fence
 
+This is about lease recovery, which the fence [no longer uses](bug-hdfs-cuts-a-log-to-its-shortest-copy.md).
+
 The NameNode hands a lease recovery to the DataNode that it heard from last, with the answer to its next heartbeat. If that one is dead, the next try comes thirty heartbeats
 later. A killed rack is noticed within 70 ms, when its DataNodes are as likely as any to have been heard from last. So we first ask that DataNode whether it is there, and if not,
 wait until another has been heard. Fences then took 2.2 and 2.8 s. If it dies after that, we still wait out the thirty heartbeats, which is the likely cause of one slow fence in the storage drill.

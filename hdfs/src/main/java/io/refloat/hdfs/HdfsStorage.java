@@ -5,6 +5,7 @@ import io.refloat.hdfs.log.HdfsFence;
 import io.refloat.hdfs.log.HdfsLogReader;
 import io.refloat.hdfs.log.HdfsLogWriter;
 import io.refloat.hdfs.log.LogDirectory;
+import io.refloat.hdfs.log.SegmentRecovery;
 import io.refloat.hdfs.names.GenerationCounters;
 import io.refloat.hdfs.names.HdfsCall;
 import io.refloat.hdfs.names.HdfsTree;
@@ -45,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class HdfsStorage implements SharedStorage {
   private static final Logger log = LoggerFactory.getLogger(HdfsStorage.class);
   private static final Duration TIDY_EVERY = Duration.ofHours(1);
+  private static final Duration WATCH_RACKS_EVERY = Duration.ofSeconds(1);
   private static final Duration CLOSING_TIME = Duration.ofSeconds(1);
 
   /** Each log has a bounded number of calls under way, and none may wait for another's. */
@@ -57,7 +59,9 @@ public final class HdfsStorage implements SharedStorage {
   private final GenerationCounters counters;
   private final Set<HdfsLogWriter> writers = ConcurrentHashMap.newKeySet();
   private final HdfsSpace space;
+  private final SegmentRecovery recovery;
   private final Thread tidier;
+  private final Thread rackWatcher;
 
   /** Asks nobody yet. {@code address} is like {@code hdfs://NAMENODE:PORT/FOLDER}. */
   public HdfsStorage(URI address, Configuration configuration, Environment environment) {
@@ -74,7 +78,9 @@ public final class HdfsStorage implements SharedStorage {
     this.root = new StoreRoot(tree, environment, folder);
     this.counters = new GenerationCounters(root);
     this.space = new HdfsSpace(tree.client(), environment);
+    this.recovery = new SegmentRecovery(root, environment, THREADS);
     this.tidier = environment.start("hdfs-tidier", this::tidyUntilInterrupted);
+    this.rackWatcher = environment.start("hdfs-racks", this::watchRacksUntilInterrupted);
   }
 
   @Override
@@ -84,7 +90,7 @@ public final class HdfsStorage implements SharedStorage {
 
   @Override
   public FileWriter createFile(StoragePath path) {
-    return HdfsCall.about(path, () -> new HdfsFileWriter(root, path, space));
+    return HdfsCall.about(path, () -> new HdfsFileWriter(root, path, space, environment));
   }
 
   @Override
@@ -102,7 +108,7 @@ public final class HdfsStorage implements SharedStorage {
     LogDirectory directory =
         HdfsCall.about(path, () -> LogDirectory.create(root, path, false))
             .orElseThrow(() -> new StorageException(Reason.ALREADY_EXISTS, path + " exists"));
-    var writer = new HdfsLogWriter(directory, environment, THREADS);
+    var writer = new HdfsLogWriter(directory, recovery, environment, THREADS);
     writers.add(writer);
     writer.stopped().thenRun(() -> writers.remove(writer));
     return writer;
@@ -110,12 +116,12 @@ public final class HdfsStorage implements SharedStorage {
 
   @Override
   public LogReader readLog(StoragePath path, long from) {
-    return HdfsLogReader.from(logAt(path, Locator.NONE), environment, from);
+    return HdfsLogReader.from(fenceOf(logAt(path, Locator.NONE)), from);
   }
 
   @Override
   public LogReader readSpan(StoragePath path, FencedLog.Span span) {
-    return HdfsLogReader.of(logAt(path, span.locator()), environment, span);
+    return HdfsLogReader.of(fenceOf(logAt(path, span.locator())), span);
   }
 
   @Override
@@ -127,7 +133,7 @@ public final class HdfsStorage implements SharedStorage {
 
   @Override
   public FencedLog fenceExistingLog(StoragePath path) {
-    return HdfsCall.about(path, new HdfsFence(logAt(path, Locator.NONE), environment)::fence);
+    return HdfsCall.about(path, fenceOf(logAt(path, Locator.NONE))::fence);
   }
 
   @Override
@@ -144,7 +150,7 @@ public final class HdfsStorage implements SharedStorage {
     long inode = found.get().getFileId();
     if (found.get().isDirectory()) {
       // DataNodes learn of a deletion only later, and would go on acknowledging the writer.
-      new HdfsFence(new LogDirectory(root, path, inode), environment).stopWriterUnlessDeleted();
+      fenceOf(new LogDirectory(root, path, inode)).stopWriterUnlessDeleted();
     }
     // By inode, or a late call could delete a live log that has taken the name since.
     HdfsCall.about(path, () -> root.tree().delete(HdfsTree.pathOf(inode)));
@@ -177,6 +183,7 @@ public final class HdfsStorage implements SharedStorage {
   @Override
   public void close() {
     tidier.interrupt();
+    rackWatcher.interrupt();
     space.close();
     writers.forEach(HdfsLogWriter::close);
     var stopped = writers.stream().map(HdfsLogWriter::stopped).toArray(CompletableFuture[]::new);
@@ -191,6 +198,10 @@ public final class HdfsStorage implements SharedStorage {
     THREADS.execute(() -> IOUtils.closeStream(root.tree().client()));
   }
 
+  private HdfsFence fenceOf(LogDirectory directory) {
+    return new HdfsFence(directory, recovery, environment);
+  }
+
   private LogDirectory logAt(StoragePath path, Locator locator) {
     return new LogDirectory(root, path, require(path, locator, true).getFileId());
   }
@@ -203,6 +214,21 @@ public final class HdfsStorage implements SharedStorage {
             () ->
                 new StorageException(
                     Reason.NOT_FOUND, "no such " + (isLog ? "log: " : "file: ") + path));
+  }
+
+  private void watchRacksUntilInterrupted() {
+    try {
+      while (true) {
+        environment.sleep(WATCH_RACKS_EVERY);
+        try {
+          root.redundancy().refresh();
+        } catch (IOException e) {
+          log.debug("Cannot look for new racks", e);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void tidyUntilInterrupted() {

@@ -200,6 +200,18 @@ class HdfsFaultTest {
   }
 
   @Test
+  void aStoreOfAnotherFormatIsRefused() throws IOException {
+    tree.delete(folder + "/cluster/format-2");
+    try (SharedStorage later = hdfs.connect(folder)) {
+      assertThat(catchThrowable(() -> later.fenceLog(LOG)))
+          .hasMessageContaining("has format 1, and this version of Refloat reads only format 2");
+      tree.mkdir(folder + "/cluster/format-3");
+      assertThat(catchThrowable(later::probe)).hasMessageContaining("has format 3");
+    }
+    assertThat(append(0).join()).isEqualTo(1);
+  }
+
+  @Test
   void namesThatDifferOnlyInPunctuationKeepTheirOrder() {
     List<StoragePath> names =
         Stream.of("a", "a-b", "a.b", "a/b", "a/b/c", "a0", "aZ", "a_")
@@ -275,7 +287,8 @@ class HdfsFaultTest {
   }
 
   private String directory() throws IOException {
-    for (String bucket : childrenOf(childrenOf(folder + "/cluster").getFirst() + "/names")) {
+    String home = folder + "/cluster/" + Long.toHexString(storage.clusterId());
+    for (String bucket : childrenOf(home + "/names")) {
       if (tree.stat(bucket + "/" + LOG).isPresent()) {
         return bucket + "/" + LOG;
       }

@@ -9,35 +9,45 @@ import io.refloat.storage.SharedStorage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 
-/** Hadoop's NameNode and four DataNodes in this process, on real sockets and disks. */
+/** Hadoop's NameNode and DataNodes in this process, on real sockets and disks. */
 final class TestHdfs implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(90);
 
-  private static final int DATA_NODES = 4;
-
   private final Path folder;
-  private final Map<String, DataNode> dataNodes = new HashMap<>();
+  private final Map<String, DataNode> dataNodes = new ConcurrentHashMap<>();
+  private final Map<String, Integer> ports = new ConcurrentHashMap<>();
+  private final Map<String, String> nameNodeSettings;
   private final URI address;
   private NameNode nameNode;
 
   TestHdfs(Path folder) throws IOException {
+    this(folder, List.of("a1", "b1", "c1", "d1"), Map.of());
+  }
+
+  /** The first letter of a DataNode's name is its rack. */
+  TestHdfs(Path folder, List<String> names, Map<String, String> nameNodeSettings)
+      throws IOException {
     this.folder = folder;
-    nameNode = LocalDaemons.startNameNode(daemon("name-node", 0, Map.of()));
+    this.nameNodeSettings = nameNodeSettings;
+    nameNode = LocalDaemons.startNameNode(daemon("name-node", 0, nameNodeSettings));
     address = URI.create("hdfs://127.0.0.1:" + nameNode.getNameNodeAddress().getPort() + "/store");
-    for (int i = 0; i < DATA_NODES; i++) {
-      startDataNode("data-node-" + i);
-    }
-    awaitServing();
+    start(names);
   }
 
   SharedStorage connect() {
@@ -54,23 +64,59 @@ final class TestHdfs implements AutoCloseable {
   }
 
   void restartDataNodeAfter(DatanodeInfo node, Runnable meanwhile) throws IOException {
-    String name = LocalDaemons.nameOf(node);
-    Objects.requireNonNull(dataNodes.remove(name)).shutdown();
+    List<String> name = List.of(LocalDaemons.nameOf(node));
+    stop(name);
     meanwhile.run();
-    startDataNode(name);
+    start(name);
+  }
+
+  void stop(Collection<String> names) {
+    // Most of a shutdown is waiting, so each gets a thread.
+    try (var threads = Executors.newCachedThreadPool()) {
+      names.forEach(
+          name -> threads.execute(Objects.requireNonNull(dataNodes.remove(name))::shutdown));
+    }
+  }
+
+  /** On the ports that they had before. Heartbeats come quickly, so that starts do. */
+  void start(Collection<String> names) throws IOException {
+    for (String name : names) {
+      var settings = Map.of("dfs.heartbeat.interval", "100ms");
+      DataNode node =
+          LocalDaemons.startDataNode(daemon(name, ports.getOrDefault(name, 0), settings), address);
+      dataNodes.put(name, node);
+      ports.put(name, node.getXferPort());
+    }
     awaitServing();
   }
 
-  /** Each has a rack of its own. A lease recovery begins at a heartbeat, so those come quickly. */
-  private void startDataNode(String name) throws IOException {
-    Daemon daemon = daemon(name, 0, Map.of("dfs.heartbeat.interval", "100ms"));
-    dataNodes.put(name, LocalDaemons.startDataNode(daemon, address));
+  /**
+   * Takes away the list of its copies that a DataNode leaves when it stops, and a crash does not.
+   */
+  void makeLookCrashed(String name) throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve(name))) {
+      for (Path list : files.filter(it -> it.endsWith("replicas")).toList()) {
+        Files.delete(list);
+      }
+    }
+  }
+
+  /** The files of a block on one DataNode's disk: its bytes, and then their checksums. */
+  List<Path> filesOf(ExtendedBlock block, DatanodeInfo node) throws IOException {
+    String pattern = block.getBlockName() + "(_\\d+\\.meta)?";
+    try (Stream<Path> files = Files.walk(folder.resolve(LocalDaemons.nameOf(node)))) {
+      return files.filter(it -> it.getFileName().toString().matches(pattern)).sorted().toList();
+    }
   }
 
   void restartNameNode() throws IOException {
+    restartNameNodeAnd(List.of());
+  }
+
+  void restartNameNodeAnd(Collection<String> stoppedDataNodes) throws IOException {
     nameNode.stop();
-    nameNode = LocalDaemons.startNameNode(daemon("name-node", address.getPort(), Map.of()));
-    awaitServing();
+    nameNode = LocalDaemons.startNameNode(daemon("name-node", address.getPort(), nameNodeSettings));
+    start(stoppedDataNodes);
   }
 
   private void awaitServing() {
@@ -80,12 +126,12 @@ final class TestHdfs implements AutoCloseable {
 
   @Override
   public void close() {
-    dataNodes.values().parallelStream().forEach(DataNode::shutdown);
+    stop(List.copyOf(dataNodes.keySet()));
     nameNode.stop();
   }
 
   private Daemon daemon(String name, int port, Map<String, String> settings) {
     var listen = InetSocketAddress.createUnresolved("127.0.0.1", port);
-    return new Daemon(name, "rack-" + name, listen, folder.resolve(name), settings);
+    return new Daemon(name, "rack-" + name.charAt(0), listen, folder.resolve(name), settings);
   }
 }

@@ -1,22 +1,29 @@
 package io.refloat.hdfs.log;
 
+import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
+import io.refloat.hdfs.log.LogDirectory.State;
 import io.refloat.hdfs.names.HdfsCall;
 import io.refloat.hdfs.names.InodeLocator;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.Locator;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 
-/** Fences one log. Every step may be repeated, by anyone, and each caller does them all. */
-public record HdfsFence(LogDirectory directory, Environment environment) {
+/** Fences one log. Every step may be repeated, by anyone. The first to seal it decides its end. */
+public record HdfsFence(LogDirectory directory, SegmentRecovery recovery, Environment environment) {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Backoff RETRY = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
+
   public FencedLog fence() throws IOException, InterruptedException {
-    return noticingDeletion(() -> describe(stopWriter()));
+    return noticingDeletion(() -> describe(seal()));
   }
 
-  /** Reads nothing, so that a damaged log can be deleted too. */
+  /** Reads and writes no segment, so that a damaged log can be deleted too, and on a full disk. */
   public void stopWriterUnlessDeleted() {
     try {
       HdfsCall.about(directory.name(), () -> noticingDeletion(this::stopWriter));
@@ -39,19 +46,75 @@ public record HdfsFence(LogDirectory directory, Environment environment) {
     }
   }
 
-  /** Returns the segments, which are closed and will never change. */
   private List<SegmentFile> stopWriter() throws IOException, InterruptedException {
     directory.markFenced();
-    List<SegmentFile> before = directory.list().segments();
-    // The last would do to stop the writer. The others are closed so that their sizes are final.
-    new LeaseRecovery(directory.tree(), environment)
-        .close(before.reversed().stream().map(SegmentFile::path).toList());
-    boolean fenced = directory.confirmFenced();
-    List<SegmentFile> after = directory.list().segments();
-    if (!fenced || !names(after).equals(names(before))) {
+    boolean fenced = directory.confirm(State.FENCED) || directory.confirm(State.SEALED);
+    List<SegmentFile> segments = directory.list().segments();
+    if (!fenced) {
       throw new IOException("the NameNode has restarted, and forgotten a part of the fence");
     }
-    return after;
+    if (!segments.isEmpty() && !isClosed(segments.getLast())) {
+      recovery.stop(segments.getLast());
+    }
+    return segments;
+  }
+
+  /** Returns the segments, which are closed and will never change. */
+  private List<SegmentFile> seal() throws IOException, InterruptedException {
+    long start = environment.nanos();
+    for (int failures = 0; !directory.confirm(State.SEALED); ) {
+      directory.markFenced();
+      try {
+        tryToSeal();
+      } catch (IOException e) {
+        if (environment.since(start).compareTo(PATIENCE) > 0) {
+          throw e;
+        }
+        environment.sleep(RETRY.after(++failures, environment.random()));
+      }
+    }
+    return directory.list().segments();
+  }
+
+  private void tryToSeal() throws IOException, InterruptedException {
+    // Only once no restart of the NameNode can forget the fence is the list of segments final.
+    boolean fenced = directory.confirm(State.FENCED);
+    List<SegmentFile> segments = directory.list().segments();
+    if (!fenced) {
+      return;
+    }
+    var standing = new HashSet<Long>();
+    long end = SegmentRecovery.UNKNOWN_END;
+    for (SegmentFile segment : segments.reversed()) {
+      if (isClosed(segment) && (end != SegmentRecovery.UNKNOWN_END || isReadable(segment))) {
+        standing.add(segment.inode());
+      } else {
+        directory.addRecovered(State.FENCED, segment, recovery.recover(segment, end));
+      }
+      end = segment.first();
+    }
+    // A restart of the NameNode may have taken back another fence's work that was counted on here.
+    if (directory.confirm(State.FENCED)
+        && directory.list().segments().stream()
+            .allMatch(it -> it.recovered() || standing.contains(it.inode()))) {
+      directory.markSealed();
+    }
+  }
+
+  private boolean isClosed(SegmentFile segment) throws IOException {
+    return segment.recovered() || directory.tree().client().isFileClosed(segment.path());
+  }
+
+  /** If HDFS has closed it by itself after a power cut, it may end in bytes that nobody wrote. */
+  private boolean isReadable(SegmentFile segment) {
+    try {
+      if (!segment.recovered()) {
+        SegmentScanner.endOf(directory.tree().client(), segment);
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private FencedLog describe(List<SegmentFile> segments) throws IOException {
@@ -73,9 +136,5 @@ public record HdfsFence(LogDirectory directory, Environment environment) {
       }
     }
     return new FencedLog(segments.getFirst().first(), end, spans);
-  }
-
-  private static List<String> names(List<SegmentFile> segments) {
-    return segments.stream().map(SegmentFile::name).toList();
   }
 }

@@ -20,6 +20,7 @@ public final class HdfsLogReader implements LogReader {
   private static final long UNKNOWN = Long.MAX_VALUE;
   private static final int BYTES_PER_CALL = 1 << 20;
 
+  private final HdfsFence fence;
   private final LogDirectory directory;
   private final DFSClient client;
   private final Environment environment;
@@ -31,20 +32,22 @@ public final class HdfsLogReader implements LogReader {
 
   private @Nullable SegmentScanner scanner;
 
-  private HdfsLogReader(LogDirectory directory, Environment environment, long from, long end) {
-    this.directory = directory;
+  private HdfsLogReader(HdfsFence fence, long from, long end) {
+    this.fence = fence;
+    this.directory = fence.directory();
     this.client = directory.tree().client();
-    this.environment = environment;
+    this.environment = fence.environment();
     this.next = from;
     this.end = end;
   }
 
-  public static LogReader from(LogDirectory directory, Environment environment, long from) {
-    return new HdfsLogReader(directory, environment, from, UNKNOWN);
+  /** Reads the log of {@code fence}, which it uses only to finish what another has begun. */
+  public static LogReader from(HdfsFence fence, long from) {
+    return new HdfsLogReader(fence, from, UNKNOWN);
   }
 
-  public static LogReader of(LogDirectory directory, Environment environment, FencedLog.Span span) {
-    return new HdfsLogReader(directory, environment, span.first(), span.end());
+  public static LogReader of(HdfsFence fence, FencedLog.Span span) {
+    return new HdfsLogReader(fence, span.first(), span.end());
   }
 
   @Override
@@ -95,11 +98,11 @@ public final class HdfsLogReader implements LogReader {
     LogDirectory.Listing listing = directory.list();
     if (listing.fenced() && end == UNKNOWN) {
       // The fence may not have finished, and whoever began it may be dead.
-      end = new HdfsFence(directory, environment).fence().end();
+      end = fence.fence().end();
       listing = directory.list();
     }
     segments = listing.segments();
-    if (scanner != null && scanner.segment().number() == numberOfCurrent()) {
+    if (scanner != null && scanner.segment().inode() == inodeOfCurrent()) {
       scanner.reopen();
     }
   }
@@ -114,7 +117,7 @@ public final class HdfsLogReader implements LogReader {
       return new Idle();
     }
     int index = indexOfCurrent();
-    if (scanner == null || scanner.segment().number() != numberOfCurrent()) {
+    if (scanner == null || scanner.segment().inode() != inodeOfCurrent()) {
       scanner = new SegmentScanner(client, segments.get(index));
     }
     long until = index + 1 < segments.size() ? Math.min(end, segments.get(index + 1).first()) : end;
@@ -167,8 +170,8 @@ public final class HdfsLogReader implements LogReader {
     }
   }
 
-  private long numberOfCurrent() {
-    return segments.isEmpty() ? -1 : segments.get(indexOfCurrent()).number();
+  private long inodeOfCurrent() {
+    return segments.isEmpty() ? -1 : segments.get(indexOfCurrent()).inode();
   }
 
   /** Of the last segment that begins at or before the next entry. */

@@ -31,6 +31,9 @@ public final class HdfsLogWriter implements LogWriter {
   /** How soon followers learn of a batch that no other follows. */
   private static final Duration MARK_AFTER = Duration.ofMillis(50);
 
+  /** How soon an idle writer notices that its DataNodes have failed, or are too few. */
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+
   private record Unacknowledged(byte[] entry, CompletableFuture<Long> number) {
     long bytes() {
       return (long) entry.length + BYTES_BESIDE_AN_ENTRY;
@@ -53,10 +56,12 @@ public final class HdfsLogWriter implements LogWriter {
   private long acknowledged;
 
   /** {@code threads} run Hadoop's blocking calls, and must never queue them. */
-  public HdfsLogWriter(LogDirectory directory, Environment environment, Executor threads) {
+  public HdfsLogWriter(
+      LogDirectory directory, SegmentRecovery recovery, Environment environment, Executor threads) {
     this.directory = directory;
     this.environment = environment;
-    this.chain = new SegmentChain(directory, environment, threads, this::requireNotClosed);
+    this.chain =
+        new SegmentChain(directory, recovery, environment, threads, this::requireNotClosed);
     this.work = new Signal(environment);
     environment.startDedicated("hdfs-log " + directory.name(), this::writeUntilStopped);
   }
@@ -109,8 +114,9 @@ public final class HdfsLogWriter implements LogWriter {
     try {
       while (true) {
         requireNotClosed();
-        work.await();
+        work.await(LOOK_EVERY);
         writeUntilIdle();
+        chain.improve(acknowledged);
       }
     } catch (StorageException e) {
       fail(e);

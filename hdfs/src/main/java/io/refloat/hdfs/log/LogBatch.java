@@ -38,9 +38,19 @@ record LogBatch(long first, List<byte[]> entries) {
     return out.putInt(0, checksum(out, 0)).array();
   }
 
+  static boolean isHeaderNext(ByteBuffer in) {
+    return in.getInt(in.position()) == checksum(in, in.position());
+  }
+
+  /** The {@link #end} of the batch whose header is next in {@code in}. */
+  static long endOfNext(ByteBuffer in) {
+    int first = in.position() + 2 * Integer.BYTES;
+    return in.getLong(first) + in.getInt(first + Long.BYTES);
+  }
+
   /** The size of the batch whose header is next in {@code in}. */
   static int sizeOfNext(ByteBuffer in) {
-    if (in.getInt(in.position()) != checksum(in, in.position())) {
+    if (!isHeaderNext(in)) {
       throw new StorageException(Reason.CORRUPT, "a segment of a log has a damaged header");
     }
     return in.getInt(in.position() + Integer.BYTES);

@@ -1,8 +1,10 @@
 package io.refloat.hdfs.log;
 
+import io.refloat.environment.Backoff;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
+import io.refloat.hdfs.names.HdfsCall;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.io.IOException;
@@ -27,7 +29,14 @@ final class SegmentChain {
   private static final Duration SLOW_SYNC = Duration.ofMillis(200);
   private static final Duration TICK = Duration.ofMillis(20);
 
+  /** Between searches for better DataNodes than those of a pipeline that works. */
+  private static final Duration SEARCH_EVERY = Duration.ofSeconds(3);
+
+  private static final Backoff BETWEEN_RECOVERIES =
+      new Backoff(Duration.ofMillis(200), Duration.ofSeconds(30));
+
   private final LogDirectory directory;
+  private final SegmentRecovery recovery;
   private final Environment environment;
   private final Executor threads;
   private final Runnable beforeWaiting;
@@ -37,13 +46,24 @@ final class SegmentChain {
   private final List<SegmentFile> segments = new CopyOnWriteArrayList<>();
   private @Nullable SegmentPipeline current;
   private long added;
+  private long searchedNanos;
+  private volatile boolean closed;
+
+  /** The file of {@link #current}, even before it is known to be in the log. */
+  private @Nullable SegmentFile currentFile;
 
   /** The longest recent sync. Where all DataNodes are slow, moving would only add to their work. */
   private long usualSyncNanos;
 
   /** {@code beforeWaiting} throws if the writer is no longer wanted. */
   SegmentChain(
-      LogDirectory directory, Environment environment, Executor threads, Runnable beforeWaiting) {
+      LogDirectory directory,
+      SegmentRecovery recovery,
+      Environment environment,
+      Executor threads,
+      Runnable beforeWaiting) {
+    this.recovery = recovery;
+    this.searchedNanos = environment.nanos();
     this.beforeWaiting = beforeWaiting;
     this.directory = directory;
     this.environment = environment;
@@ -64,6 +84,7 @@ final class SegmentChain {
    */
   void persist(byte[] batch, long first) throws InterruptedException {
     long start = environment.nanos();
+    improve(first);
     SegmentPipeline pipeline = pipelineFor(batch, first, start);
     // Doubled with each move, so that a batch which takes long anywhere gets through in the end.
     for (long slow = Math.max(SLOW_SYNC.toNanos(), 2 * usualSyncNanos); ; slow *= 2) {
@@ -71,13 +92,42 @@ final class SegmentChain {
       if (better.isEmpty()) {
         break;
       }
-      log.info("{} leaves the DataNodes {} for {}", directory.name(), pipeline, better.get());
-      moves.increment();
-      pipeline = add(better.get(), first, start);
+      pipeline = move(pipeline, better.get(), first, start);
     }
-    if (!pipeline.isFull()) {
+    if (!pipeline.isFull() && !wantsBetter(pipeline)) {
       spares.dismiss();
     }
+  }
+
+  /**
+   * Leaves DataNodes that are too few or have failed, if better ones are ready. HDFS repairs no
+   * open file, so this is for an idle writer too.
+   */
+  void improve(long first) throws InterruptedException {
+    SegmentPipeline last = current;
+    SegmentPipeline spare = last != null && wantsBetter(last) ? spares.poll().orElse(null) : null;
+    if (last == null || spare == null) {
+      return;
+    }
+    searchedNanos = environment.nanos();
+    if (!last.isUsable() || last.isFull() || spare.isBetterThan(last)) {
+      move(last, spare, first, searchedNanos);
+    } else {
+      threads.execute(spare::discard);
+    }
+  }
+
+  private boolean wantsBetter(SegmentPipeline pipeline) {
+    return !pipeline.isUsable()
+        || (pipeline.couldBeBetter()
+            && environment.since(searchedNanos).compareTo(SEARCH_EVERY) > 0);
+  }
+
+  private SegmentPipeline move(SegmentPipeline from, SegmentPipeline to, long first, long start)
+      throws InterruptedException {
+    log.info("{} leaves the DataNodes {} for {}", directory.name(), from, to);
+    moves.increment();
+    return add(to, first, start);
   }
 
   /** Deletes the oldest segment first, so that a fence at any moment finds no gap. */
@@ -91,9 +141,41 @@ final class SegmentChain {
 
   /** Closes the last segment, which makes a later fence quick. It may take long. */
   void close() {
+    closed = true;
     spares.dismiss();
-    if (current != null) {
-      current.retire(environment);
+    if (current != null && currentFile != null) {
+      retire(current, currentFile, SegmentRecovery.UNKNOWN_END);
+    }
+  }
+
+  /** Sees to it that a closed file has the entries below {@code end}, for HDFS to look after. */
+  private void retire(SegmentPipeline pipeline, SegmentFile segment, long end) {
+    try {
+      boolean done = pipeline.tryToClose(environment);
+      for (int failures = 1; !done && !closed; failures++) {
+        done = tryToRecover(segment, end);
+        if (!done) {
+          environment.sleep(BETWEEN_RECOVERIES.after(failures));
+        }
+      }
+    } catch (StorageException e) {
+      log.info("The segment {} is left to a fence: {}", segment.name(), e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      pipeline.release();
+    }
+  }
+
+  private boolean tryToRecover(SegmentFile segment, long end) throws InterruptedException {
+    try {
+      directory.requireOpen();
+      directory.addRecovered(LogDirectory.State.OPEN, segment, recovery.recover(segment, end));
+      return true;
+    } catch (IOException e) {
+      log.debug("Cannot recover the segment {} of {} yet", segment.name(), directory.name(), e);
+      boolean trimmed = HdfsCall.isAbsence(e) && !segments.contains(segment);
+      return trimmed;
     }
   }
 
@@ -101,12 +183,12 @@ final class SegmentChain {
   private SegmentPipeline pipelineFor(byte[] batch, long first, long start)
       throws InterruptedException {
     SegmentPipeline last = current;
-    while (last == null || last.isFull() || !last.hasRoomFor(batch)) {
+    while (last == null || last.isFull() || !last.canTake(batch)) {
       Optional<SegmentPipeline> spare = spares.poll();
       if (spare.isPresent()) {
         return add(spare.get(), first, start);
       }
-      if (last != null && last.hasRoomFor(batch)) {
+      if (last != null && last.canTake(batch)) {
         break;
       }
       awaitNews(start);
@@ -141,11 +223,13 @@ final class SegmentChain {
   private SegmentPipeline add(SegmentPipeline spare, long first, long start)
       throws InterruptedException {
     SegmentPipeline left = current;
+    SegmentFile leftFile = currentFile;
+    SegmentFile segment = spare.asSegment(added++, first);
     current = spare;
-    if (left != null) {
-      threads.execute(() -> left.retire(environment));
+    currentFile = segment;
+    if (left != null && leftFile != null) {
+      threads.execute(() -> retire(left, leftFile, first));
     }
-    var segment = new SegmentFile(added++, first, spare.inode(), 0);
     while (true) {
       try {
         directory.add(segment);

@@ -2,10 +2,11 @@ package io.refloat.hdfs.log;
 
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.names.HdfsTree;
+import io.refloat.hdfs.names.Redundancy;
 import io.refloat.hdfs.names.StoreRoot;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream.SyncFlag;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.io.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,55 +25,86 @@ import org.slf4j.LoggerFactory;
 final class SegmentPipeline {
   private static final Logger log = LoggerFactory.getLogger(SegmentPipeline.class);
 
-  /** Small, since a fence reads the last segment to count its entries. */
+  /** Small, since a fence copies the last segment. */
   private static final long FULL_BYTES = 8 << 20;
 
   /** Never filled, so that a segment has one block and one pipeline. It holds any batch. */
   private static final long BLOCK_BYTES = 48 << 20;
 
-  /** A sync that is merely slow ends in this time, and closing is cheaper than lease recovery. */
+  /** A sync that is merely slow ends in this time, and closing is cheaper than a recovery. */
   private static final Duration LAST_SYNC_WAIT = Duration.ofSeconds(1);
 
-  private final HdfsTree tree;
+  private final StoreRoot root;
+  private final String stagingPath;
   private final DFSOutputStream out;
-  private final DatanodeInfo[] nodes;
+  private final List<DatanodeInfo> nodes;
   private long bytes;
   private CompletableFuture<Void> lastSync = CompletableFuture.completedFuture(null);
 
-  private SegmentPipeline(HdfsTree tree, DFSOutputStream out) throws IOException {
-    this.tree = tree;
+  private SegmentPipeline(StoreRoot root, String stagingPath, DFSOutputStream out)
+      throws IOException {
+    this.root = root;
+    this.stagingPath = stagingPath;
     this.out = out;
     byte[] mark = LogBatch.MARK.encode();
     out.write(mark);
-    // Lease recovery drops a block that the NameNode believes empty and knows no DataNodes for.
+    // HDFS drops a block that the NameNode believes empty and knows no DataNodes for.
     out.hsync(EnumSet.of(SyncFlag.UPDATE_LENGTH));
     bytes = mark.length;
-    DatanodeInfo[] pipeline = out.getPipeline();
-    nodes = pipeline == null ? new DatanodeInfo[0] : pipeline;
-    tree.requireEnoughCopies(nodes.length);
+    nodes = HdfsTree.pipelineOf(out);
+    root.redundancy().require(nodes);
   }
 
   /** A spare in the staging directory, which all its DataNodes have just synced. */
   static SegmentPipeline open(StoreRoot root) throws IOException {
-    DFSOutputStream out = root.tree().create(root.stagingPath(), BLOCK_BYTES);
+    String path = root.stagingPath();
+    DFSOutputStream out = root.tree().create(path, BLOCK_BYTES);
     try {
-      return new SegmentPipeline(root.tree(), out);
+      return new SegmentPipeline(root, path, out);
     } catch (IOException e) {
       discard(root.tree(), out);
       throw e;
     }
   }
 
-  long inode() {
-    return out.getFileId();
+  String stagingPath() {
+    return stagingPath;
+  }
+
+  SegmentFile asSegment(long number, long first) {
+    List<String> tags = nodes.stream().map(SegmentFile::tagOf).toList();
+    return new SegmentFile(number, first, tags, false, out.getFileId(), 0);
+  }
+
+  /** The generation stamp of a spare's block, which is above that of every earlier block. */
+  long stamp() throws IOException {
+    LocatedBlock block =
+        root.tree().client().getLocatedBlocks(stagingPath, 0).getLastLocatedBlock();
+    if (block == null) {
+      throw new IOException(stagingPath + " has lost its block");
+    }
+    return block.getBlock().getGenerationStamp();
+  }
+
+  /** Whether a batch that it synced now could be acknowledged. Not to be asked during a sync. */
+  boolean isUsable() {
+    return !hasChanged() && root.redundancy().isEnough(nodes);
+  }
+
+  boolean couldBeBetter() {
+    return root.redundancy().couldBeBetter(nodes);
+  }
+
+  boolean isBetterThan(SegmentPipeline other) {
+    return Redundancy.isBetter(nodes, other.nodes);
   }
 
   boolean isFull() {
     return bytes >= FULL_BYTES;
   }
 
-  boolean hasRoomFor(byte[] batch) {
-    return bytes + batch.length < BLOCK_BYTES;
+  boolean canTake(byte[] batch) {
+    return bytes + batch.length < BLOCK_BYTES && isUsable();
   }
 
   /** Succeeds once every DataNode has the batch on its disk. */
@@ -81,7 +114,7 @@ final class SegmentPipeline {
     threads.execute(
         () -> {
           try {
-            writeAndSync(batch);
+            writeAndSync(batch, 0, batch.length);
             done.complete(null);
           } catch (IOException | RuntimeException e) {
             done.completeExceptionally(e);
@@ -91,37 +124,50 @@ final class SegmentPipeline {
     return done;
   }
 
-  private void writeAndSync(byte[] batch) throws IOException {
-    out.write(batch);
+  /** Makes a spare a closed file with the given {@code batches}, the first of which is a mark. */
+  void fillAndClose(ByteBuffer batches) throws IOException {
+    int mark = Math.toIntExact(bytes);
+    writeAndSync(batches.array(), batches.arrayOffset() + mark, batches.limit() - mark);
+    out.close();
+  }
+
+  private void writeAndSync(byte[] batches, int offset, int length) throws IOException {
+    out.write(batches, offset, length);
     out.hsync();
     // Hadoop's client drops and replaces DataNodes without a word, and does not sync what it copies
     // to a new one. Its sync also returns as if all were well when the stream is closed under it.
-    if (!Arrays.equals(out.getPipeline(), nodes)) {
+    if (hasChanged()) {
       throw new IOException("the pipeline " + this + " has changed");
     }
   }
 
-  /** Closes a segment that the writer has left, as HDFS repairs no open file. It may take long. */
-  void retire(Environment environment) {
+  private boolean hasChanged() {
+    return !HdfsTree.pipelineOf(out).equals(nodes);
+  }
+
+  /** Closes it if all its DataNodes still obey, and says whether it did. It may take long. */
+  boolean tryToClose(Environment environment) throws InterruptedException {
     try {
-      try {
-        environment.await(lastSync, LAST_SYNC_WAIT);
-        out.close();
-      } catch (IOException | ExecutionException | TimeoutException e) {
-        new LeaseRecovery(tree, environment).close(List.of(HdfsTree.pathOf(inode())));
+      environment.await(lastSync, LAST_SYNC_WAIT);
+      if (hasChanged()) {
+        return false;
       }
-    } catch (IOException e) {
-      log.debug("A segment on {} stays open until it is trimmed or fenced", this, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      IOUtils.closeStream(out);
+      out.close();
+      return true;
+    } catch (IOException | ExecutionException | TimeoutException e) {
+      log.debug("A segment on {} cannot be closed", this, e);
+      return false;
     }
+  }
+
+  /** Lets go of its threads and sockets. It may take long. */
+  void release() {
+    IOUtils.closeStream(out);
   }
 
   /** Deletes a spare that was never offered to the log. */
   void discard() {
-    discard(tree, out);
+    discard(root.tree(), out);
   }
 
   private static void discard(HdfsTree tree, DFSOutputStream out) {
@@ -135,6 +181,6 @@ final class SegmentPipeline {
 
   @Override
   public String toString() {
-    return Arrays.stream(nodes).map(DatanodeInfo::getHostName).toList().toString();
+    return nodes.stream().map(DatanodeInfo::getHostName).toList().toString();
   }
 }

@@ -54,8 +54,8 @@ final class SegmentScanner {
 
   /**
    * The next batch with entries, if they are below {@code certain} or are known to have been
-   * acknowledged. That a DataNode shows a batch is not enough, as a fence keeps only what all of
-   * them have. But a single byte after it is.
+   * acknowledged. That a DataNode shows a batch is not enough, as a fence may read only the others.
+   * But a single byte after it is.
    */
   Optional<LogBatch> next(long certain) throws IOException {
     while (fetch(LogBatch.HEADER_BYTES)) {

@@ -12,9 +12,12 @@ import org.apache.hadoop.fs.Options.ChecksumOpt;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.DataChecksum;
 
 /** The NameNode's calls, with the outcomes that callers expect as results. Thread-safe. */
@@ -113,11 +116,22 @@ public record HdfsTree(DFSClient client, Configuration configuration) {
         new ChecksumOpt(DataChecksum.Type.CRC32C, CHUNK_BYTES));
   }
 
-  /** HDFS is content with a pipeline of one DataNode, and the contract is not. */
-  public void requireEnoughCopies(int copies) throws IOException {
-    if (copies < Math.min(2, client.getConf().getDefaultReplication())) {
-      throw new IOException("only " + copies + " DataNodes took the bytes");
+  /** None unless this user may list them, which takes HDFS's superuser. */
+  public List<DatanodeInfo> dataNodes(DatanodeReportType which) throws IOException {
+    try {
+      return List.of(client.datanodeReport(which));
+    } catch (RemoteException e) {
+      if (AccessControlException.class.getName().equals(e.getClassName())) {
+        return List.of();
+      }
+      throw e;
     }
+  }
+
+  /** The DataNodes that {@code out} writes to, or none between blocks and once it is closed. */
+  public static List<DatanodeInfo> pipelineOf(DFSOutputStream out) {
+    DatanodeInfo[] nodes = out.getPipeline();
+    return nodes == null ? List.of() : List.of(nodes);
   }
 
   private interface Query<T> {

@@ -15,8 +15,10 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
  * One store's folder in HDFS. Thread-safe.
  *
  * <pre>
+ * cluster/format-NUMBER          empty. Format 1 had no such entry, and refuses a store with one
  * cluster/ID/names/BUCKET/NAME   a file, or the directory of a log
  * cluster/ID/counters/NAME/VALUE
+ * cluster/ID/racks/RACK          the first few racks that were seen
  * cluster/ID/staging/            what is being made, and will be renamed to its place
  * </pre>
  *
@@ -26,12 +28,16 @@ public final class StoreRoot {
   /** A directory holds a million entries, unless the NameNode is told otherwise. */
   static final int BUCKETS = 16;
 
+  private static final String FORMAT = "2";
+  private static final String FORMAT_PREFIX = "format-";
+
   /** Deleting what is still being made would only make its commit fail. */
   private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
 
   private final HdfsTree tree;
   private final Environment environment;
   private final String folder;
+  private final Redundancy redundancy = new Redundancy(this);
   private volatile long clusterId;
 
   public StoreRoot(HdfsTree tree, Environment environment, String folder) {
@@ -42,6 +48,10 @@ public final class StoreRoot {
 
   public HdfsTree tree() {
     return tree;
+  }
+
+  public Redundancy redundancy() {
+    return redundancy;
   }
 
   /** Asks the NameNode the first time, and makes the store if there is none. */
@@ -113,6 +123,10 @@ public final class StoreRoot {
     return home() + "/names/" + number;
   }
 
+  String racks() throws IOException {
+    return home() + "/racks";
+  }
+
   String counter(String name) throws IOException {
     return home() + "/counters/" + encode(new StoragePath(name).name());
   }
@@ -139,10 +153,13 @@ public final class StoreRoot {
     if (tree.stat(cluster).isEmpty()) {
       found(cluster);
     }
-    List<HdfsFileStatus> homes = tree.list(cluster).orElse(List.of());
+    List<HdfsFileStatus> entries = tree.list(cluster).orElse(List.of());
+    List<HdfsFileStatus> homes =
+        entries.stream().filter(it -> !it.getLocalName().startsWith(FORMAT_PREFIX)).toList();
     if (homes.size() != 1 || !homes.getFirst().getLocalName().matches("[0-9a-f]{1,16}")) {
       throw new IOException(cluster + " must hold one directory, named for the cluster's id");
     }
+    requireOurFormat(entries);
     if (homes.getFirst().isEncrypted()) {
       throw new IOException(folder + " is in an encryption zone, and Refloat would not encrypt");
     }
@@ -151,6 +168,21 @@ public final class StoreRoot {
       throw new IOException(cluster + " has changed");
     }
     return Long.parseUnsignedLong(id, 16);
+  }
+
+  private void requireOurFormat(List<HdfsFileStatus> entries) throws IOException {
+    String format =
+        entries.stream()
+            .map(HdfsFileStatus::getLocalName)
+            .filter(name -> name.startsWith(FORMAT_PREFIX))
+            .map(name -> name.substring(FORMAT_PREFIX.length()))
+            .findFirst()
+            .orElse("1");
+    if (!format.equals(FORMAT)) {
+      throw new IOException(
+          "the store %s has format %s, and this version of Refloat reads only format %s"
+              .formatted(folder, format, FORMAT));
+    }
   }
 
   /** Of several clients that do this at once, one's rename succeeds. */
@@ -163,6 +195,7 @@ public final class StoreRoot {
     }
     tree.mkdir(home + "/counters");
     tree.mkdir(home + "/staging");
+    tree.mkdir(staged + "/" + FORMAT_PREFIX + FORMAT);
     publish(staged, cluster);
   }
 }

@@ -1,0 +1,43 @@
+package io.refloat.hdfs.log;
+
+import io.refloat.hdfs.log.SegmentCopy.Found;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides whether the copies that have been read hold all that was acknowledged, given that one
+ * disk may be lost, old or corrupt. Thread-safe.
+ */
+final class CopyQuorum {
+  private final List<String> pipeline;
+  private final Map<String, Found> answers = new HashMap<>();
+
+  /** With an empty {@code pipeline}, any DataNode's copy counts. */
+  CopyQuorum(List<String> pipeline) {
+    this.pipeline = pipeline;
+  }
+
+  synchronized void add(String tag, Found found) {
+    answers.put(tag, found);
+  }
+
+  /**
+   * A DataNode outside the pipeline has a copy that Hadoop's client made, and never synced. One
+   * without a copy need not be the bad disk, since HDFS deletes the copies that a pipeline has
+   * left.
+   */
+  synchronized boolean isReached() {
+    long copies =
+        answers.entrySet().stream()
+            .filter(answer -> answer.getValue() != Found.NOTHING)
+            .filter(answer -> pipeline.isEmpty() || pipeline.contains(answer.getKey()))
+            .count();
+    return answers.containsValue(Found.CURRENT) || copies >= 2 || isComplete();
+  }
+
+  /** Whether nobody is left to wait for. */
+  synchronized boolean isComplete() {
+    return !pipeline.isEmpty() && answers.keySet().containsAll(pipeline);
+  }
+}

@@ -1,0 +1,174 @@
+package io.refloat.hdfs.log;
+
+import io.refloat.hdfs.names.HdfsTree;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.net.Peer;
+import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.datatransfer.DataTransferProtoUtil;
+import org.apache.hadoop.hdfs.protocol.datatransfer.PacketReceiver;
+import org.apache.hadoop.hdfs.protocol.datatransfer.Sender;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
+import org.apache.hadoop.hdfs.protocolPB.PBHelperClient;
+import org.apache.hadoop.hdfs.server.common.HdfsServerConstants.ReplicaState;
+import org.apache.hadoop.hdfs.server.datanode.CachingStrategy;
+import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
+import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
+import org.apache.hadoop.hdfs.server.protocol.ReplicaRecoveryInfo;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
+
+/**
+ * What one DataNode has of a segment. It is asked with the calls that DataNodes make of each other
+ * in a lease recovery, except that no copy is ever cut or dropped.
+ */
+record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
+  private static final String RIVAL_RECOVERY =
+      "org.apache.hadoop.hdfs.protocol.RecoveryInProgressException";
+
+  /** What a DataNode that has answered knows of the segment. */
+  enum Found {
+    /** A copy that the same process has held since it was written, so it lacks nothing. */
+    CURRENT,
+    /** A copy that may be old, cut or damaged. */
+    DOUBTFUL,
+    NOTHING
+  }
+
+  /**
+   * Makes sure that this DataNode acknowledges nothing more, and that its copy can be read.
+   *
+   * @param stamp a generation stamp that the NameNode issued after the segment's. A DataNode that
+   *     reported any other could keep a restarted NameNode in safe mode
+   */
+  Found stopAndUnlock(long stamp) throws IOException {
+    try (var dataNode = connectAsDataNode()) {
+      ReplicaRecoveryInfo copy = dataNode.initReplicaRecovery(recovering(stamp));
+      if (copy == null) {
+        return confirmAbsence();
+      }
+      if (copy.getOriginalReplicaState() == ReplicaState.RWR) {
+        // A DataNode that has restarted shows none of an open block until that is finalized.
+        var asItIs = new ExtendedBlock(block().getBlockPoolId(), copy);
+        dataNode.updateReplicaUnderRecovery(asItIs, stamp, copy.getBlockId(), copy.getNumBytes());
+      }
+      return copy.getOriginalReplicaState() == ReplicaState.RBW ? Found.CURRENT : Found.DOUBTFUL;
+    } catch (RemoteException e) {
+      if (RIVAL_RECOVERY.equals(e.getClassName())) {
+        return Found.DOUBTFUL;
+      }
+      throw e;
+    }
+  }
+
+  /** Only makes sure that it acknowledges nothing more. The stamp given here is never stored. */
+  void stop() throws IOException {
+    try (var dataNode = connectAsDataNode()) {
+      dataNode.initReplicaRecovery(recovering(Long.MAX_VALUE));
+    } catch (RemoteException e) {
+      if (!RIVAL_RECOVERY.equals(e.getClassName())) {
+        throw e;
+      }
+    }
+  }
+
+  /** Says whether every chunk was sound. Hadoop's own readers give up at the first that is not. */
+  boolean readInto(SoundChunks chunks) throws IOException {
+    int length = Math.toIntExact(visibleLength());
+    if (length < 0) {
+      throw new IOException("another recovery is at work on it");
+    }
+    chunks.makeRoomFor(length);
+    var address = NetUtils.createSocketAddr(node.getXferAddr(viaHostName()));
+    try (Peer peer = tree.client().newConnectedPeer(address, located.getBlockToken(), node);
+        var packets = new PacketReceiver(false)) {
+      DataInputStream in = requestBytes(peer, length);
+      boolean allSound = true;
+      for (int offset = 0; offset < length; offset += packets.getHeader().getDataLen()) {
+        packets.receiveNextPacket(in);
+        if (packets.getHeader().getOffsetInBlock() != offset
+            || packets.getHeader().getDataLen() <= 0) {
+          throw new IOException("it sent " + packets.getHeader() + " for the offset " + offset);
+        }
+        allSound &= chunks.add(offset, packets.getDataSlice(), packets.getChecksumSlice());
+      }
+      return allSound;
+    }
+  }
+
+  private DataInputStream requestBytes(Peer peer, int length) throws IOException {
+    new Sender(new DataOutputStream(new BufferedOutputStream(peer.getOutputStream())))
+        .readBlock(
+            block(),
+            located.getBlockToken(),
+            tree.client().getClientName(),
+            0,
+            length,
+            true,
+            CachingStrategy.newDefaultStrategy());
+    var in = new DataInputStream(peer.getInputStream());
+    DataTransferProtoUtil.checkBlockOpStatus(
+        BlockOpResponseProto.parseFrom(PBHelperClient.vintPrefixed(in)), "reading " + block());
+    return in;
+  }
+
+  /** A DataNode that is still looking through its disks finds nothing either, but refuses this. */
+  private Found confirmAbsence() throws IOException {
+    try {
+      visibleLength();
+    } catch (RemoteException e) {
+      if (ReplicaNotFoundException.class.getName().equals(e.getClassName())) {
+        return Found.NOTHING;
+      }
+      throw e;
+    }
+    throw new IOException("it was still starting");
+  }
+
+  /** All that this DataNode has acknowledged, or -1 if it does not show the copy. */
+  private long visibleLength() throws IOException {
+    ClientDatanodeProtocol dataNode =
+        DFSUtilClient.createClientDatanodeProtocolProxy(
+            node, tree.configuration(), timeoutMillis(), viaHostName(), located);
+    try {
+      return dataNode.getReplicaVisibleLength(block());
+    } finally {
+      RPC.stopProxy(dataNode);
+    }
+  }
+
+  private InterDatanodeProtocolTranslatorPB connectAsDataNode() throws IOException {
+    return new InterDatanodeProtocolTranslatorPB(
+        NetUtils.createSocketAddr(node.getIpcAddr(viaHostName())),
+        UserGroupInformation.getLoginUser(),
+        tree.configuration(),
+        NetUtils.getDefaultSocketFactory(tree.configuration()),
+        timeoutMillis());
+  }
+
+  private RecoveringBlock recovering(long stamp) {
+    return new RecoveringBlock(block(), new DatanodeInfo[] {node}, stamp);
+  }
+
+  /** Of any generation: nothing was acknowledged after the pipeline first changed. */
+  private ExtendedBlock block() {
+    return new ExtendedBlock(located.getBlock().getBlockPoolId(), located.getBlock().getBlockId());
+  }
+
+  private int timeoutMillis() {
+    return tree.client().getConf().getSocketTimeout();
+  }
+
+  private boolean viaHostName() {
+    return tree.client().getConf().isConnectToDnViaHostname();
+  }
+}

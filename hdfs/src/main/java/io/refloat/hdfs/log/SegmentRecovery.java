@@ -1,0 +1,201 @@
+package io.refloat.hdfs.log;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Signal;
+import io.refloat.hdfs.log.SegmentCopy.Found;
+import io.refloat.hdfs.log.SoundChunks.WholeBatches;
+import io.refloat.hdfs.names.HdfsTree;
+import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+
+/**
+ * Ends a segment that its writer has not closed: stops the pipeline, reads the copies, and writes
+ * their whole batches to a new file. HDFS's own lease recovery is never asked for, because after a
+ * restart it cuts every copy down to the shortest. Thread-safe.
+ */
+public final class SegmentRecovery {
+  /** For a segment that no other follows, so that nobody knows where it must end. */
+  static final long UNKNOWN_END = Long.MAX_VALUE;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration TICK = Duration.ofMillis(20);
+
+  /** Each holds a segment in memory. */
+  private static final int MOST_AT_ONCE = 8;
+
+  private final StoreRoot root;
+  private final HdfsTree tree;
+  private final Environment environment;
+  private final Executor threads;
+  private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
+
+  private interface Question {
+    /** Returns true if the other DataNodes need not be waited for. */
+    boolean ask(SegmentCopy copy) throws IOException;
+  }
+
+  /** {@code threads} run Hadoop's blocking calls, and must never queue them. */
+  public SegmentRecovery(StoreRoot root, Environment environment, Executor threads) {
+    this.root = root;
+    this.tree = root.tree();
+    this.environment = environment;
+    this.threads = threads;
+  }
+
+  /**
+   * Returns the path of a closed file in the staging directory, which has every batch of the
+   * segment that was or will be acknowledged. A failure has harmed no copy.
+   *
+   * @param end the first entry of the next segment
+   */
+  String recover(SegmentFile segment, long end) throws IOException, InterruptedException {
+    SegmentPipeline target = openSpare();
+    boolean written = false;
+    try {
+      turns.acquire();
+      try {
+        target.fillAndClose(read(segment, end, target.stamp()).bytes());
+      } finally {
+        turns.release();
+      }
+      written = true;
+      return target.stagingPath();
+    } finally {
+      if (!written) {
+        threads.execute(target::discard);
+      }
+    }
+  }
+
+  /** Returns once nothing more can be acknowledged from the segment. One DataNode is enough. */
+  void stop(SegmentFile segment) throws IOException, InterruptedException {
+    var stopped = new CompletableFuture<Void>();
+    List<String> failures =
+        askAll(
+            copiesOf(segment, tree.client().getLocatedBlocks(segment.path(), 0)),
+            copy -> {
+              copy.stop();
+              stopped.complete(null);
+              return true;
+            });
+    if (!stopped.isDone()) {
+      throw new IOException("no DataNode of " + segment.name() + " has answered: " + failures);
+    }
+  }
+
+  private WholeBatches read(SegmentFile segment, long end, long stamp)
+      throws IOException, InterruptedException {
+    LocatedBlocks blocks = tree.client().getLocatedBlocks(segment.path(), 0);
+    boolean open = blocks.isUnderConstruction();
+    // HDFS may have moved the copies of a closed file anywhere.
+    var quorum = new CopyQuorum(open ? segment.pipeline() : List.of());
+    var chunks = new SoundChunks();
+    List<String> failures =
+        askAll(
+            copiesOf(segment, blocks),
+            copy -> {
+              Found found = open ? copy.stopAndUnlock(stamp) : Found.DOUBTFUL;
+              if (found != Found.NOTHING && !copy.readInto(chunks)) {
+                found = Found.DOUBTFUL;
+              }
+              quorum.add(SegmentFile.tagOf(copy.node()), found);
+              return found == Found.CURRENT;
+            });
+    // In this order, or an answer might count whose chunks were not seen.
+    boolean reached = quorum.isReached();
+    boolean complete = quorum.isComplete();
+    WholeBatches whole = chunks.wholeBatches();
+    boolean intact = whole.bytes().hasRemaining() && !whole.followed();
+    if ((reached && intact) || (whole.bytes().hasRemaining() && whole.end() >= end)) {
+      return whole;
+    }
+    if (complete) {
+      throw new StorageException(
+          Reason.CORRUPT, "no copy of the segment " + segment.name() + " is whole");
+    }
+    throw new IOException(
+        ("too few sound copies of the segment %s can be read to know where it ends. If its other"
+                + " DataNodes are lost for good, 'hdfs debug recoverLease -path %s' settles for"
+                + " what is left, which may lack acknowledged writes. Failures: %s")
+            .formatted(segment.name(), segment.path(), failures));
+  }
+
+  /** Those of its pipeline that the NameNode does not name can at least say that they have none. */
+  private List<SegmentCopy> copiesOf(SegmentFile segment, LocatedBlocks blocks) throws IOException {
+    LocatedBlock block = blocks.getLastLocatedBlock();
+    if (block == null) {
+      throw new StorageException(Reason.CORRUPT, "HDFS has lost the segment " + segment.name());
+    }
+    Stream<DatanodeInfo> ofPipeline =
+        tree.dataNodes(DatanodeReportType.LIVE).stream()
+            .filter(node -> segment.pipeline().contains(SegmentFile.tagOf(node)));
+    return Stream.concat(Stream.of(block.getLocations()), ofPipeline)
+        .distinct()
+        .map(node -> new SegmentCopy(tree, block, node))
+        .toList();
+  }
+
+  /** Asks all at once, and returns what went wrong. */
+  private List<String> askAll(List<SegmentCopy> copies, Question question)
+      throws InterruptedException {
+    var failures = new CopyOnWriteArrayList<String>();
+    var enough = new CompletableFuture<Void>();
+    var calls = new ArrayList<CompletableFuture<Void>>();
+    for (SegmentCopy copy : copies) {
+      Runnable call =
+          () -> {
+            try {
+              if (question.ask(copy)) {
+                enough.complete(null);
+              }
+            } catch (IOException | RuntimeException e) {
+              failures.add(copy.node().getHostName() + ": " + e.toString().split("\n", 2)[0]);
+            }
+          };
+      calls.add(CompletableFuture.runAsync(call, threads));
+    }
+    var all = CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
+    try {
+      environment.await(CompletableFuture.anyOf(enough, all), PATIENCE);
+    } catch (ExecutionException | TimeoutException e) {
+      failures.add(e.toString());
+    }
+    return List.copyOf(failures);
+  }
+
+  private SegmentPipeline openSpare() throws IOException, InterruptedException {
+    var news = new Signal(environment);
+    var spares = new SparePipelines(root, environment, threads, news::raise);
+    long start = environment.nanos();
+    try {
+      while (environment.since(start).compareTo(PATIENCE) < 0) {
+        Optional<SegmentPipeline> spare = spares.poll();
+        if (spare.isPresent()) {
+          return spare.get();
+        }
+        news.await(TICK);
+      }
+      throw new IOException(
+          "HDFS takes no new file" + spares.lastFailure().map(it -> ": " + it).orElse(""));
+    } finally {
+      spares.dismiss();
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.refloat.hdfs;
+
+import static io.refloat.hdfs.names.HdfsTree.CHUNK_BYTES;
+import static io.refloat.storage.StorageException.Reason.CORRUPT;
+import static io.refloat.storage.StorageException.Reason.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.refloat.hdfs.local.LocalDaemons;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.storage.FencedLog;
+import io.refloat.storage.SharedStorage;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Open logs after all of HDFS has restarted. To save time, most of them share one restart. */
+class HdfsRestartTest {
+  private static final List<String> DATA_NODES = List.of("a1", "b1", "c1", "d1");
+  private static final int ENTRIES = 20;
+  private static final Map<Harm, Crashed> logs = new EnumMap<>(Harm.class);
+  private static TestHdfs hdfs;
+  private static SharedStorage storage;
+
+  /** What became of the three copies of a log. */
+  enum Harm {
+    NONE,
+    ONE_IS_OLD,
+    ONE_IS_OLD_AND_HDFS_CLOSES_IT,
+    ONE_IS_CUT,
+    ONE_IS_EMPTY,
+    ONE_IS_GONE,
+    TWO_ARE_GONE,
+    EACH_HAS_ANOTHER_BAD_CHUNK,
+    ALL_END_IN_ZEROS,
+    ALL_END_IN_ZEROS_AND_HDFS_CLOSES_IT,
+    ALL_HAVE_THE_SAME_BAD_CHUNK
+  }
+
+  private record Crashed(TestLog log, String file, LocatedBlock block) {
+    static Crashed after(TestLog log) throws IOException {
+      var crashed = new Crashed(log, log.files().getLast(), log.lastBlock());
+      log.crash();
+      return crashed;
+    }
+  }
+
+  @BeforeAll
+  static void restartWithHarmedCopies(@TempDir Path disks) throws IOException {
+    hdfs = new TestHdfs(disks, DATA_NODES, Map.of());
+    for (Harm harm : Harm.values()) {
+      logs.put(harm, Crashed.after(new TestLog(hdfs, harm.name()).write(ENTRIES)));
+    }
+    hdfs.stop(DATA_NODES);
+    for (String name : DATA_NODES) {
+      hdfs.makeLookCrashed(name);
+    }
+    for (Harm harm : Harm.values()) {
+      inflict(harm, logOf(harm).block());
+    }
+    hdfs.restartNameNodeAnd(DATA_NODES);
+    storage = hdfs.connect();
+  }
+
+  @AfterAll
+  static void stopHdfs() {
+    storage.close();
+    hdfs.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.MATCH_NONE,
+      names = {".*CLOSES_IT", ".*SAME_BAD_CHUNK"})
+  void rivalFencesAllFindEveryAcknowledgedEntry(Harm harm) throws Exception {
+    TestLog log = logOf(harm).log();
+    Callable<FencedLog> fence = () -> storage.fenceLog(log.path);
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (Future<FencedLog> result : threads.invokeAll(List.of(fence, fence, fence))) {
+        assertThat(result.get()).isEqualTo(fence.call());
+      }
+    }
+    log.assertWholeOnceFenced(storage);
+  }
+
+  @Test
+  void zerosCountForNothingInASegmentThatHdfsHasClosed() throws IOException {
+    assertWholeAfterItsLeaseHasExpired(logOf(Harm.ALL_END_IN_ZEROS_AND_HDFS_CLOSES_IT));
+  }
+
+  @Test
+  @KnownBug("E13")
+  void anOldCopyCostsNothingInASegmentThatHdfsHasClosed() throws IOException {
+    assertWholeAfterItsLeaseHasExpired(logOf(Harm.ONE_IS_OLD_AND_HDFS_CLOSES_IT));
+  }
+
+  private static void assertWholeAfterItsLeaseHasExpired(Crashed crashed) throws IOException {
+    try (DFSClient client = hdfs.hadoopClient()) {
+      client.getNamenode().recoverLease(crashed.file(), client.getClientName());
+      await().atMost(TestHdfs.PATIENCE).until(() -> client.isFileClosed(crashed.file()));
+    }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  @Test
+  void anAcknowledgedBatchThatNoCopyHasIsAnErrorAndTheLogCanStillBeDeleted() {
+    TestLog log = logOf(Harm.ALL_HAVE_THE_SAME_BAD_CHUNK).log();
+    assertThatThrownBy(() -> storage.fenceLog(log.path))
+        .hasFieldOrPropertyWithValue("reason", CORRUPT);
+    storage.delete(log.path);
+    assertThat(storage.list(log.path.name(), "", 1)).isEmpty();
+  }
+
+  @Test
+  void aFenceWaitsForASecondCopyWhenTheOnlyOneInReachHasRestarted() throws IOException {
+    Crashed crashed = Crashed.after(new TestLog(hdfs, "waits").write(ENTRIES));
+    List<String> holders = holdersOf(crashed.block());
+    hdfs.stop(holders);
+    inflict(Harm.ONE_IS_OLD, crashed.block());
+    hdfs.start(holders.subList(0, 1));
+    try {
+      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
+          .hasFieldOrPropertyWithValue("reason", UNAVAILABLE)
+          .hasMessageContaining("too few sound copies");
+    } finally {
+      hdfs.start(holders.subList(1, 3));
+    }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  @Test
+  void oneCopyIsEnoughIfItsDataNodeHasNotRestarted() throws IOException {
+    Crashed crashed = Crashed.after(new TestLog(hdfs, "current").write(ENTRIES));
+    List<String> away = holdersOf(crashed.block()).subList(0, 2);
+    hdfs.stop(away);
+    try {
+      crashed.log().assertWholeOnceFenced(storage);
+    } finally {
+      hdfs.start(away);
+    }
+  }
+
+  private static Crashed logOf(Harm harm) {
+    return Objects.requireNonNull(logs.get(harm));
+  }
+
+  private static List<String> holdersOf(LocatedBlock block) {
+    return Stream.<DatanodeInfo>of(block.getLocations()).map(LocalDaemons::nameOf).toList();
+  }
+
+  private static void inflict(Harm harm, LocatedBlock block) throws IOException {
+    var copies = new ArrayList<Copy>();
+    for (DatanodeInfo node : block.getLocations()) {
+      List<Path> files = hdfs.filesOf(block.getBlock(), node);
+      copies.add(new Copy(files.getFirst(), files.getLast()));
+    }
+    assertThat(copies).hasSize(3);
+    for (int i = 0; i < copies.size(); i++) {
+      copies.get(i).suffer(harm, i);
+    }
+  }
+
+  private record Copy(Path bytes, Path checksums) {
+    private static final int HEADER_OF_CHECKSUMS = 7;
+
+    void suffer(Harm harm, int place) throws IOException {
+      switch (harm) {
+        case ONE_IS_OLD, ONE_IS_OLD_AND_HDFS_CLOSES_IT -> {
+          if (place == 0) {
+            cut(bytes, 5 * CHUNK_BYTES);
+            cut(checksums, HEADER_OF_CHECKSUMS + 5 * Integer.BYTES);
+          }
+        }
+        case ONE_IS_CUT -> cut(bytes, place == 1 ? 5_000 : Files.size(bytes));
+        case ONE_IS_EMPTY -> cut(bytes, place == 2 ? 0 : Files.size(bytes));
+        case ONE_IS_GONE, TWO_ARE_GONE -> {
+          if (place < (harm == Harm.ONE_IS_GONE ? 1 : 2)) {
+            Files.delete(bytes);
+            Files.delete(checksums);
+          }
+        }
+        case EACH_HAS_ANOTHER_BAD_CHUNK -> damageChunk(3 + place);
+        case ALL_HAVE_THE_SAME_BAD_CHUNK -> damageChunk(3);
+        case ALL_END_IN_ZEROS, ALL_END_IN_ZEROS_AND_HDFS_CLOSES_IT -> {
+          Files.write(bytes, new byte[60 * CHUNK_BYTES], StandardOpenOption.APPEND);
+          Files.write(checksums, new byte[60 * Integer.BYTES], StandardOpenOption.APPEND);
+        }
+        case NONE -> {}
+      }
+    }
+
+    private void damageChunk(int chunk) throws IOException {
+      try (var file = new RandomAccessFile(bytes.toFile(), "rw")) {
+        file.seek((long) chunk * CHUNK_BYTES + 30);
+        file.write(0xff);
+      }
+    }
+
+    private static void cut(Path path, long length) throws IOException {
+      try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+        file.setLength(length);
+      }
+    }
+  }
+}

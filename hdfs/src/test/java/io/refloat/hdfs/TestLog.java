@@ -1,0 +1,86 @@
+package io.refloat.hdfs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.environment.Environment;
+import io.refloat.hdfs.log.HdfsLogWriter;
+import io.refloat.hdfs.log.LogDirectory;
+import io.refloat.hdfs.log.SegmentRecovery;
+import io.refloat.hdfs.names.HdfsTree;
+import io.refloat.hdfs.names.StoreRoot;
+import io.refloat.storage.LogReader;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+
+/** A log whose writer has a client of its own, so that it can crash. Entries hold their numbers. */
+final class TestLog {
+  private static final Executor THREADS = task -> Thread.ofPlatform().daemon().start(task);
+
+  final StoragePath path;
+
+  private final HdfsTree tree;
+  private final LogDirectory directory;
+  private final HdfsLogWriter writer;
+  private long appended;
+
+  TestLog(TestHdfs hdfs, String name) throws IOException {
+    Environment environment = Environment.system();
+    path = new StoragePath(name);
+    tree = new HdfsTree(hdfs.hadoopClient(), ClientConfiguration.load());
+    var root = new StoreRoot(tree, environment, "/store");
+    directory = LogDirectory.create(root, path, false).orElseThrow();
+    var recovery = new SegmentRecovery(root, environment, THREADS);
+    writer = new HdfsLogWriter(directory, recovery, environment, THREADS);
+  }
+
+  CompletableFuture<Long> append() {
+    return writer.append(ByteBuffer.allocate(Long.BYTES).putLong(appended++).array());
+  }
+
+  /** Each in a batch of its own. */
+  TestLog write(int entries) {
+    for (int i = 0; i < entries; i++) {
+      append().join();
+    }
+    return this;
+  }
+
+  /** The paths of the files that the writer has made. */
+  List<String> files() throws IOException {
+    return tree.list(HdfsTree.pathOf(directory.inode()) + "/open").orElseThrow().stream()
+        .map(file -> HdfsTree.pathOf(file.getFileId()))
+        .toList();
+  }
+
+  LocatedBlock lastBlock() throws IOException {
+    return Objects.requireNonNull(
+        tree.client().getLocatedBlocks(files().getLast(), 0).getLastLocatedBlock());
+  }
+
+  /** Leaves its segment open. */
+  void crash() throws IOException {
+    tree.client().closeAllFilesBeingWritten(true);
+    tree.client().close();
+    writer.close();
+  }
+
+  void assertWholeOnceFenced(SharedStorage storage) {
+    assertThat(storage.fenceLog(path).end()).isEqualTo(appended);
+    var numbers = new ArrayList<Long>();
+    try (LogReader reader = storage.readLog(path, 0)) {
+      while (reader.next(TestHdfs.PATIENCE) instanceof LogReader.Entries found) {
+        found.entries().forEach(entry -> numbers.add(ByteBuffer.wrap(entry).getLong()));
+      }
+    }
+    assertThat(numbers).isEqualTo(LongStream.range(0, appended).boxed().toList());
+  }
+}
