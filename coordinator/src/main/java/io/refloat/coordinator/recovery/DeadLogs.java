@@ -43,14 +43,14 @@ public final class DeadLogs {
     this.loads = loads;
   }
 
-  /** Fences the log, and records that it has. */
-  public void fence(Incarnation server) {
-    term.engine().post(transaction -> fence(transaction.state(), server, 1));
-  }
-
   /** Why the last attempt to fence its log failed, unless that is missing. For any thread. */
   public Optional<String> troubleWith(Incarnation server) {
     return Optional.ofNullable(troubles.get(server));
+  }
+
+  /** Fences the log, and records that it has. */
+  public void fence(Incarnation server) {
+    term.engine().post(transaction -> fence(transaction.state(), server, 1));
   }
 
   /** Tries until it succeeds: nothing may happen to the server's shards before. */
@@ -65,9 +65,11 @@ public final class DeadLogs {
         "fence " + path,
         () -> mustExist ? term.storage().fenceExistingLog(path) : term.storage().fenceLog(path),
         (transaction, answer) -> {
-          troubles.remove(server);
           switch (answer) {
-            case Answer.Replied(FencedLog fenced) -> bequeath(transaction, server, fenced);
+            case Answer.Replied(FencedLog fenced) -> {
+              troubles.remove(server);
+              bequeath(transaction, server, fenced);
+            }
             case Answer.Failed(Throwable cause) -> {
               complain(server, path, cause, attempt);
               transaction.after(
@@ -91,6 +93,7 @@ public final class DeadLogs {
   }
 
   private void complain(Incarnation server, StoragePath path, Throwable cause, int attempt) {
+    troubles.remove(server);
     if (!(cause instanceof StorageException e && e.reason() == StorageException.Reason.NOT_FOUND)) {
       log.warn("Cannot fence {} yet: {}", path, cause.toString());
       troubles.put(server, String.valueOf(cause.getMessage()));
