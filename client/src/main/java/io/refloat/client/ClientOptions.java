@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param timeout how long a request is retried. The default outlasts the longest time for which a
  *     shard may be offline. While a server is overloaded, a request that would wait behind others
- *     for over half of it fails at once, with {@code OVERLOADED}.
+ *     for over half of it fails at once, with {@code OVERLOADED}. That becomes an eighth once the
+ *     overload has lasted for a whole timeout, and is all of it just after an outage.
  * @param maxOutstandingBytes the memory for unanswered requests. Beyond it a new one fails at once,
  *     with {@code OVERLOADED}.
  */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.simulation.SimulatedNode;
@@ -53,6 +54,38 @@ class OverloadTest {
           server.node.resume();
           offer(driver, table, CAPACITY / 2, 8);
           driver.sleep(ofSeconds(1));
+
+          assertThat(failures).isEmpty();
+        });
+  }
+
+  /** At half of the capacity, a queue takes twice its length to work off. */
+  @Test
+  void aLastingOverloadLeavesOnlyAShortQueueBehind() {
+    run(
+        (driver, table, server) -> {
+          offer(driver, table, 3 * CAPACITY, 10);
+          offer(driver, table, CAPACITY / 2, 2);
+
+          long sent = driver.nanos();
+          table.write(RowChange.of("after").put("f", "q", "v"));
+          assertThat(driver.since(sent)).isLessThan(ofMillis(2 * HINT_MILLIS));
+        });
+  }
+
+  /** The heir is cold, so for a while it does less than is offered. */
+  @Test
+  void theBacklogOfAnOutageIsNotTakenForOverloadWhileEveryRequestCanBeInTime() {
+    run(
+        (driver, table, server) -> {
+          server.cluster().assign(1, "", "", server, ShardLocation.State.OPENING);
+          server.node.pause();
+          driver.sleep(ofMillis(100));
+          offer(driver, table, CAPACITY, 2);
+          server.node.resume();
+          server.cluster().opened();
+          offer(driver, table, CAPACITY * 12 / 10, 3);
+          driver.sleep(TIMEOUT);
 
           assertThat(failures).isEmpty();
         });

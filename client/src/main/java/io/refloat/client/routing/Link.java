@@ -64,6 +64,26 @@ final class Link {
     return Duration.ofNanos(wait);
   }
 
+  /**
+   * Whether a request should be refused rather than wait so long. Usually it may wait for half of
+   * its timeout. But a queue that stands adds nothing to what gets done, and must be worked off
+   * afterwards. And a server that is just back from an outage is cold, and will soon be faster.
+   */
+  boolean isTooLong(Duration wait, String table, long nowNanos, long windowNanos) {
+    long timeoutNanos = WaitEstimate.WINDOWS_PER_TIMEOUT * windowNanos;
+    if (wait.toNanos() <= timeoutNanos / 8) {
+      return false;
+    }
+    boolean recovering = false;
+    for (Lane lane : lanes.values()) {
+      if (lane.estimate.isLasting(nowNanos, windowNanos) && lane.key.table().equals(table)) {
+        return true;
+      }
+      recovering |= lane.estimate.isRecovering(nowNanos, windowNanos);
+    }
+    return wait.toNanos() > (recovering ? timeoutNanos : timeoutNanos / 2);
+  }
+
   /** The calls to make now, each of which counts until its lanes have heard of it. */
   List<Call> takeCalls(long nowNanos, Pace pace) {
     if (!isDue(nowNanos, pace)) {

@@ -32,9 +32,11 @@ final class Links {
     return link.laneFor(request);
   }
 
-  /** See {@link Link#offer}. */
-  Duration offer(Address server, Request request, long nowNanos, long windowNanos) {
-    return byServer.computeIfAbsent(server, Link::new).offer(request, nowNanos, windowNanos);
+  /** Notes a new request. Returns the wait before it if that is too long, or else zero. */
+  Duration hopelessWait(Address server, Request request, long nowNanos, long windowNanos) {
+    Link link = byServer.computeIfAbsent(server, Link::new);
+    Duration wait = link.offer(request, nowNanos, windowNanos);
+    return link.isTooLong(wait, request.table, nowNanos, windowNanos) ? wait : Duration.ZERO;
   }
 
   /** A reply, or its loss, may have made room in the lanes of {@code call}. */

@@ -31,6 +31,9 @@ final class Request {
   /** Where it is listed, to be sent on when that shard changes. Null while the map is unknown. */
   @Nullable Route route;
 
+  /** Where it was listed at its latest attempt. */
+  @Nullable Route triedOn;
+
   RequestList.@Nullable Place placeInRoute;
   RequestList.@Nullable Place placeInOutstanding;
 

@@ -43,6 +43,7 @@ public final class Router implements RowTransport, AutoCloseable {
   private final Dispatcher dispatcher;
   private final Environment environment;
   private final Duration timeout;
+  private final long windowNanos;
   private final long maxOutstandingBytes;
 
   private final Outstanding outstanding;
@@ -67,6 +68,7 @@ public final class Router implements RowTransport, AutoCloseable {
     this.dispatcher = new Dispatcher(network, environment, turns, links, new CallListener());
     this.environment = environment;
     this.timeout = timeout;
+    this.windowNanos = timeout.toNanos() / WaitEstimate.WINDOWS_PER_TIMEOUT;
     this.maxOutstandingBytes = maxOutstandingBytes;
     this.outstanding = new Outstanding(environment);
   }
@@ -174,8 +176,8 @@ public final class Router implements RowTransport, AutoCloseable {
    */
   private void attemptUnlessHopeless(Request request, Route route, long now) {
     if (route.server != null) {
-      Duration wait = links.offer(route.server, request, now, timeout.toNanos() / 4);
-      if (wait.toNanos() > timeout.toNanos() / 2) {
+      Duration wait = links.hopelessWait(route.server, request, now, windowNanos);
+      if (!wait.isZero()) {
         shed(request, "its server is offered more than it can do, and has a backlog", wait);
         return;
       }
@@ -215,7 +217,12 @@ public final class Router implements RowTransport, AutoCloseable {
       request.stamp = Math.max(request.stamp, route.lowestStamp);
     }
     request.attempt = new Attempt(request, route.shardId);
-    links.laneFor(route.server, request, now).add(request.attempt);
+    Lane lane = links.laneFor(route.server, request, now);
+    lane.add(request.attempt);
+    if (!route.equals(request.triedOn)) {
+      request.triedOn = route;
+      lane.estimate.inherited(now - request.admittedNanos, now, windowNanos);
+    }
   }
 
   private void lost(Attempt attempt, Dispatcher.Loss loss) {

@@ -13,6 +13,9 @@ final class WaitEstimate {
   /** Fewer requests than this say nothing of a server: one lost message may be holding them all. */
   private static final int FEWEST = 32;
 
+  /** A request's timeout is this many windows. That is longer than any recovery may take. */
+  static final int WINDOWS_PER_TIMEOUT = 4;
+
   private boolean measuring;
   private long windowStartNanos;
   private long offered;
@@ -24,6 +27,10 @@ final class WaitEstimate {
 
   /** Zero unless the last window showed overload. */
   private double nanosPerAnswer;
+
+  private long overloadedWindowsInARow;
+  private boolean inheritedBacklog;
+  private long inheritedNanos;
 
   /** Whether the server was short of processors for much of that window. */
   private boolean byProcessors;
@@ -42,6 +49,7 @@ final class WaitEstimate {
       // A window that has run over had no offers at its end, so the overload is not lasting.
       boolean whole = measuring && !stalled && backlog >= FEWEST && elapsed < 2 * windowNanos;
       boolean overloaded = whole && answered >= FEWEST && offered > answered;
+      overloadedWindowsInARow = overloaded ? overloadedWindowsInARow + 1 : 0;
       nanosPerAnswer = overloaded ? (double) elapsed / answered : 0;
       byProcessors = repliesShortOfProcessors > replies / 4;
       replies = 0;
@@ -61,8 +69,29 @@ final class WaitEstimate {
    * The wait behind {@code backlog}, if it is for processors that other lanes need too; or zero.
    */
   long waitForProcessorsNanos(int backlog, long nowNanos, long windowNanos) {
-    boolean current = measuring && nowNanos - windowStartNanos < 2 * windowNanos;
-    return byProcessors && current ? (long) (nanosPerAnswer * backlog) : 0;
+    return byProcessors && isCurrent(nowNanos, windowNanos) ? (long) (nanosPerAnswer * backlog) : 0;
+  }
+
+  /** Whether the overload has gone on for a whole timeout. */
+  boolean isLasting(long nowNanos, long windowNanos) {
+    return isCurrent(nowNanos, windowNanos) && overloadedWindowsInARow >= WINDOWS_PER_TIMEOUT;
+  }
+
+  /** Notes a request that comes from a shard's earlier owner, or from waiting for this one. */
+  void inherited(long waitedNanos, long nowNanos, long windowNanos) {
+    if (waitedNanos > windowNanos / 4 && nanosPerAnswer == 0) {
+      inheritedBacklog = true;
+      inheritedNanos = nowNanos;
+    }
+  }
+
+  /** Whether the backlog of an outage came here less than a timeout ago. */
+  boolean isRecovering(long nowNanos, long windowNanos) {
+    return inheritedBacklog && nowNanos - inheritedNanos < WINDOWS_PER_TIMEOUT * windowNanos;
+  }
+
+  private boolean isCurrent(long nowNanos, long windowNanos) {
+    return measuring && nowNanos - windowStartNanos < 2 * windowNanos;
   }
 
   void replied(boolean shortOfProcessors) {
