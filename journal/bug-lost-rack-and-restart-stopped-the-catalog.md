@@ -1,0 +1,28 @@
+# A lost rack and one restart stopped the default cluster's catalog
+
+Id: K11. Status: fixed for the default cluster. On three or four racks it cannot be cured with five members.
+
+## How it showed
+
+`refloat cluster up` put the catalog's five members on four racks. After the loss of the rack that had two, a restart of any other member stopped all recovery, though three members ran with sound disks.
+
+## The cause
+
+A restarted member may have an old disk, so it must hear three of the other four. [That rule is needed](catalog-five-members.md). The layout left it only two.
+
+## The fix
+
+`cluster up` now makes five racks, with a member in each. `status` warns of any layout in which a lost rack leaves too few (`warnings` in its JSON). A remote member's rack is taken from another node on its machine.
+`machine up` knows only the members' hosts, and warns if there are too few members or two on one host.
+
+`LocalClusterTest.theUsualCatalogBearsALostRackAndARestartTogether` and `statusWarnsOfACatalogThatDoesNot` failed without the fix.
+The hunt's reproduction `RackAndOneRestart` names the old shape itself, so it stays broken; the first of those tests is its scenario on the new default.
+
+## What it cost
+
+The default cluster has one more server and one more file node.
+
+## What a user sees
+
+On three or four racks, or with three members, nothing is recovered if a rack is lost and one of the remaining members then restarts. Nothing is lost. `status` names the members that are waited for:
+start one of them again, anywhere under its old address, with an empty disk if need be.

@@ -1,0 +1,16 @@
+# One start on older data left it unreadable to both builds
+
+Id: R2, K33. Status: fixed.
+
+**How it showed.** A build was started on the data of an older one. Its coordinator could not read the old log and stopped. But its catalog had already logged commands that the older build did not know, so there was no way back.
+
+**The cause.** Formats had changed, and nothing recorded which one a cluster had. Each part found out by failing, after others had written.
+
+**The fix.** The folder of every file node and catalog member has a file `format` with one number for the whole cluster (`FolderFormat.CURRENT`). A node reads it before it writes anything, and stops with both numbers
+in its message. A used folder without the file is of format 0. A damaged file passes, since one bad disk must not need a human. A store on HDFS has a number of its own, and is refused in the same way.
+The manual now says that an upgrade works only within one format.
+
+Four cases of `FolderFormatTest` failed without the fix. The hunt's reproduction `old-data.sh` holds: this build refuses the data of 8b81dd5, and that build still serves it afterwards.
+
+**What it cost.** Folders that were written at 0c425d1a or before are refused, and their data must be copied with `scan --tsv` and `import`. Those older builds do not know the file, so they must not be started on newer data.
+Nothing yet makes a developer raise the number: there is no test with stored bytes.
