@@ -92,16 +92,25 @@ final class Lookout implements AutoCloseable {
               if (failure == null) {
                 known.heard(KnownCoordinators.identity(reply.getName(), reply.getRack(), active));
               }
-              saw(failure);
+              saw(active, failure);
             });
   }
 
-  private void saw(@Nullable Throwable failure) {
+  private void saw(Address active, @Nullable Throwable failure) {
     isAnswering = failure == null;
     hasAnswered |= isAnswering;
     refusals = failure != null && Network.refused(failure) ? refusals + 1 : 0;
     // Two coordinators with a firewall between them must not depose each other for ever.
     if (hasAnswered ? refusals > 0 : refusals >= REFUSALS_FROM_A_STRANGER && !hasBeenActive) {
+      network.askOthersAbout(active).thenAccept(this::heardFromOthers);
+    } else {
+      lookLater();
+    }
+  }
+
+  /** A needless takeover costs little, so only somebody who reaches it stands in the way. */
+  private void heardFromOthers(Network.Opinion opinion) {
+    if (opinion != Network.Opinion.REACHED) {
       runner.takeOverFrom(generation);
     }
     lookLater();

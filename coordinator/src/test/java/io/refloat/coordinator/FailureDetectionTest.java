@@ -356,6 +356,63 @@ class FailureDetectionTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void aCoordinatorWhoseCallsMostServersRejectEvictsNobodyAndGivesWay(int rejecting) {
+    SimulatedCluster.run(
+        rejecting,
+        2,
+        8,
+        cluster -> {
+          Member old = cluster.active();
+          cluster.sleep(Duration.ofSeconds(1));
+          for (SimulatedServer server : cluster.servers.subList(0, rejecting)) {
+            cluster.simulation.links().reject(old.node().host(), server.name);
+          }
+          cluster.sleep(Duration.ofSeconds(5));
+          assertThat(cluster.active()).isNotEqualTo(old);
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.active()).isNotEqualTo(old);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void aServerThatRejectsTheCoordinatorKeepsItsShardsAndIsGivenNoOrphans() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer walled = cluster.servers.getFirst();
+          long before = walled.standIn().shardsServed();
+          cluster.simulation.links().reject(cluster.active().node().host(), walled.name);
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.recoveries()).isEmpty();
+
+          cluster.servers.getLast().node.kill();
+
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(1));
+          assertThat(walled.standIn().shardsServed()).isEqualTo(before);
+        });
+  }
+
+  @Test
+  void aStandbyThatAFirewallRejectsLeavesTheActiveCoordinatorInPlace() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          cluster.sleep(Duration.ofSeconds(2));
+          long generation = cluster.status().getGeneration();
+          cluster.simulation.links().reject("c0", "c1");
+          cluster.simulation.links().reject("c1", "c0");
+          cluster.sleep(A_WHILE);
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+        });
+  }
+
   /** With every server dead there is nobody whose silence could show that it is cut off. */
   @Test
   void aCoordinatorThatNoServerCanRejoinGivesWay() {

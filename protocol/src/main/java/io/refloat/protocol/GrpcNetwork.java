@@ -240,6 +240,11 @@ public final class GrpcNetwork implements Network {
   }
 
   @Override
+  public CompletableFuture<Opinion> askOthersAbout(Address refusing) {
+    return paths.askOthersAbout(refusing);
+  }
+
+  @Override
   public void bindTo(long clusterId) {
     guard.bindTo(clusterId);
   }

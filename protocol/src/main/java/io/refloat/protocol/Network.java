@@ -30,6 +30,14 @@ public interface Network extends AutoCloseable {
   <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout);
 
+  /**
+   * Asks a few other nodes whether they reach an address that has {@link #refused} us. The future
+   * never fails, and completes within a second. A network without firewalls need ask nobody.
+   */
+  default CompletableFuture<Opinion> askOthersAbout(Address refusing) {
+    return CompletableFuture.completedFuture(Opinion.REFUSED);
+  }
+
   /** Serves {@code routes} until the result is closed. */
   Listener listen(Address address, Routes routes);
 
@@ -83,7 +91,10 @@ public interface Network extends AutoCloseable {
     return false;
   }
 
-  /** Whether the peer's machine answered that nothing listens there, which silence never proves. */
+  /**
+   * Whether the answer was that nothing listens there. So says the machine of a dead process, but
+   * also a firewall that rejects: see {@link #askOthersAbout}.
+   */
   static boolean refused(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof ConnectException) {
@@ -92,6 +103,16 @@ public interface Network extends AutoCloseable {
       }
     }
     return false;
+  }
+
+  /** What other nodes find at an address. */
+  enum Opinion {
+    /** One of them reaches it, so the process lives. */
+    REACHED,
+    /** None reaches it, and at least one is refused there too. */
+    REFUSED,
+    /** None could be asked, or could tell. */
+    UNKNOWN
   }
 
   /** A port that is being served. */

@@ -14,6 +14,7 @@ public final class Links {
 
   private final Scheduler scheduler;
   private final Set<Link> cut = new HashSet<>();
+  private final Set<Link> rejected = new HashSet<>();
   private final Set<String> isolated = new HashSet<>();
   private Weather weather = Weather.CALM;
 
@@ -39,21 +40,32 @@ public final class Links {
     cut.add(new Link(from, to));
   }
 
+  /** A firewall refuses one host's calls to another, and resets those that wait for an answer. */
+  public void reject(String caller, String called) {
+    rejected.add(new Link(caller, called));
+  }
+
   /** Silently loses all that a host sends or is sent. With a kill, this is a loss of power. */
   public void isolate(String host) {
     isolated.add(host);
   }
 
-  /** Undoes the isolation of a host, and every cut to or from it. */
+  /** Undoes the isolation of a host, and every cut or rejection to or from it. */
   public void reconnect(String host) {
     cut.removeIf(link -> link.from().equals(host) || link.to().equals(host));
+    rejected.removeIf(link -> link.from().equals(host) || link.to().equals(host));
     isolated.remove(host);
   }
 
-  /** Undoes every cut and isolation. The weather stays. */
+  /** Undoes every cut, rejection and isolation. The weather stays. */
   public void heal() {
     cut.clear();
+    rejected.clear();
     isolated.clear();
+  }
+
+  boolean rejects(String caller, String called) {
+    return rejected.contains(new Link(caller, called));
   }
 
   boolean duplicates() {
@@ -63,6 +75,10 @@ public final class Links {
   /** Whether what one host sends can arrive at the other, in good weather. */
   public boolean carries(String from, String to) {
     return !isolated.contains(from) && !isolated.contains(to) && !cut.contains(new Link(from, to));
+  }
+
+  boolean connects(String one, String other) {
+    return carries(one, other) && carries(other, one);
   }
 
   /** Runs {@code arrival} later, or never. */

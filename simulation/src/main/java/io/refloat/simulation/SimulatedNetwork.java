@@ -101,6 +101,29 @@ final class SimulatedNetwork implements Network {
     return port;
   }
 
+  /** Answers at once, for all the nodes that this one could ask. Nobody carries tunnels here. */
+  @Override
+  public CompletableFuture<Opinion> askOthersAbout(Address refusing) {
+    String own = node.host();
+    String target = refusing.host();
+    List<String> witnesses =
+        links.ports.keySet().stream()
+            .map(Address::host)
+            .filter(it -> !it.equals(own) && !it.equals(target))
+            .filter(it -> links.connects(own, it) && !links.rejects(own, it))
+            .filter(it -> links.connects(it, target))
+            .toList();
+    // A file node or a catalog member would say so, which most simulations do without.
+    if (!links.ports.containsKey(refusing)) {
+      return CompletableFuture.completedFuture(Opinion.REFUSED);
+    }
+    if (witnesses.stream().anyMatch(it -> !links.rejects(it, target))) {
+      return CompletableFuture.completedFuture(Opinion.REACHED);
+    }
+    return CompletableFuture.completedFuture(
+        witnesses.isEmpty() ? Opinion.UNKNOWN : Opinion.REFUSED);
+  }
+
   @Override
   public void bindTo(long clusterId) {
     binding.bindTo(clusterId);
@@ -129,11 +152,15 @@ final class SimulatedNetwork implements Network {
 
     void arrive(Status ifNobodyListens) {
       Port port = links.ports.get(to);
-      if (port == null) {
+      if (port == null || isRejected()) {
         fail(ifNobodyListens);
       } else {
         port.serve(this);
       }
+    }
+
+    boolean isRejected() {
+      return links.rejects(node.host(), to.host());
     }
 
     void fail(Status status) {
@@ -216,7 +243,9 @@ final class SimulatedNetwork implements Network {
             if (!unanswered.remove(delivery)) {
               return;
             }
-            if (failure == null) {
+            if (delivery.isRejected()) {
+              delivery.fail(RESET);
+            } else if (failure == null) {
               delivery.sendBack(caller -> caller.complete(value));
             } else {
               delivery.fail(route.statusOf(failure));

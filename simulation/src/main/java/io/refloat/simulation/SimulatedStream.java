@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A gRPC call over a pipe each way, with the real listeners at both of its ends. */
 final class SimulatedStream<Q, R> extends ClientCall<Q, R> {
+  private final String from;
   private final Address to;
   private final MethodDescriptor<Q, R> method;
   private final Links links;
@@ -29,6 +30,7 @@ final class SimulatedStream<Q, R> extends ClientCall<Q, R> {
       Scheduler scheduler,
       Links links,
       Runnable onEnded) {
+    this.from = caller.host();
     this.to = to;
     this.method = method;
     this.links = links;
@@ -76,7 +78,7 @@ final class SimulatedStream<Q, R> extends ClientCall<Q, R> {
   }
 
   private void connect() {
-    SimulatedNetwork.Port port = links.ports.get(to);
+    SimulatedNetwork.Port port = links.rejects(from, to.host()) ? null : links.ports.get(to);
     ServerCallHandler<Q, R> handler = port == null ? null : port.handlerOf(method);
     if (port == null || handler == null) {
       closeAtCaller(port == null ? SimulatedNetwork.REFUSED : Status.UNIMPLEMENTED);

@@ -64,6 +64,13 @@ public record Term(
                     handler));
   }
 
+  /** Asks other nodes whether a server that refuses our connections refuses theirs too. */
+  public void askOthersAbout(Server server, Answer.Handler<Network.Opinion> handler) {
+    network
+        .askOthersAbout(server.address())
+        .thenAccept(opinion -> deliver(new Answer.Replied<>(opinion), handler));
+  }
+
   /** Runs blocking work, such as calls to storage, on a thread of its own. */
   public <R> void inBackground(String name, Supplier<R> work, Answer.Handler<R> handler) {
     environment.start(name, () -> deliver(attempt(work), handler));

@@ -19,6 +19,9 @@ import java.util.Optional;
 /**
  * Keeps one call open to a live server. Each reply is a sign of life that does not depend on the
  * server having found this coordinator; and when the process dies, the call breaks at once.
+ *
+ * <p>The next is then refused. So it is behind a firewall that rejects, and a refusal is therefore
+ * taken for a death only if other nodes are refused as well.
  */
 final class Attendance {
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(2), Duration.ofMillis(200));
@@ -45,7 +48,7 @@ final class Attendance {
     var request =
         AttendRequest.newBuilder()
             .setTo(term.addressee(server.incarnation()))
-            .setWaitMillis(hasAnswered ? (int) holdMillis : 0)
+            .setWaitMillis(hasAnswered && failures == 0 ? (int) holdMillis : 0)
             .build();
     term.call(server, HostingGrpc.getAttendMethod(), request, timeout, this::answered);
   }
@@ -57,23 +60,46 @@ final class Attendance {
     }
     Optional<Cause> death = deathShownBy(answer);
     if (death.isPresent()) {
-      evictions.evict(
-          transaction, server.incarnation(), death.get(), "seen at " + server.address());
+      evict(transaction, death.get());
     } else if (answer instanceof Answer.Replied) {
       hasAnswered = true;
       failures = 0;
-      detector.heard(server.incarnation());
+      detector.answered(server.incarnation());
       attend();
-    } else {
-      if (answer instanceof Answer.Failed(Throwable cause)
-          && Status.fromThrowable(cause).getCode() == Status.Code.UNAVAILABLE) {
-        detector.hungUp(server.incarnation());
-      }
-      transaction.after(RETRY.after(++failures), _ -> attend());
+    } else if (answer instanceof Answer.Failed(Throwable cause)) {
+      failed(transaction, cause);
     }
   }
 
-  private Optional<Cause> deathShownBy(Answer<AttendReply> answer) {
+  private void failed(Transaction<ClusterState, Change, Effect> transaction, Throwable cause) {
+    boolean broken = Status.fromThrowable(cause).getCode() == Status.Code.UNAVAILABLE;
+    detector.setHungUp(server.incarnation(), broken);
+    // Until it has answered, a refusal may be left over from the process that had the address.
+    if (Network.refused(cause) && (hasAnswered || detector.isSuspect(server.incarnation()))) {
+      term.askOthersAbout(server, this::heardFromOthers);
+    } else {
+      retry(transaction);
+    }
+  }
+
+  private void heardFromOthers(
+      Transaction<ClusterState, Change, Effect> transaction, Answer<Network.Opinion> answer) {
+    if (answer.equals(new Answer.Replied<>(Network.Opinion.REFUSED))) {
+      evict(transaction, Cause.PROCESS_GONE);
+    } else {
+      retry(transaction);
+    }
+  }
+
+  private void retry(Transaction<ClusterState, Change, Effect> transaction) {
+    transaction.after(RETRY.after(++failures), _ -> attend());
+  }
+
+  private void evict(Transaction<ClusterState, Change, Effect> transaction, Cause cause) {
+    evictions.evict(transaction, server.incarnation(), cause, "seen at " + server.address());
+  }
+
+  private static Optional<Cause> deathShownBy(Answer<AttendReply> answer) {
     return switch (answer) {
       case Answer.Replied(AttendReply reply) ->
           reply.getResigned()
@@ -83,11 +109,7 @@ final class Attendance {
       case Answer.Failed(Throwable cause)
           when Status.fromThrowable(cause).getCode() == Status.Code.FAILED_PRECONDITION ->
           Optional.of(Cause.REPLACED);
-      // Until it has answered, a refusal may be left over from the process that had the address.
-      case Answer.Failed(Throwable cause) ->
-          Network.refused(cause) && (hasAnswered || detector.isSuspect(server.incarnation()))
-              ? Optional.of(Cause.PROCESS_GONE)
-              : Optional.empty();
+      case Answer.Failed<AttendReply> _ -> Optional.empty();
     };
   }
 }

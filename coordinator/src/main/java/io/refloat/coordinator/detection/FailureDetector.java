@@ -115,13 +115,17 @@ public final class FailureDetector {
     servers.remove(server);
   }
 
-  void heard(Incarnation server) {
-    update(server, health -> health.heard(clock));
+  /** It has answered the coordinator's own call. */
+  void answered(Incarnation server) {
+    update(server, health -> health.answered(clock));
   }
 
-  /** Its connection has broken. That proves nothing, but it may be dying: give it no shards yet. */
-  void hungUp(Incarnation server) {
-    update(server, ServerHealth::hungUp);
+  /**
+   * Says whether the last call to it found no connection. That proves nothing, but it may be dying,
+   * or behind a firewall. Whatever its heartbeats say, it could not be told of a shard.
+   */
+  void setHungUp(Incarnation server, boolean hungUp) {
+    update(server, health -> health.setHungUp(hungUp, clock));
   }
 
   /**
@@ -202,8 +206,8 @@ public final class FailureDetector {
     fatal.forEach(this::assess);
     warnings.forEach(this::assess);
     assess(silentWithItsRack);
-    int heard = liveServers() - spreadOf(SILENT).affected();
-    return new Verdict(findDead(), isolation.isCutOff(heard, liveServers(), clock));
+    int inTouch = (int) servers.values().stream().filter(it -> it.isInTouch(clock)).count();
+    return new Verdict(findDead(), isolation.isCutOff(inTouch, liveServers(), clock));
   }
 
   /**

@@ -27,7 +27,10 @@ final class IsolationCheck {
     lastHeardAnybody = now;
   }
 
-  /** Called at every tick, with the number of servers that are heard and that should be. */
+  /**
+   * Called at every tick, with the number of servers that are heard and can be called, and that
+   * should be.
+   */
   boolean isCutOff(int heard, int live, long now) {
     if (2 * heard >= live) {
       lastHeardMost = now;

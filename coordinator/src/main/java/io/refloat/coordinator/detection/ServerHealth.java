@@ -24,8 +24,9 @@ final class ServerHealth {
   private long starvedSince = NEVER;
   private long stalledSince = NEVER;
   private long withoutCatalogSince = NEVER;
+  private long hungUpSince = NEVER;
   private boolean everHeard;
-  private boolean hungUp;
+  private boolean everAnswered;
 
   /** One that is still {@code joining} has no shards, and owes nothing but its first heartbeat. */
   ServerHealth(String rack, boolean joining, Timeouts timeouts, long now) {
@@ -38,14 +39,19 @@ final class ServerHealth {
     lastHeartbeat = now;
   }
 
-  void heard(long now) {
+  private void heard(long now) {
     lastHeard = now;
     everHeard = true;
-    hungUp = false;
   }
 
-  void hungUp() {
-    hungUp = true;
+  void answered(long now) {
+    heard(now);
+    everAnswered = true;
+    hungUpSince = NEVER;
+  }
+
+  void setHungUp(boolean hungUp, long now) {
+    hungUpSince = hungUp ? Math.min(hungUpSince, now) : NEVER;
   }
 
   void heartbeat(Duration logStalled, Duration catalogUnanswered, Duration overslept, long now) {
@@ -94,7 +100,12 @@ final class ServerHealth {
   }
 
   boolean hasHungUp() {
-    return hungUp;
+    return hungUpSince != NEVER;
+  }
+
+  /** Whether it is heard, and can be called. One that could be has a while to be found again. */
+  boolean isInTouch(long now) {
+    return isHeard(now) && (!hasHungUp() || (everAnswered && now - hungUpSince <= late));
   }
 
   /** What a server last said of itself counts only for as long as it is heard. */

@@ -55,7 +55,7 @@ public final class Vigil {
               }
             });
     if (verdict.cutOff()) {
-      term.engine().resign("it cannot hear most of the servers");
+      term.engine().resign("it cannot hear, or cannot call, most of the servers");
     }
   }
 

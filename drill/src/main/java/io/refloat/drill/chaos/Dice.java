@@ -118,15 +118,18 @@ final class Dice {
     return switch (harm) {
       case PARTITION -> bothWays(victims, others, 100);
       case ONE_WAY_PARTITION -> List.of(anyOf(bothWays(victims, others, 100)));
-      case PARTIAL_PARTITION -> {
-        Role role = anyOf(Role.ESSENTIAL);
-        yield bothWays(victims, others.stream().filter(node -> node.role() == role).toList(), 100);
-      }
+      case PARTIAL_PARTITION -> bothWays(victims, ofOneRole(others), 100);
+      case REJECTED_CALLS -> List.of(anyOf(bothWays(victims, ofOneRole(others), 100)));
       case LOSSY_LINKS -> bothWays(victims, others, anyOf(List.of(2, 10, 25, 50)));
       // A machine without power does not even reset its connections.
       case POWER_LOSS -> List.of(new Loss(victims, others, 100));
       default -> List.of();
     };
+  }
+
+  private List<Node> ofOneRole(List<Node> nodes) {
+    Role role = anyOf(Role.ESSENTIAL);
+    return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
   private static List<Loss> bothWays(List<Node> one, List<Node> other, int percent) {

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * One fault, with everything about it drawn.
  *
- * @param losses the packets that are lost while it lasts
+ * @param losses the packets that are lost, or the calls that are rejected, while it lasts
  * @param amount how far the clock is off, or how much slower the disk is; otherwise zero
  */
 public record Fault(

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The clocks, disks and links of a cluster's nodes, as far as this machine lets us get at them. */
@@ -71,6 +73,7 @@ public final class Hardware implements AutoCloseable {
           its.slowDisk(total(faults, Harm.SLOW_DISK, node));
           its.fillDisk(faults.stream().anyMatch(fault -> fault.hits(Harm.FULL_DISK, node)));
           its.losePackets(lossesOnTheWayTo(node, faults));
+          its.rejectCallsTo(portsThatReject(node, faults));
         });
   }
 
@@ -115,9 +118,19 @@ public final class Hardware implements AutoCloseable {
         .reduce(Duration.ZERO, Duration::plus);
   }
 
+  private static Set<Integer> portsThatReject(Node caller, Collection<Fault> faults) {
+    return faults.stream()
+        .filter(fault -> fault.harm() == Harm.REJECTED_CALLS)
+        .flatMap(fault -> fault.losses().stream())
+        .filter(calls -> calls.from().contains(caller))
+        .flatMap(calls -> calls.to().stream().map(Node::port))
+        .collect(Collectors.toSet());
+  }
+
   private static Map<Integer, Integer> lossesOnTheWayTo(Node node, Collection<Fault> faults) {
     var percentByPort = new HashMap<Integer, Integer>();
     faults.stream()
+        .filter(fault -> fault.harm() != Harm.REJECTED_CALLS)
         .flatMap(fault -> fault.losses().stream())
         .filter(loss -> loss.to().contains(node))
         .forEach(

@@ -26,6 +26,8 @@ public enum Harm {
   ONE_WAY_PARTITION,
   /** The victims are cut off from the nodes of one role, and still reach the rest. */
   PARTIAL_PARTITION,
+  /** A firewall rejects the calls between the victims and one role, in one direction. */
+  REJECTED_CALLS,
   LOSSY_LINKS,
   SLOW_DISK,
   FULL_DISK,
@@ -59,7 +61,8 @@ public enum Harm {
               CATALOG_MAJORITY);
       case PARTITION, ONE_WAY_PARTITION, LOSSY_LINKS ->
           List.of(SERVER, SERVER, COORDINATOR, FILE_NODE, CATALOG_MEMBER, RACK, RACK, TWO_RACKS);
-      case PARTIAL_PARTITION -> List.of(SERVER, COORDINATOR, FILE_NODE, CATALOG_MEMBER);
+      case PARTIAL_PARTITION, REJECTED_CALLS ->
+          List.of(SERVER, COORDINATOR, FILE_NODE, CATALOG_MEMBER);
       case SLOW_DISK, FULL_DISK ->
           List.of(FILE_NODE, FILE_NODE, CATALOG_MEMBER, RACK, TWO_RACKS, EVERY_FILE_NODE);
       case CORRUPT_BYTES, WIPED_DISK, ROLLED_BACK_DISK -> List.of(WEAK_DISKS);
@@ -85,7 +88,7 @@ public enum Harm {
 
   boolean isOfLinks() {
     return switch (this) {
-      case PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LOSSY_LINKS -> true;
+      case PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION, REJECTED_CALLS, LOSSY_LINKS -> true;
       default -> false;
     };
   }

@@ -8,8 +8,13 @@ import static io.refloat.drill.failover.FaultKind.CUT_FROM_RESTARTED_FILE_NODES;
 import static io.refloat.drill.failover.FaultKind.CUT_FROM_SERVERS;
 import static io.refloat.drill.failover.FaultKind.FULL_DISK;
 import static io.refloat.drill.failover.FaultKind.KILL;
+import static io.refloat.drill.failover.FaultKind.REJECTED_BY_CATALOG;
+import static io.refloat.drill.failover.FaultKind.REJECTED_BY_COORDINATORS;
+import static io.refloat.drill.failover.FaultKind.REJECTED_BY_FILE_NODES;
+import static io.refloat.drill.failover.FaultKind.REJECTED_BY_SERVERS;
 import static io.refloat.drill.failover.FaultKind.SLOW_PROCESSOR;
 
+import com.google.common.collect.Sets;
 import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
@@ -23,7 +28,10 @@ public record FailoverCase(Victim victim, FaultKind fault) {
   /** Every role against every fault that applies to it. */
   public static List<FailoverCase> all() {
     return Stream.of(Victim.values())
-        .flatMap(victim -> faultsOf(victim).stream().map(fault -> new FailoverCase(victim, fault)))
+        .flatMap(
+            victim ->
+                Sets.union(faultsOf(victim), rejectionsOf(victim)).stream()
+                    .map(fault -> new FailoverCase(victim, fault)))
         .toList();
   }
 
@@ -51,6 +59,19 @@ public record FailoverCase(Victim victim, FaultKind fault) {
       case CATALOG_LEADER -> plus(withDisks, CUT_FROM_SERVERS, CUT_FROM_FILE_NODES);
       case FILE_NODE -> plus(withDisks, CUT_FROM_SERVERS, CUT_FROM_RESTARTED_FILE_NODES);
       case RACK -> plus(withDisks, CUT_FROM_CLIENTS, CUT_FROM_CLIENTS);
+    };
+  }
+
+  /** Which roles reject the calls of which victim. */
+  private static Set<FaultKind> rejectionsOf(Victim victim) {
+    return switch (victim) {
+      case SERVER -> EnumSet.range(REJECTED_BY_SERVERS, REJECTED_BY_FILE_NODES);
+      case MOST_SERVERS -> EnumSet.of(REJECTED_BY_COORDINATORS, REJECTED_BY_CATALOG);
+      case COORDINATOR ->
+          EnumSet.of(REJECTED_BY_SERVERS, REJECTED_BY_CATALOG, REJECTED_BY_FILE_NODES);
+      case EVERY_STANDBY -> EnumSet.of(REJECTED_BY_COORDINATORS);
+      case CATALOG_LEADER, FILE_NODE -> EnumSet.of(REJECTED_BY_CATALOG);
+      case STANDBY, RACK -> EnumSet.noneOf(FaultKind.class);
     };
   }
 

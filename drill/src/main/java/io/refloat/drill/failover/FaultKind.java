@@ -33,7 +33,12 @@ public enum FaultKind {
   CUT_FROM_CATALOG(Harm.PARTIAL_PARTITION),
   CUT_FROM_FILE_NODES(Harm.PARTIAL_PARTITION),
   /** The same, while the others restart, so that they must fetch a dead log's end from it. */
-  CUT_FROM_RESTARTED_FILE_NODES(Harm.PARTIAL_PARTITION);
+  CUT_FROM_RESTARTED_FILE_NODES(Harm.PARTIAL_PARTITION),
+  /** A firewall refuses the victims' calls to that role, whose own calls still get through. */
+  REJECTED_BY_SERVERS(Harm.REJECTED_CALLS),
+  REJECTED_BY_COORDINATORS(Harm.REJECTED_CALLS),
+  REJECTED_BY_CATALOG(Harm.REJECTED_CALLS),
+  REJECTED_BY_FILE_NODES(Harm.REJECTED_CALLS);
 
   private static final int LOSS_PERCENT = 10;
 
@@ -83,11 +88,19 @@ public enum FaultKind {
       case CUT_FROM_CATALOG -> cut(victims, others, Role.CATALOG);
       case CUT_FROM_FILE_NODES, CUT_FROM_RESTARTED_FILE_NODES ->
           cut(victims, others, Role.FILE_NODE);
+      case REJECTED_BY_SERVERS -> calls(victims, others, Role.SERVER);
+      case REJECTED_BY_COORDINATORS -> calls(victims, others, Role.COORDINATOR);
+      case REJECTED_BY_CATALOG -> calls(victims, others, Role.CATALOG);
+      case REJECTED_BY_FILE_NODES -> calls(victims, others, Role.FILE_NODE);
     };
   }
 
   private static List<Loss> cut(List<Node> victims, List<Node> others, Role role) {
     return bothWays(victims, others.stream().filter(node -> node.role() == role).toList(), 100);
+  }
+
+  private static List<Loss> calls(List<Node> victims, List<Node> others, Role role) {
+    return cut(victims, others, role).subList(0, 1);
   }
 
   private static List<Loss> bothWays(List<Node> one, List<Node> other, int percent) {

@@ -3,6 +3,7 @@ package io.refloat.drill.simulated;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
+import java.util.concurrent.CompletableFuture;
 
 /** Leaves all but calls to another network, for those that want to overhear the calls. */
 abstract class ForwardingNetwork implements Network {
@@ -15,6 +16,11 @@ abstract class ForwardingNetwork implements Network {
   @Override
   public final Listener listen(Address address, Routes routes) {
     return network.listen(address, routes);
+  }
+
+  @Override
+  public final CompletableFuture<Opinion> askOthersAbout(Address refusing) {
+    return network.askOthersAbout(refusing);
   }
 
   @Override

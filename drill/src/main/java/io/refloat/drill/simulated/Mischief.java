@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ final class Mischief {
     LOSE_POWER,
     ISOLATE,
     CUT_ONE_WAY,
+    REJECT_ONE_WAY,
     MAROON,
     STALL_STORAGE,
     FAIL_STORAGE,
@@ -190,7 +192,8 @@ final class Mischief {
         victim.kill();
       }
       case ISOLATE -> links.isolate(victim.host);
-      case CUT_ONE_WAY -> cutOneWay(victim);
+      case CUT_ONE_WAY -> partOneWay(victim, links::cut);
+      case REJECT_ONE_WAY -> partOneWay(victim, links::reject);
       case MAROON -> maroon(victim);
       case STALL_STORAGE -> victim.storageStalled = true;
       case FAIL_STORAGE -> victim.storageFailures = oneOf(List.of(0.01, 0.1, 0.5));
@@ -221,11 +224,12 @@ final class Mischief {
     }
   }
 
-  private void cutOneWay(Member<?> victim) {
+  private void partOneWay(Member<?> victim, BiConsumer<String, String> part) {
     boolean outward = random.nextBoolean();
     Stream.concat(store.all().stream().map(it -> it.host), Stream.of(driver.host()))
         .filter(_ -> random.nextInt(3) > 0)
-        .forEach(other -> links.cut(outward ? victim.host : other, outward ? other : victim.host));
+        .forEach(
+            other -> part.accept(outward ? victim.host : other, outward ? other : victim.host));
   }
 
   /** Only clients can reach it, so nothing but its lease stands between them and stale answers. */

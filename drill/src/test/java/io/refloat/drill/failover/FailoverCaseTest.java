@@ -17,7 +17,7 @@ class FailoverCaseTest {
     assertThat(FailoverCase.named(List.of("stalled-disk", "most-servers")))
         .extracting(FailoverCase::toString)
         .contains("catalog-leader/stalled-disk", "most-servers/cut-from-catalog")
-        .hasSize(5);
+        .hasSize(7);
     assertThatThrownBy(() -> FailoverCase.named(List.of("server/full-disk")))
         .hasMessageContaining("no role, fault or case is called 'server/full-disk'");
   }

@@ -23,9 +23,18 @@ final class PeerChannel implements AutoCloseable {
   enum Echo {
     /** From a member of this cluster. */
     ANSWERED,
-    /** The way is open, but nobody listens there, or a stranger. */
+    /** From something else that listens there. */
+    STRANGER,
+    /** From a relay, which was refused at the ping's target. */
+    TARGET_REFUSES,
+    /** No connection was made: nobody listens there, or a firewall rejects us. */
     REFUSED,
-    NONE
+    NONE;
+
+    /** Whether it shows that the way is open. */
+    boolean cameBack() {
+      return this != REFUSED && this != NONE;
+    }
   }
 
   /** gRPC's own back-off grows to two minutes, which would hide a node that has come back. */
@@ -101,7 +110,7 @@ final class PeerChannel implements AutoCloseable {
           @Override
           public void onClose(Status status, Metadata trailers) {
             Echo result = echoOf(explained(status));
-            if (result != Echo.NONE) {
+            if (result.cameBack()) {
               heard = true;
             }
             echo.complete(result);
@@ -115,17 +124,17 @@ final class PeerChannel implements AutoCloseable {
   }
 
   private static Echo echoOf(Status status) {
-    if (status.isOk()) {
-      return Echo.ANSWERED;
-    }
-    boolean refused =
-        status.getCode() == Status.Code.PERMISSION_DENIED
-            || status.getCode() == Status.Code.UNIMPLEMENTED
-            || Network.refused(status.asException());
-    return refused ? Echo.REFUSED : Echo.NONE;
+    return switch (status.getCode()) {
+      case OK -> Echo.ANSWERED;
+      case PERMISSION_DENIED, UNIMPLEMENTED -> Echo.STRANGER;
+      case NOT_FOUND -> Echo.TARGET_REFUSES;
+      default -> Network.refused(status.asException()) ? Echo.REFUSED : Echo.NONE;
+    };
   }
 
-  /** A tunnel that fails must never look like a refusal by the peer, which proves it dead. */
+  /**
+   * A tunnel that fails must never look like a refusal by the peer, which is a sign of its death.
+   */
   private Status explained(Status status) {
     return isRelayed() && status.getCause() != null && Network.neverSent(status.getCause())
         ? Status.UNAVAILABLE.withDescription("the tunnel has closed")

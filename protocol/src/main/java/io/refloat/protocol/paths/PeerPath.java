@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * process's own pauses do not count. A little of it brings a ping, and more a search for another
  * way. The connection is replaced only when another has answered twice while it stayed silent.
  *
+ * <p>A refused connection is silence too, since a firewall may reject what it could have dropped.
+ *
  * <p>Silence mostly means a busy machine, and pings and new connections would make that busier. So
  * the ping and then the search each wait twice as long as answers have lately taken. A search makes
  * no connection until some other node says that the peer answers it promptly.
@@ -55,6 +57,9 @@ final class PeerPath extends Channel {
 
   /** The most ticks that the peer has lately taken to answer after a ping. */
   private double slowness;
+
+  /** Whether this silence is for want of a connection, which says nothing of how busy anyone is. */
+  private boolean unconnected;
 
   private long signsOfLife;
   private boolean closed;
@@ -119,7 +124,8 @@ final class PeerPath extends Channel {
       }
       silentTicks++;
       signs = signsOfLife;
-      double usualTicks = Math.max(slowness, commonSlowness);
+      unconnected |= channel.cannotConnect();
+      double usualTicks = channel.cannotConnect() ? 0 : Math.max(slowness, commonSlowness);
       double patience = Math.min(TIMES_THE_SLOWNESS * usualTicks, MOST_TICKS_OF_PATIENCE);
       pingDue = silentTicks >= TICKS_UNTIL_PING + (int) patience && ping.isDone();
       pingedAtTicks = pingDue && pingedAtTicks == 0 ? silentTicks : pingedAtTicks;
@@ -150,10 +156,11 @@ final class PeerPath extends Channel {
     boolean heard = channel.takeHeard();
     if (heard) {
       // After a longer silence than this, the peer was not slow but away.
-      if (pingedAtTicks > 0 && silentTicks < MOST_TICKS_BETWEEN_SEARCHES) {
+      if (pingedAtTicks > 0 && !unconnected && silentTicks < MOST_TICKS_BETWEEN_SEARCHES) {
         slowness = Math.max(slowness, silentTicks - pingedAtTicks);
       }
       signsOfLife++;
+      unconnected = false;
       silentTicks = 0;
       pingedAtTicks = 0;
       searchedAtTicks = 0;
@@ -213,7 +220,11 @@ final class PeerPath extends Channel {
       if (tick > 0) {
         paths.environment.sleep(paths.tick());
       }
-      if (!isInUse(present) || candidate.ping(paths.timeouts.call()).join() == Echo.NONE) {
+      if (present.cannotConnect()) {
+        // The peer may only just have begun to listen. The first ping connects, the next is heard.
+        present.ping(paths.timeouts.call());
+      }
+      if (!isInUse(present) || !candidate.ping(paths.timeouts.call()).join().cameBack()) {
         return false;
       }
     }
@@ -252,6 +263,7 @@ final class PeerPath extends Channel {
       return false;
     }
     current = found;
+    unconnected = false;
     silentTicks = 0;
     pingedAtTicks = 0;
     searchedAtTicks = 0;

@@ -7,12 +7,16 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.Network.Opinion;
 import io.refloat.protocol.paths.PeerChannel.Echo;
+import io.refloat.protocol.relay.PingMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,6 +71,36 @@ public final class PeerPaths implements AutoCloseable {
       environment.start("watch-paths", this::tickUntilClosed);
     }
     return path;
+  }
+
+  /** See {@link Network#askOthersAbout}. */
+  public CompletableFuture<Opinion> askOthersAbout(Address refusing) {
+    var question = PingMessage.newBuilder().setTarget(refusing.toString()).build();
+    List<CompletableFuture<Echo>> echoes =
+        chooseRelays().stream().map(relay -> relay.channel().ping(question, prompt())).toList();
+    var settled = new CompletableFuture<Boolean>();
+    for (CompletableFuture<Echo> echo : echoes) {
+      echo.thenAccept(
+          it -> {
+            if (it == Echo.ANSWERED) {
+              settled.complete(true);
+            } else if (it == Echo.TARGET_REFUSES) {
+              // The others may still contradict it, but a slow one must not hold up a recovery.
+              environment.after(tick().dividedBy(2), () -> settled.complete(true));
+            }
+          });
+    }
+    CompletableFuture.allOf(echoes.toArray(CompletableFuture[]::new))
+        .thenRun(() -> settled.complete(true));
+    return settled.thenApply(
+        done -> opinionOf(echoes.stream().map(echo -> echo.getNow(Echo.NONE)).toList()));
+  }
+
+  private static Opinion opinionOf(List<Echo> echoes) {
+    if (echoes.contains(Echo.ANSWERED)) {
+      return Opinion.REACHED;
+    }
+    return echoes.contains(Echo.TARGET_REFUSES) ? Opinion.REFUSED : Opinion.UNKNOWN;
   }
 
   /** For every port that this process serves. */

@@ -81,7 +81,7 @@ final class RelayService {
       caller.onNext(PingMessage.getDefaultInstance());
       caller.onCompleted();
     } else {
-      caller.onError(Status.UNAVAILABLE.asException());
+      caller.onError((echo == Echo.REFUSED ? Status.NOT_FOUND : Status.UNAVAILABLE).asException());
     }
   }
 

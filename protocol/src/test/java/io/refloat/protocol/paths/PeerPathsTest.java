@@ -41,8 +41,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The caller is cut off from a node by having its connections go to a port that never answers. */
 class PeerPathsTest {
+  private static final Address NOBODY = new Address("127.0.0.1", 1);
+
   private final List<AutoCloseable> toClose = new ArrayList<>();
   private final Set<Address> cut = ConcurrentHashMap.newKeySet();
+  private final Set<Address> rejecting = ConcurrentHashMap.newKeySet();
   private final ServerSocket silence = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
   private final Address nowhere = new Address("127.0.0.1", silence.getLocalPort());
   private final PeerPaths caller =
@@ -74,6 +77,27 @@ class PeerPathsTest {
     cut.clear();
     soon().until(() -> !path(target).isRelayed());
     assertThat(echo(target, ByteString.EMPTY)).isEmpty();
+  }
+
+  @Test
+  void aPeerBehindAFirewallThatRejectsIsReachedThroughAnother() {
+    Address target = node().address();
+    meet(node());
+    rejecting.add(target);
+
+    soon().until(() -> echo(target, ByteString.EMPTY).isEmpty());
+
+    assertThat(path(target).isRelayed()).isTrue();
+  }
+
+  @Test
+  void otherNodesTellADeadPeerFromALiveOneButOnlyIfTheyCanBeAsked() {
+    Address live = node().address();
+    assertThat(caller.askOthersAbout(NOBODY).join()).isEqualTo(Network.Opinion.UNKNOWN);
+    meet(node());
+
+    soon().until(() -> caller.askOthersAbout(live).join() == Network.Opinion.REACHED);
+    soon().until(() -> caller.askOthersAbout(NOBODY).join() == Network.Opinion.REFUSED);
   }
 
   @Test
@@ -182,7 +206,7 @@ class PeerPathsTest {
   }
 
   private ManagedChannel channel(Address socket, Address peer) {
-    Address to = cut.contains(socket) ? nowhere : socket;
+    Address to = cut.contains(socket) ? nowhere : rejecting.contains(socket) ? NOBODY : socket;
     return Grpc.newChannelBuilderForAddress(
             to.host(), to.port(), InsecureChannelCredentials.create())
         .build();

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,11 +38,13 @@ public final class Controls {
   private static final int LOSS_PERCENT = 80;
   private static final int SUSPENDED = LOSS_PERCENT + (1 << 16);
   private static final int STOPPED_AT = SUSPENDED + Long.BYTES;
-  private static final int BYTES = STOPPED_AT + Long.BYTES;
+  private static final int REJECTED = STOPPED_AT + Long.BYTES;
+  private static final int BYTES = REJECTED + (1 << 16);
 
   private final Path home;
   private final ByteBuffer shared;
   private Map<Integer, Integer> losses = Map.of();
+  private Set<Integer> rejected = Set.of();
 
   /** For the node that works in {@code home} and listens on {@code port}. Nothing is amiss yet. */
   public Controls(Path home, int port) throws IOException {
@@ -92,9 +95,23 @@ public final class Controls {
       losses.keySet().forEach(port -> shared.put(LOSS_PERCENT + port, (byte) 0));
       losses = Map.copyOf(percentByPort);
       losses.forEach((port, percent) -> shared.put(LOSS_PERCENT + port, percent.byteValue()));
-      VarHandle.fullFence();
-      shared.putLong(LINKS_WANTED, shared.getLong(LINKS_WANTED) + 1);
+      announceLinks();
     }
+  }
+
+  /** Has the node's connections to these ports refused, and very soon resets those that it has. */
+  public void rejectCallsTo(Set<Integer> ports) {
+    if (!ports.equals(rejected)) {
+      rejected.forEach(port -> shared.put(REJECTED + port, (byte) 0));
+      rejected = Set.copyOf(ports);
+      rejected.forEach(port -> shared.put(REJECTED + port, (byte) 1));
+      announceLinks();
+    }
+  }
+
+  private void announceLinks() {
+    VarHandle.fullFence();
+    shared.putLong(LINKS_WANTED, shared.getLong(LINKS_WANTED) + 1);
   }
 
   /** Whether the node has put the last {@link #losePackets} into force. */

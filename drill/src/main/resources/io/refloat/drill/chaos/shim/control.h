@@ -10,7 +10,7 @@ struct control {
   int64_t disk_full;
   int64_t undo_generation; /* names the folder of the undo record; 0 keeps none */
   int64_t own_port;
-  int64_t links_wanted;  /* raised after each change to loss_percent */
+  int64_t links_wanted;  /* raised after each change to the two tables */
   int64_t links_applied; /* written by the shim: the links_wanted that is now in force */
   int64_t links_error;   /* written by the shim: why the kernel refused a filter */
   int64_t disk_bytes;      /* if not 0, the disk has this size */
@@ -18,6 +18,7 @@ struct control {
   uint8_t loss_percent[PORTS]; /* of the packets from the node that listens on each port */
   int64_t suspended_nanos; /* for so long in all, the monotonic clock has stood still */
   int64_t stopped_at_nanos; /* if not 0, it stands still now, and shows this */
+  uint8_t rejected[PORTS];     /* whether a firewall rejects this process's calls to each port */
 };
 
 /* Never null. It is all zeros, so that nothing is amiss, until the file has been mapped. */

@@ -5,6 +5,9 @@
  * A node is known by the port that it listens on. Its replies come from that port, and its own
  * connections are made from the address 127.1.x.y that spells it. Any other caller is a client,
  * and counts as the node on port 0.
+ *
+ * It also plays a firewall that rejects a node's own connections to chosen ports: new ones are
+ * refused, and open ones are reset at both ends.
  */
 #include "control.h"
 
@@ -70,6 +73,19 @@ static void attach(int file) {
   pthread_mutex_unlock(&lock);
 }
 
+/* The port is at the same place in both kinds of address. */
+static int port_of(const void *address) { return ntohs(((const struct sockaddr_in *)address)->sin_port); }
+
+static void reset_if_rejected(int file) {
+  struct sockaddr_in6 own, peer;
+  socklen_t own_size = sizeof own, peer_size = sizeof peer;
+  if (!is_tcp(file) || getsockname(file, (struct sockaddr *)&own, &own_size) != 0 ||
+      getpeername(file, (struct sockaddr *)&peer, &peer_size) != 0) return;
+  struct sockaddr nowhere = {.sa_family = AF_UNSPEC};
+  if (port_of(&own) != shim_control->own_port && shim_control->rejected[port_of(&peer)])
+    syscall(SYS_connect, file, &nowhere, sizeof nowhere);
+}
+
 static void refresh(void) {
   int64_t wanted = shim_control->links_wanted;
   __sync_synchronize();
@@ -78,7 +94,10 @@ static void refresh(void) {
   pthread_mutex_unlock(&lock);
   DIR *files = opendir("/proc/self/fd");
   if (!files) return;
-  for (struct dirent *file; (file = readdir(files));) attach(atoi(file->d_name));
+  for (struct dirent *file; (file = readdir(files));) {
+    attach(atoi(file->d_name));
+    reset_if_rejected(atoi(file->d_name));
+  }
   closedir(files);
   shim_control->links_applied = wanted;
 }
@@ -116,6 +135,10 @@ static void bind_to_own_address(int file, int family) {
 int connect(int file, __CONST_SOCKADDR_ARG to, socklen_t size) {
   if (is_tcp(file)) {
     adopt(file);
+    if (shim_control->rejected[port_of(to.__sockaddr__)]) {
+      errno = ECONNREFUSED;
+      return -1;
+    }
     bind_to_own_address(file, to.__sockaddr__->sa_family);
   }
   return syscall(SYS_connect, file, to.__sockaddr__, size);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -162,6 +163,22 @@ class ShimTest {
 
     assertThat(caller.ask("call " + port + " PT2S")).contains("DEADLINE_EXCEEDED");
     Stage.await("the call has arrived", () -> callee.ask("heard").equals("2"));
+  }
+
+  @Test
+  void aFirewallThatRejectsEndsOldConnectionsAndRefusesNewOnes() throws Exception {
+    Shimmed callee = start();
+    Shimmed caller = start();
+    int port = Integer.parseInt(callee.ask("listen"));
+    String call = "call " + port + PATIENTLY;
+    assertThat(caller.ask(call)).isEqualTo("answered");
+
+    caller.controls.rejectCallsTo(Set.of(port));
+
+    Stage.await("its connection has ended", () -> caller.ask(call).contains("UNAVAILABLE"));
+    assertThat(caller.ask("connect " + port)).contains("refused");
+    caller.controls.rejectCallsTo(Set.of());
+    Stage.await("it is let through again", () -> caller.ask(call).equals("answered"));
   }
 
   /** A connection whose first packet is lost is not tried again for a second. */
