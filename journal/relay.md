@@ -24,7 +24,7 @@ failure detection has nothing to say, and the wait lasts as long as the cut does
    A peer that is dead, paused or overloaded is silent on every way alike, so nothing changes for it.
 4. Once a direct connection has answered for ten seconds without a break, it replaces the tunnel.
 
-Two rules keep it safe. A refused connection proves that a process is dead, and a tunnel that fails must never look like one, so its failures lose their cause. And a relay connects a caller only to
+Two rules keep it safe. A refused connection is [a sign that a process is dead](bug-rejecting-firewall-took-the-cluster-down.md), and a tunnel that fails must never look like one, so its failures lose their cause. And a relay connects a caller only to
 an address that has just answered the relay's own ping as a member of its cluster, so it cannot be used to reach anything else on the network.
 
 `refloat_peers_relayed` tells the operator that the network needs mending.

@@ -1,0 +1,31 @@
+# A firewall that rejects took the whole cluster down
+
+Id: K7, K22. Status: fixed.
+
+**How it showed.** In the hunt's reproduction `RejectedLink`, a firewall answered the active coordinator's calls to the servers with a reset. The coordinator evicted every server, again each time that they joined,
+and the standby never took over. A client that one server rejected never reached its shards. All our drills' partitions dropped packets, and those were borne.
+
+**Cause.** We took a refused connection for proof that the process had gone. So the coordinator evicted at once, and the network counted the refusal as an answer and looked for no [relay](relay.md).
+Since the servers' heartbeats still arrived, the coordinator never thought itself cut off.
+
+**Fix.**
+
+- To `PeerPath` a refusal is now silence. It asks other nodes, and tunnels through one that reaches the peer.
+- A refusal is a death only if other nodes are refused too. `Network.askOthersAbout` asks three, over connections that exist. One that reaches the address outweighs the rest.
+  If none can tell, the usual limit on silence decides. A standby asks too before it takes over from a coordinator that refuses it.
+- A server that the coordinator cannot call gets no shards, whatever its heartbeats say. A coordinator that cannot call most of them for three seconds resigns.
+
+We did not choose to wait for a missed heartbeat. That would add a quarter of a second or more to the recovery from every crash, where a question to other nodes takes one round trip.
+
+K22 was that servers which lose the catalog are not evicted if most do, and stall unless a peer relays. Eviction could help only where the coordinator both hears them and reaches the catalog, and then it can relay.
+That now holds for a cut that rejects too, as `most-servers/rejected-by-catalog` in the failover table shows.
+
+**Tests.** Three tests of rejections in `FailureDetectionTest`, and `PeerPathsTest.aPeerBehindAFirewallThatRejectsIsReachedThroughAnother`, were seen to fail without the fix.
+Both forms of `RejectedLink` now hold, with no eviction. Chaos has the fault as `rejected_calls`, and the simulation as `REJECT_ONE_WAY`, so old seeds of both now draw other faults.
+The failover table has twelve more cases, `rejected-by-ROLE`. All passed in one run, two at once on four cores: the longest wait was 2.2 s, and no healthy server was evicted.
+Those drills reject only nodes' calls, since clients do not run under their shim.
+
+**Cost.** A crash is believed one round trip later, or up to 125 ms later if one of the three who are asked is slow. With nobody to ask, as on HDFS when every server dies at once, it takes the limit on silence.
+A relay now answers a ping whose target refuses it with `NOT_FOUND`.
+
+**What remains.** A server that rejects every other node cannot be told from a dead one, and is evicted once. When it has joined again it gets no shards until it can be called.
