@@ -18,67 +18,53 @@ the time needs a better source.
 | Use the coordinator's clock | It is a single machine too, and its mistake would reach every server. |
 | Stop a server whose clock differs from its peers', as CockroachDB does | It turns a wrong clock into a recovery, and a rack with a bad time server into a rack loss. There is also a gap before it is noticed. |
 | Delete only in full compactions, or long after expiry | A jump of 400 days beats any margin, and reads and timestamps are still wrong. |
-| Record the time in the procedure log | We later did this as well, but alone it is not enough. It works across a cold start, but says only that the time is *at least* something. It cannot tell a clock that is ahead from a cluster that was off for a week. |
-| **Run the time on monotonic clocks, and let wall clocks steer it by majority** | Chosen. |
+| Run the time on monotonic clocks, and let wall clocks steer it by majority | Our first design. Whenever the vote went wrong, [cells were lost](bug-wrong-clocks-erased-cells.md), and it went wrong in six ways. |
+| **Let the vote decide only timestamps, and measure age by running time** | Chosen. |
 
 ## How it works
 
-- Each heartbeat carries the server's wall clock. The active coordinator (`ClusterClock`) takes the median, with **one vote for each
-  machine**, so that a machine with ten nodes cannot outvote two with one.
-- The cluster's time itself is an offset from the monotonic clock. It follows small differences slowly, by a millisecond a second.
-  It follows a large one only after most machines have kept to it for a minute. So even a cluster on one machine, where all clocks jump together, rides out a short jump.
-- The answer to a heartbeat carries that time. The server (`ServerClock`) knows that it was read somewhere between sending and receiving, and moves its own
-  copy only as far as it must to fit that interval. A slow answer or a paused process therefore needs no special case. Without a coordinator, the copy just runs on.
-- A new coordinator takes the time over from the servers, and ignores its own wall clock.
-- Deleting cannot be undone, so it goes by a second time, which lags by one to two minutes. It is a time on which most machines (and at least two, if there are two) agreed,
-  and still agreed a minute later. Reads hide expired cells at once; only the bytes stay a little longer.
-- A server whose wall clock is over 2 s off says so in its log, and in `refloat_clock_skew_seconds`.
+The cluster's time has two parts. The *running time* is carried on by monotonic clocks, and stands still while the whole cluster is off. The *shift* is added to it, so that the sum is what most wall clocks show.
+A change of the shift is a *step*, and the time under one shift is a *line*.
+
+**Age.** A limit on age goes by the lowest line that the cluster has followed within that age, or within three minutes if that is longer (`TimeSteps`). Reads, conditions, increments, rewrites of files and raised limits all use that one function.
+Take a cell that a server stamped less than the limit ago. Its timestamp came from one of those lines, and that line has advanced by less than the limit since. So the cell has not expired. No wall clock appears in this argument, but for slewing: the running time follows small differences by a millisecond a second.
+
+The argument needs four things:
+- A step is durable before any server is told of it. A server swaps the time and the steps as one value (`ServerClock`).
+- A line counts as followed until every live server has reported the step, and every dead server's log is fenced. A server that does not hear of a step goes on stamping by the old line.
+- A server that knows of fewer steps than the coordinator opens no shard, and a new coordinator does not take the running time from it.
+- A raised limit records the lowest timestamp that it kept, so no later step changes what it hid.
+
+**Running time.** The answer to a heartbeat carries the time. The server knows that it was read somewhere between sending and receiving, and moves its own copy only as far as it must to fit that interval. Without a coordinator, the copy just runs on.
+A new coordinator takes the time over from the servers. If none remembers it, that is a *cold start*, and the time goes on from the record.
+
+What has expired must not come back then, so the record has to keep up. The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
+A cold start goes on from the latest of these, and gives out no time for 3 s, by when it has passed whatever went unrecorded.
+
+**Deleting** cannot be undone, so it goes by a second time, which lags by one to two minutes: one on which most machines agreed, and still agreed a minute later. Reads hide expired cells at once; only the bytes stay a little longer.
 
 ## A majority of whom?
 
-At first "most machines" meant most of those that the coordinator could hear. [A review](independent-hunt-answers.md) showed what is wrong with that. After a restart the first two machines to be heard were a majority,
-even of fifty. And if no two agreed for 10 s, each server went by its own clock. Either way a clock that was two hours ahead reset counters, in tests that now pass.
+Servers, coordinators and file nodes all show their wall clocks to the active coordinator (`Timekeeping`). Each machine has one vote, however many nodes it runs. A machine is a host *and* a rack, so that the racks of a local cluster outvote each other as real ones do.
+Members of the catalog have no vote, since they name no rack, and nor have the nodes of HDFS.
 
-The coordinator now records how many machines vote, with the time, in the procedure log (`TimeRecord`). It does so once a minute, and at once when there are more. A time that comes from wall clocks needs more than half of *that* number.
-The number falls only while those that are left agree with the cluster's time, so wrong clocks cannot become a majority by waiting. It is a count and not a list, so any new machine can take the place of a lost one.
+A majority is one of the machines that were recorded, not of those that happen to be heard, or [the first two to start would be a majority of fifty](independent-hunt-answers.md). That number rises at once. It falls only after a day, and only while those that are left agree with the time.
 
-That leaves the question of what to do while there is no such majority, and no server that remembers the time. Nothing can then tell a cluster that was off for two hours from a clock that is two hours ahead.
-
-| option | verdict |
+| when | the time steps (`ClusterClock`) |
 |---|---|
-| Believe the machines that are there, after a wait | The fault above |
-| Go on from the recorded time | It is never ahead. But after a week without power, new cells would be stamped a week ago, and would expire the moment that the time was put right |
-| Believe a minority whose clocks are within minutes of the record | It helps only after a short outage, and a clock that is wrong by a minute still destroys cells that live for a minute |
-| Serve nothing | Safe, but most tables do not depend on the time at all |
-| **Serve every table that has no limit on age, and let the others wait** | Chosen |
+| At a cold start | forwards, at once, when a majority agrees. After 10 s without one every table serves on the recorded line, `status` says that the time is in doubt, and the step is made as soon as there is one |
+| Otherwise | either way, when a majority has kept to another time for a minute. So even one machine rides out a short jump |
+| Before the cluster's first table | also when more machines back another time than ever backed this one |
 
-After 10 s the coordinator gives out a *provisional* time, which is the earliest clock that it hears and that is not before the record. Servers pick timestamps by it, but do not pass it on, and take no schema that has a limit on age.
-So such a table stays offline, and an alteration that sets such a limit waits, until enough machines are up. If most are gone for good, the operator starts new ones, or vouches for the rest with `--trust-clocks`. The coordinator's log and `refloat status` say so.
-
-The independent check then found a seed of the simulation (1767654323, `--only wide`) that ended there for good. Every node had restarted, and all four machines' clocks had jumped to different times, which the simulation never put right.
-It demanded service within 60 s, and also expiry within 5 s of the true time, which nobody in that cluster could know. No store could pass both. So when the cluster says that the time is in doubt, *and* no majority of clocks really agrees,
-the simulation now sets them right as an operator or NTP would, within the same 60 s. **In that case the brief's 60 s holds only once the clocks are mended.** We prefer that to erasing cells.
-
-On separate machines the same check found a livelock. With a rack destroyed and no majority of clocks, the restarted servers waited 10 s for the time, and until then counted for nothing. The only servers that did count were the dead rack's.
-So after those same 10 s the coordinator took itself for cut off and resigned, and the next began the wait again. Every table was offline for 83 s. A heartbeat from a server that is still joining now shows the coordinator that it can be reached.
-
-## Open: a cold start with all nodes on one host
-
-The independent check found wrong answers in chaos on 2 cores (seed 993923699, at d8cf7274). No server that knew the time was left when a coordinator took over. Its rack's clocks were 143 s ahead for 8 s, and that rack's server was heard first.
-The drill gives each node a clock of its own, but all of them the address 127.0.0.1, so they count as one machine with one vote. Those two nodes were therefore enough. The three right servers added no vote, and the correction waited its full minute.
-For 65 s, acknowledged cells were hidden as expired. By reading, the recorded count prevents this on separate machines, and a real cluster of one machine that starts with a wrong clock has the same fault.
-
-| option | what speaks against it |
-|---|---|
-| On one host, give each node a vote, and record that count | It cures the drill, but real nodes on one host share a clock. A local cluster that starts again with fewer servers would keep its age-limited tables offline |
-| Give each rack of a local cluster its own loopback address | The drill would then test what separate machines do. It changes a failed test, so it needs an independent check, and does nothing for a real cluster of one machine |
-| After a cold start on one machine, let age-limited tables wait until its clock has held for a minute, if it is far from the record | It covers a short jump on a real machine, but makes most such starts a minute longer for those tables |
-
-None has been built yet.
+If most machines are gone for good, the operator starts new ones, or vouches for the rest with `--trust-clocks`. A server whose wall clock is over 2 s off says so in its log, and in `refloat_clock_skew_seconds`.
 
 ## What it cannot do
 
-If every coordinator and every server starts afresh while most wall clocks are wrong alike, there is nothing left to say so. A provisional timestamp can be off, though it is never before the record and never below the shard's last one.
+A cluster that was off for two hours sees just what one sees that was off for a second and has clocks two hours ahead. To expire a cell in the first is to expire it early in the second. So one of late and early must be allowed, and late loses nothing.
+**After the whole cluster was off, or its time has stepped forwards, cells expire late by that much.** That lasts until the limit on age, or three minutes, has passed since the step, so it does not add up over the years.
+The record keeps 32 lines. Beyond that the two that were left closest together become one, which can only make expiry later.
+
+For the same reason [timestamps can be wrong](bug-timestamps-without-right-clocks.md) when no majority of right clocks is up.
 
 ## Wrong guesses
 
@@ -86,8 +72,9 @@ If every coordinator and every server starts afresh while most wall clocks are w
   would have pulled the whole cluster about a millisecond behind, and a client would have seen timestamps from before it sent its write. A server now
   reports both of its clocks at one moment, and their difference does not depend on the delay.
 - The minute of patience was at first unconditional. At a cold start that would let the first machine to come up, with its coordinator and its server agreeing
-  on a dead battery's date, hold the whole cluster there for a minute. A time is now replaced at once by one that more machines back than ever backed it.
+  on a dead battery's date, hold the whole cluster there for a minute. So a time was replaced at once by one that more machines backed than ever backed it. But then one machine that joined during a jump of all was enough. The shortcut is now only for a cluster that has never had a table.
+- Without a majority, tables with a limit on age at first stayed offline, and the simulation mended the clocks to get them back. That broke the promise of 60 s, even with every clock right.
 - A new coordinator at first took the time from each server's *first* report. In `drill failover`, with the coordinator stopped nine tenths of the time, all of those reports had waited
   4 s in a queue, and the whole cluster went back by that much. It now takes the latest time that it hears during its first minute.
 
-`WrongClockTest` runs the whole store in virtual time with jumps in both directions, and `ClusterClockTest` checks the voting.
+`RunningTimeTest`, `WrongClockTest` and `ColdStartRun` run the whole store in virtual time with wrong clocks, and `ClusterClockTest` checks the voting.

@@ -153,7 +153,7 @@ public final class Coordinator implements AutoCloseable {
     clusterId = term.storage().clusterId();
     term.network().bindTo(clusterId);
     started.thenCompose(Runner::whenActive).thenRun(seekers::tookOver);
-    var next = new Leadership(term, settings, () -> leadership.set(null));
+    var next = new Leadership(term, settings, known::clocks, () -> leadership.set(null));
     leadership.set(next);
     return next;
   }

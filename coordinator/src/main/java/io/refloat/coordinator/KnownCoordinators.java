@@ -8,6 +8,7 @@ import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.inspection.CoordinatorStatus;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.AccessRole;
+import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,8 @@ import java.util.SequencedMap;
 
 /**
  * The coordinators that this process has heard from. Nothing lists them, but every standby keeps
- * asking the active one whether it lives. Only for display, and safe to use from any thread.
+ * asking the active one whether it lives. For display and for their clocks, and safe to use from
+ * any thread.
  */
 final class KnownCoordinators {
   private static final int MOST_KEPT = 16;
@@ -30,7 +32,7 @@ final class KnownCoordinators {
 
   private volatile CoordinatorIdentity own = CoordinatorIdentity.getDefaultInstance();
 
-  private record Heard(CoordinatorIdentity identity, long nanos) {}
+  private record Heard(CoordinatorIdentity identity, long nanos, long wallMicros) {}
 
   KnownCoordinators(Environment environment, Timeouts timeouts) {
     this.environment = environment;
@@ -56,12 +58,19 @@ final class KnownCoordinators {
   void askedBy(LocateRequest request) {
     if (request.hasStandby()
         && AccessControl.caller().map(it -> it.role() == AccessRole.NODE).orElse(true)) {
-      heard(request.getStandby());
+      if (request.getWallMicros() != 0) {
+        Address.parse(request.getStandby().getAddress()); // here it fails only the request
+      }
+      heard(request.getStandby(), request.getWallMicros());
     }
   }
 
-  synchronized void heard(CoordinatorIdentity other) {
-    others.putLast(other.getName(), new Heard(other, environment.nanos()));
+  void heard(CoordinatorIdentity other) {
+    heard(other, 0);
+  }
+
+  private synchronized void heard(CoordinatorIdentity other, long wallMicros) {
+    others.putLast(other.getName(), new Heard(other, environment.nanos(), wallMicros));
     if (others.size() > MOST_KEPT) {
       others.pollFirstEntry();
     }
@@ -75,6 +84,19 @@ final class KnownCoordinators {
         .map(it -> status(it.identity, environment.since(it.nanos).compareTo(silence) < 0))
         .forEach(all::add);
     return all;
+  }
+
+  /** This one's clock as it is now, and the standbys' as they last were. */
+  synchronized List<ClockReading> clocks() {
+    var all = new ArrayList<>(others.values());
+    all.add(new Heard(own, environment.nanos(), environment.wallMicros()));
+    return all.stream().filter(it -> it.wallMicros != 0).map(KnownCoordinators::clockOf).toList();
+  }
+
+  private static ClockReading clockOf(Heard heard) {
+    String address = heard.identity.getAddress();
+    String host = Address.parse(address).host();
+    return new ClockReading(address, host, heard.identity.getRack(), heard.wallMicros, heard.nanos);
   }
 
   private static CoordinatorStatus status(CoordinatorIdentity identity, boolean answering) {

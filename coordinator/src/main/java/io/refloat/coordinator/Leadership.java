@@ -27,13 +27,15 @@ import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.coordinator.time.ClusterClock;
+import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
+import io.refloat.storage.ClockReading;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The active coordinator's parts, wired together. One is made for each term and dropped at its end,
@@ -44,8 +46,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   private final Runnable onEnd;
   private final Loads loads = new Loads();
   private final OfflineHistory offlineHistory = new OfflineHistory();
-  private final ClusterClock clock;
-  private final boolean trustClocks;
+  private final Timekeeping time;
   private final Vigil vigil;
   private final Assignments assignments;
   private final Balancer balancer;
@@ -60,27 +61,30 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   final CheckService checks;
   final InspectionService inspection;
 
-  Leadership(Term term, CoordinatorSettings settings, Runnable onEnd) {
+  Leadership(
+      Term term,
+      CoordinatorSettings settings,
+      Supplier<List<ClockReading>> coordinatorsClocks,
+      Runnable onEnd) {
     this.term = term;
     this.onEnd = onEnd;
     metrics = new ClusterMetrics(term.metrics(), term.storage(), loads);
     operationLog = new OperationLog(term.environment().metrics());
-    clock = new ClusterClock(term.environment(), term.timeouts(), settings.advertised().host());
-    trustClocks = settings.trustClocks();
+    time = new Timekeeping(term, coordinatorsClocks, settings.trustClocks());
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     var evictions = new Evictions(term.environment().metrics());
     var muster = new Muster(detector, term.timeouts());
     var leases = new Leases(term.environment());
     vigil = new Vigil(term, detector, evictions);
     var tails = new TailPlans(detector, settings.shortTailBytes());
-    assignments = new Assignments(term, detector, muster, loads, leases, tails, clock);
+    assignments = new Assignments(term, detector, muster, loads, leases, tails);
     balancer =
         new Balancer(
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
     deadLogs = new DeadLogs(term, leases, loads);
-    membership = new MembershipService(term.engine(), detector, evictions, loads, clock);
+    membership = new MembershipService(term.engine(), detector, evictions, loads, time);
     checks = new CheckService(term, deadLogs::troubleWith);
-    admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks, clock);
+    admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks);
     inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());
   }
@@ -89,7 +93,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
   @Override
   public void begin(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
-    clock.resume(state.time(), trustClocks);
+    time.begin(transaction);
     state.observe(this::touched);
     state.servers().latest().forEach(server -> touched(server.incarnation()));
     state.shards().stream()
@@ -166,7 +170,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     transaction.after(FailureDetector.TICK, _ -> term.engine().post(this::tick));
     metrics.update(transaction);
     offlineHistory.sample(transaction);
-    clock.takeRecord().map(Change.TimeRecorded::new).ifPresent(transaction::change);
+    time.tick(transaction);
     assignments.tick(transaction);
     vigil.tick(transaction);
     balancer.tick(transaction);

@@ -82,6 +82,7 @@ final class Lookout implements AutoCloseable {
     var request =
         LocateRequest.newBuilder()
             .setStandby(own)
+            .setWallMicros(environment.wallMicros())
             .setKnownGeneration(Long.MAX_VALUE)
             .setWaitMillis((int) hold.toMillis())
             .build();

@@ -107,7 +107,10 @@ final class ClusterScenario implements Scenario<ClusterState, Change, Effect> {
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
     leadership =
         new Leadership(
-            new Term(next, outside, outside, storage, settings.timeouts()), settings, () -> {});
+            new Term(next, outside, outside, storage, settings.timeouts()),
+            settings,
+            List::of,
+            () -> {});
     next.post(this::keepTime);
     next.post(this::killTheDoomed);
     return leadership;

@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.coordinator.api.MembershipService;
+import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.detection.Evictions;
 import io.refloat.coordinator.detection.FailureDetector;
 import io.refloat.coordinator.placement.Loads;
-import io.refloat.coordinator.time.ClusterClock;
-import io.refloat.environment.Environment;
+import io.refloat.coordinator.time.Timekeeping;
+import io.refloat.coordinator.world.InstantWorld;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.procedure.runner.Inbox;
@@ -23,7 +24,9 @@ import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.JoinRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.control.RecordFilesRequest;
+import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -96,13 +99,16 @@ class ExcessTest {
   @Test
   void heartbeatsDoNotPileUpBehindACoreThatIsHeldUp() {
     var detector = new FailureDetector(Timeouts.DEFAULT, 0);
+    var node = new InstantWorld();
+    var term =
+        new Term(new Inbox<>(1, () -> {}), node, node, new MemoryStorage(node), Timeouts.DEFAULT);
     var membership =
         new MembershipService(
-            new Inbox<>(1, () -> {}),
+            term.engine(),
             detector,
             new Evictions(Metrics.NONE),
             new Loads(),
-            new ClusterClock(Environment.system(), Timeouts.DEFAULT, "host"));
+            new Timekeeping(term, List::of, false));
 
     assertThat(
             IntStream.range(0, 100_000)

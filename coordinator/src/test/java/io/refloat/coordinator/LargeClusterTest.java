@@ -159,7 +159,10 @@ class LargeClusterTest {
     var storage = new WorldStorage(outside.world, new MemoryStorage(outside));
     var settings = CoordinatorSettings.of("c", "r", new Address("c", 1));
     return new Leadership(
-        new Term(engine, outside, servers, storage, settings.timeouts()), settings, () -> {});
+        new Term(engine, outside, servers, storage, settings.timeouts()),
+        settings,
+        List::of,
+        () -> {});
   }
 
   private static void timed(String what, Runnable work) {

@@ -82,6 +82,21 @@ public record Timeouts(
     return silence.multipliedBy(30);
   }
 
+  /** How often the coordinator records the running time. */
+  public Duration clockRecording() {
+    return late();
+  }
+
+  /** How far a server lets the running time pass its record before it marks it in storage. */
+  public Duration clockMarking() {
+    return clockRecording().multipliedBy(2);
+  }
+
+  /** How long a cold start waits, so that the running time passes all that was not recorded. */
+  public Duration clockCatchUp() {
+    return clockMarking().plus(clockRecording());
+  }
+
   /**
    * What an heir may take beyond its peers' time. It must be able to wait out a splitter that has
    * stalled, and then read the log itself.

@@ -10,9 +10,11 @@ public final class StorageLayout {
   public static final String SERVER_LOGS = "logs/";
   public static final String SORTED_FILES = "sorted/";
   public static final String AHEAD_FILES = "ahead/";
+  public static final String TIME_MARKS = "time/";
 
   /** Every folder above. */
-  public static final List<String> FOLDERS = List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES);
+  public static final List<String> FOLDERS =
+      List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES, TIME_MARKS);
 
   private StorageLayout() {}
 
@@ -33,5 +35,14 @@ public final class StorageLayout {
 
   public static String aheadFolder(long incarnation) {
     return AHEAD_FILES + incarnation + "/";
+  }
+
+  /** An empty log, whose name says that the cluster's running time has come this far. */
+  public static String timeMark(long steps, long runningMicros) {
+    return timeMarkFolder(steps) + runningMicros;
+  }
+
+  public static String timeMarkFolder(long steps) {
+    return TIME_MARKS + steps + "/";
   }
 }

@@ -13,6 +13,7 @@ import io.refloat.server.hosting.LocatorRefresher;
 import io.refloat.server.hosting.MemoryGauge;
 import io.refloat.server.hosting.Opener;
 import io.refloat.server.hosting.ShardId;
+import io.refloat.server.hosting.TimeMarks;
 import io.refloat.server.inheritance.Heir;
 import io.refloat.server.inheritance.StretchCache;
 import io.refloat.server.life.Counters;
@@ -118,6 +119,7 @@ final class Incarnation {
             new Opener(
                 context, memory, heir, new CacheWarmer(shards, process.scheduler(), lifetime)));
 
+    TimeMarks.start(shards, host, process.storage(), settings.timeouts());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
     var lease = new ReadLease(log, settings.lease(), settings.timeouts(), lifetime);
     desk =

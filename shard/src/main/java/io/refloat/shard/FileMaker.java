@@ -125,7 +125,7 @@ final class FileMaker {
       Reach reach,
       SortedFileWriter writer,
       BooleanSupplier cancelled) {
-    var sieve = new Sieve(host.schema(), host.agreedMicros(), reach);
+    var sieve = new Sieve(host.schema(), host.agreed(), reach);
     long largestCell = 0;
     var cells =
         new MergedCursor(

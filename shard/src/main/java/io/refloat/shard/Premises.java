@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.edit.Draft;
 import io.refloat.shard.file.ReadScope;
 import io.refloat.shard.model.Cell;
@@ -27,7 +28,7 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
 
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(Contents contents, LongSupplier through) {
-    Premises read(Change change, Schema schema, long now, ReadScope scope) {
+    Premises read(Change change, Schema schema, ClusterInstant now, ReadScope scope) {
       List<Column> columns = Draft.columnsRead(change);
       List<Cell> newest = List.of();
       if (!columns.isEmpty()) {
@@ -52,7 +53,7 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
   }
 
   /** Whether they would be read the same now, given that the row has had no edit since. */
-  boolean stillHold(Schema present, long now) {
+  boolean stillHold(Schema present, ClusterInstant now) {
     return schema.equals(present)
         && Stream.concat(newest.stream(), selected.stream())
             .allMatch(

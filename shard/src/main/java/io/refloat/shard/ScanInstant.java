@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.model.Epoch;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * edits out, and a reader that meets one anywhere else reports that the row has changed.
  *
  * <p>A row also loses cells without any edit, when they expire or its table is altered or dropped.
- * So the rest is read at the first piece's time too, and only under its schema.
+ * So the rest is read at the first piece's time too, and only under its schema and its steps of the
+ * time.
  */
 final class ScanInstant {
   private final long epoch;
@@ -83,11 +85,12 @@ final class ScanInstant {
   ReadPlan plan(ShardHost host) {
     Schema schema = host.schema();
     if (firstPiece == null) {
-      return new ReadPlan(selection, schema, host.nowMicros());
+      return new ReadPlan(selection, schema, host.now());
     }
-    altered = schema.fingerprint() != firstSchema;
-    expires = schema.families().stream().anyMatch(family -> family.maxAgeMicros() > 0);
-    return new ReadPlan(selection, schema, firstMicros);
+    var plan = new ReadPlan(selection, schema, new ClusterInstant(firstMicros, host.now().steps()));
+    altered = plan.fingerprint() != firstSchema;
+    expires = schema.limitsAge();
+    return plan;
   }
 
   /** Whether the page, now that it has been read, may lack cells that the first piece could see. */

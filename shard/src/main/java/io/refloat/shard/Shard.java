@@ -131,7 +131,7 @@ public final class Shard {
               instant.keepForTheRest(view, read);
               return read;
             });
-    return instant.isSpoiled(contents.current().files(), host.agreedMicros())
+    return instant.isSpoiled(contents.current().files(), host.agreed().micros())
         ? Page.ROW_CHANGED
         : page;
   }
@@ -168,7 +168,7 @@ public final class Shard {
 
   /** Made once a read has chosen its edits, so that none was written under a later schema. */
   private ReadPlan plan(Selection selection) {
-    return new ReadPlan(selection, host.schema(), host.nowMicros());
+    return new ReadPlan(selection, host.schema(), host.now());
   }
 
   /**

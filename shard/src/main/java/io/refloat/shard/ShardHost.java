@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.model.Schema;
 import io.refloat.storage.StoragePath;
 
@@ -9,13 +10,13 @@ public interface ShardHost {
   Schema schema();
 
   /** The cluster's time, for new timestamps and for what reads leave out as expired. */
-  long nowMicros();
+  ClusterInstant now();
 
   /**
    * A time that has certainly passed, whatever any one machine's clock says. Only what had expired
    * by then may be deleted.
    */
-  long agreedMicros();
+  ClusterInstant agreed();
 
   /** A name that no file has ever had. Called from any thread. */
   StoragePath newFilePath();

@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.edit.Draft;
 import io.refloat.shard.edit.Receipt;
@@ -36,7 +37,7 @@ final class WritePath {
 
   /** Asked under the lock. */
   private interface Source {
-    Premises premises(Schema schema, long nowMicros);
+    Premises premises(Schema schema, ClusterInstant now);
   }
 
   /** Counted from the present. That may fall back, so the stamp after the horizon is taken too. */
@@ -115,7 +116,7 @@ final class WritePath {
 
   private Source readWithoutLock(Change change, ReadScope scope) {
     try {
-      Premises read = reader.read(change, host.schema(), host.nowMicros(), scope);
+      Premises read = reader.read(change, host.schema(), host.now(), scope);
       return (schema, now) -> {
         if (!read.stillHold(schema, now)) {
           throw ReadScope.wouldWait();
@@ -190,7 +191,7 @@ final class WritePath {
     if (id.number() < 0 || id.stamp() < 0 || id.finishedBelow() < 0) {
       throw new InvalidRequestException("a change's numbers and stamp must be below 2^63");
     }
-    if (id.stamp() > Math.max(MAX_STAMP_LEAD + host.nowMicros() / 1000, history.horizon() + 1)) {
+    if (id.stamp() > Math.max(MAX_STAMP_LEAD + host.now().micros() / 1000, history.horizon() + 1)) {
       throw new InvalidRequestException("a change's stamp is impossibly far ahead");
     }
     if (!opening.range().contains(change.row())) {
@@ -200,9 +201,9 @@ final class WritePath {
 
   private CompletableFuture<Outcome> log(Change change, Source source) {
     Schema schema = host.schema();
-    long now = host.nowMicros();
+    ClusterInstant now = host.now();
     Premises premises = source.premises(schema, now);
-    long timestamp = history.nextTimestamp(now);
+    long timestamp = history.nextTimestamp(now.micros());
     var draft = new Draft(change, schema, premises.newest(), premises.selected(), now, timestamp);
     long counter = lastCounter + 1;
     byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
@@ -253,7 +254,7 @@ final class WritePath {
     lock.lock();
     try {
       var asOf = new Sequence(opening.epoch().value(), lastCounter);
-      history.forgetOld(host.nowMicros());
+      history.forgetOld(host.now().micros());
       Checkpoint checkpoint = history.checkpoint(asOf);
       retryMemoryBytes = history.heapBytes();
       return new PendingCheckpoint(checkpoint, lastEdit);

@@ -7,6 +7,7 @@ import static io.refloat.shard.fixture.Words.putAt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.MergedCursor;
@@ -114,7 +115,7 @@ class CompactionTest {
     assertThat(Reach.of(List.of(files.get(0), files.get(2)), files)).isEqualTo(Reach.SCATTERED);
     assertThat(Reach.of(files.subList(1, 3), files)).isEqualTo(Reach.UNBROKEN);
     assertThat(Reach.of(files.subList(0, 2), files)).isEqualTo(Reach.FROM_THE_START);
-    var sieve = new Sieve(cluster.schema(), 0, Reach.SCATTERED);
+    var sieve = new Sieve(cluster.schema(), ClusterInstant.at(0), Reach.SCATTERED);
     var scope = ReadScope.waiting(MemoryMeter.unlimited(cluster.context().budget(), Use.READ));
     var cells =
         new MergedCursor(

@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.edit.EditScanner;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.NaiveTable;
@@ -165,7 +166,9 @@ class ModelTest {
       List<FormerLimits> former = new ArrayList<>(first.former());
       former.add(
           new FormerLimits(
-              first.limitsVersion(), first.maxVersions(), first.oldestKept(cluster.wallMicros())));
+              first.limitsVersion(),
+              first.maxVersions(),
+              first.oldestKept(ClusterInstant.at(cluster.wallMicros()))));
       long maxAge = cellsExpire && random.nextBoolean() ? random.nextInt(1, 400) : 0;
       first = new Family(0, "first", random.nextInt(1, 5), maxAge, former);
       List<Family> families = new ArrayList<>(cluster.schema().families());

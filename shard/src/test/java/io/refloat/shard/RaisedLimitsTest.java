@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.putAt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Family;
@@ -65,7 +66,7 @@ class RaisedLimitsTest {
           case 16 -> cluster.moveClock(1);
           default -> put(shard, "v" + step);
         }
-        model.headMap(family.oldestKept(cluster.wallMicros())).clear();
+        model.headMap(family.oldestKept(ClusterInstant.at(cluster.wallMicros()))).clear();
         while (model.size() > family.maxVersions()) {
           model.pollFirstEntry();
         }
@@ -83,7 +84,7 @@ class RaisedLimitsTest {
 
     private void alter() {
       List<FormerLimits> former = new ArrayList<>(family.former());
-      long oldestKept = family.oldestKept(cluster.wallMicros());
+      long oldestKept = family.oldestKept(ClusterInstant.at(cluster.wallMicros()));
       former.add(new FormerLimits(family.limitsVersion(), family.maxVersions(), oldestKept));
       long maxAge = random.nextInt(3) == 0 ? random.nextInt(1, 8) : 0;
       family = new Family(1, "f", random.nextInt(1, 6), maxAge, former);

@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.cells.Sequence;
@@ -132,7 +133,7 @@ class ReplayMemoryTest {
                   var id = new ChangeId(counter, 1, counter, 0);
                   var change = new Change(id, bytes("hot"), null, puts);
                   edits.add(
-                      new Draft(change, cluster.schema(), List.of(), 0, counter)
+                      new Draft(change, cluster.schema(), List.of(), ClusterInstant.at(0), counter)
                           .encode(new Sequence(1, counter)));
                 }
                 return DeadEpoch.join(edits);
@@ -148,13 +149,13 @@ class ReplayMemoryTest {
     }
 
     @Override
-    public long nowMicros() {
-      return 0;
+    public ClusterInstant now() {
+      return ClusterInstant.at(0);
     }
 
     @Override
-    public long agreedMicros() {
-      return 0;
+    public ClusterInstant agreed() {
+      return ClusterInstant.at(0);
     }
 
     @Override

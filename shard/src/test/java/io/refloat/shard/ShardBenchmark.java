@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.put;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.Environment;
 import io.refloat.shard.fixture.DeadEpoch;
 import io.refloat.shard.fixture.HostedShard;
@@ -136,13 +137,13 @@ class ShardBenchmark {
           }
 
           @Override
-          public long nowMicros() {
-            return Environment.system().wallMicros();
+          public ClusterInstant now() {
+            return ClusterInstant.at(Environment.system().wallMicros());
           }
 
           @Override
-          public long agreedMicros() {
-            return nowMicros();
+          public ClusterInstant agreed() {
+            return now();
           }
 
           @Override

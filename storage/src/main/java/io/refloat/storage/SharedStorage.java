@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Replicated storage that every node can reach. Safe to use from any thread.
@@ -114,6 +115,12 @@ public interface SharedStorage extends AutoCloseable {
   default void probe() {
     generation("probe");
   }
+
+  /**
+   * Asks the machines that hold the data what their wall clocks show, and gives {@code each} the
+   * answers as they come, on any thread. Never blocks. Storage that cannot tell gives none.
+   */
+  default void readClocks(Consumer<ClockReading> each) {}
 
   /** Lets go of this client's resources. What it has stored stays. */
   @Override

@@ -53,8 +53,8 @@ import picocli.CommandLine.Option;
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
 public final class StatusCommand extends Subcommand {
   private static final String TIME_IN_DOUBT =
-      "Too few machines agree on the time, so tables with a limit on age stay offline. Start more"
-          + " servers, mend wrong clocks, or restart the coordinators with --trust-clocks";
+      "Too few machines agree on the time, so timestamps may be behind. Start more machines, mend"
+          + " wrong clocks, or restart the coordinators with --trust-clocks";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 

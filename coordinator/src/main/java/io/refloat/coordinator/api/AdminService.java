@@ -12,7 +12,6 @@ import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Table;
-import io.refloat.coordinator.time.ClusterClock;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.ProcedureId;
@@ -66,16 +65,13 @@ public final class AdminService {
 
   private final Balancer balancer;
   private final CheckService checks;
-  private final ClusterClock clock;
 
   public AdminService(
       Engine<ClusterState, Change, Effect> engine,
       SharedStorage storage,
       Loads loads,
       Balancer balancer,
-      CheckService checks,
-      ClusterClock clock) {
-    this.clock = clock;
+      CheckService checks) {
     this.checks = checks;
     this.loads = loads;
     this.balancer = balancer;
@@ -217,7 +213,7 @@ public final class AdminService {
   ClusterStatus status(View<ClusterState> view) {
     return Reports.status(view, engine.generation(), storage, loads).toBuilder()
         .addAllAutomations(balancer.status(view.state()))
-        .setTimeInDoubt(clock.isInDoubt())
+        .setTimeInDoubt(view.state().time().inDoubt())
         .build();
   }
 

@@ -13,7 +13,7 @@ import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Servers;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.coordinator.time.ClusterClock;
+import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.procedure.Engine;
 import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.Transaction;
@@ -60,19 +60,19 @@ public final class MembershipService {
   private final FailureDetector detector;
   private final Evictions evictions;
   private final Loads loads;
-  private final ClusterClock clock;
+  private final Timekeeping time;
 
   public MembershipService(
       Engine<ClusterState, Change, Effect> engine,
       FailureDetector detector,
       Evictions evictions,
       Loads loads,
-      ClusterClock clock) {
+      Timekeeping time) {
     this.engine = engine;
     this.detector = detector;
     this.evictions = evictions;
     this.loads = loads;
-    this.clock = clock;
+    this.time = time;
   }
 
   public CompletableFuture<JoinReply> join(JoinRequest request) {
@@ -97,11 +97,14 @@ public final class MembershipService {
             ? Cause.REPLACED
             : Cause.resignation(request.getAfterInternalError());
     return engine.transact(
-        transaction ->
-            JoinReply.newBuilder()
-                .setIncarnation(join(transaction, joined, former, end).value())
-                .setTime(time(transaction.state(), joined.address(), request.getClock()))
-                .build());
+        transaction -> {
+          Incarnation incarnation = join(transaction, joined, former, end);
+          Server server = transaction.state().servers().get(incarnation);
+          return JoinReply.newBuilder()
+              .setIncarnation(incarnation.value())
+              .setTime(time.joined(transaction, server, request.getClock()))
+              .build();
+        });
   }
 
   private Incarnation join(
@@ -176,13 +179,8 @@ public final class MembershipService {
   }
 
   private HeartbeatReply replyWithTime(ClusterState state, Incarnation server, ClockReport report) {
-    Address address = state.servers().get(server).address();
-    return HeartbeatReply.newBuilder().setTime(time(state, address, report)).build();
-  }
-
-  private ClusterTime time(ClusterState state, Address server, ClockReport report) {
-    return clock.heard(
-        server, report, () -> state.servers().latest().stream().map(Server::address));
+    ClusterTime now = time.heard(state, state.servers().get(server), report);
+    return HeartbeatReply.newBuilder().setTime(now).build();
   }
 
   private static Loads.Load loadOf(ShardLoad load) {
@@ -200,7 +198,7 @@ public final class MembershipService {
     if (!servers.isLiving(server)) {
       return false;
     }
-    if (servers.get(server).stage() == Server.Stage.JOINING && !clock.isAwaitedBy(report)) {
+    if (servers.get(server).stage() == Server.Stage.JOINING && !time.isAwaitedBy(report)) {
       transaction.change(new Change.ServerReady(server));
     }
     // Most heartbeats have no report, and a server that has been emptied never sends one.

@@ -13,7 +13,6 @@ import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
-import io.refloat.coordinator.time.ClusterClock;
 import io.refloat.environment.Backoff;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
@@ -52,8 +51,7 @@ public final class Assignments {
       Muster muster,
       Loads loads,
       Leases leases,
-      TailPlans tails,
-      ClusterClock clock) {
+      TailPlans tails) {
     this.term = term;
     this.detector = detector;
     this.leases = leases;
@@ -63,7 +61,7 @@ public final class Assignments {
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.probation = new Probation(term);
-    this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine, clock);
+    this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */

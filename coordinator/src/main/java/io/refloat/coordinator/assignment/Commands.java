@@ -92,6 +92,7 @@ final class Commands {
     var request =
         CommandRequest.newBuilder()
             .setTo(term.addressee(server))
+            .setSteps(state.time().steps().count())
             .setOpensSettledBelow(
                 book.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
             .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis())

@@ -13,7 +13,6 @@ import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.Table;
-import io.refloat.coordinator.time.ClusterClock;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,21 +30,13 @@ final class PlacementQueue {
   private final Loads loads;
   private final Patience patience;
   private final Quarantine quarantine;
-  private final ClusterClock clock;
 
   /** With the time since which each has waited. */
   private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
 
   private boolean placedThisTurn;
 
-  PlacementQueue(
-      Term term,
-      Muster muster,
-      Loads loads,
-      Patience patience,
-      Quarantine quarantine,
-      ClusterClock clock) {
-    this.clock = clock;
+  PlacementQueue(Term term, Muster muster, Loads loads, Patience patience, Quarantine quarantine) {
     this.term = term;
     this.muster = muster;
     this.loads = loads;
@@ -92,15 +83,12 @@ final class PlacementQueue {
     var urgent = new ArrayList<Shard>();
     var retried = new ArrayList<Shard>();
     var ofNewTables = new ArrayList<Shard>();
-    boolean timeInDoubt = clock.isInDoubt();
     Map<ShardId, Long> waited = unplaced;
     unplaced = new LinkedHashMap<>();
     waited.forEach(
         (id, since) -> {
           Shard shard = state.shard(id);
-          if (timeInDoubt && state.table(shard.table()).schema().limitsAge()) {
-            unplaced.put(id, since); // every server would refuse it
-          } else if (patience.abandonedOpens(id) > 0) {
+          if (patience.abandonedOpens(id) > 0) {
             retried.add(shard);
           } else {
             (canWait(state, shard, since) ? ofNewTables : urgent).add(shard);

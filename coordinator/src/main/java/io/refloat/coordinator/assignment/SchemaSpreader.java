@@ -32,7 +32,10 @@ public final class SchemaSpreader {
   private long mapVersion;
   private boolean counts;
 
-  /** The latest time that any server has given, on or after taking the schema. */
+  /** How many steps the cluster's time had made when the round began. */
+  private long steps;
+
+  /** The latest time that any server has given in this round, on or after taking the schema. */
   private long latestMicros;
 
   public SchemaSpreader(Term term, TableId table) {
@@ -47,6 +50,8 @@ public final class SchemaSpreader {
     List<Incarnation> servers =
         altered.servers().stream().filter(state.servers()::isLiving).sorted().toList();
     rounds++;
+    steps = state.time().steps().count();
+    latestMicros = 0;
     unanswered = servers.size();
     mapVersion = altered.mapVersion();
     counts = altered.offlineShards() == 0;
@@ -68,7 +73,7 @@ public final class SchemaSpreader {
 
   private void answered(
       Transaction<ClusterState, Change, Effect> transaction, Answer<CommandReply> answer) {
-    if (answer instanceof Answer.Replied(CommandReply reply) && !reply.getAwaitsTime()) {
+    if (answer instanceof Answer.Replied(CommandReply reply) && reply.getSteps() == steps) {
       latestMicros = Math.max(latestMicros, reply.getNowMicros());
     } else {
       counts = false;
@@ -76,6 +81,7 @@ public final class SchemaSpreader {
     if (--unanswered > 0) {
       return;
     }
+    counts &= transaction.state().time().steps().count() == steps;
     if (counts && transaction.state().table(table).mapVersion() == mapVersion) {
       transaction.change(new Change.SchemaSpread(table, Math.max(latestMicros, 1)));
     } else {

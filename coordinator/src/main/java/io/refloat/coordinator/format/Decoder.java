@@ -13,6 +13,7 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.environment.TimeSteps;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.io.IOException;
@@ -158,7 +159,12 @@ final class Decoder {
   }
 
   TimeRecord time() {
-    return new TimeRecord(number(), integer());
+    return new TimeRecord(
+        number(),
+        new TimeSteps(number(), number(), list(_ -> new TimeSteps.Line(number(), number()))),
+        flag(),
+        integer(),
+        number());
   }
 
   Span span() {

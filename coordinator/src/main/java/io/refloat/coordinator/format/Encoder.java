@@ -12,6 +12,7 @@ import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.ShardId;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.environment.TimeSteps;
 import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.Locator;
 import java.io.ByteArrayOutputStream;
@@ -133,7 +134,14 @@ final class Encoder {
   }
 
   Encoder time(TimeRecord time) {
-    return number(time.micros()).number(time.machines());
+    TimeSteps steps = time.steps();
+    return number(time.runningMicros())
+        .number(steps.count())
+        .number(steps.shiftMicros())
+        .list(steps.former(), (_, line) -> number(line.shiftMicros()).number(line.leftMicros()))
+        .flag(time.inDoubt())
+        .number(time.machines())
+        .number(time.countedMicros());
   }
 
   Encoder span(Span span) {

@@ -5,6 +5,7 @@ import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Shard;
+import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.protocol.StorageLayout;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Set;
  */
 public final class Strays {
   private final Counters counters;
+  private final TimeRecord time;
   private final Set<String> named;
   private final Set<Long> currentEpochs = new HashSet<>();
   private final Set<Long> neededLogs = new HashSet<>();
@@ -25,6 +27,7 @@ public final class Strays {
 
   public Strays(Image image) {
     counters = image.counters();
+    time = image.time();
     named = image.namedFiles();
     for (Manifest manifest : image.manifests()) {
       latestAheadByFolder.put(
@@ -48,6 +51,7 @@ public final class Strays {
         && (isPast(path, StorageLayout.SORTED_FILES, counters.epoch(), currentEpochs)
             || isPast(path, StorageLayout.AHEAD_FILES, counters.incarnation(), neededLogs)
             || isOvertaken(path)
+            || isNeedlessTimeMark(path)
             || isPast(path, StorageLayout.SERVER_LOGS, counters.incarnation(), neededLogs));
   }
 
@@ -56,6 +60,12 @@ public final class Strays {
     String folder = path.substring(0, path.lastIndexOf('/') + 1);
     Long latest = latestAheadByFolder.get(folder);
     return latest != null && isPast(path, folder, latest, Set.of());
+  }
+
+  private boolean isNeedlessTimeMark(String path) {
+    long steps = time.steps().count();
+    return isPast(path, StorageLayout.TIME_MARKS, steps - 1, Set.of())
+        || isPast(path, StorageLayout.timeMarkFolder(steps), time.runningMicros(), Set.of());
   }
 
   /** Whether the path is in the folder, under a number that has been given out and is over. */

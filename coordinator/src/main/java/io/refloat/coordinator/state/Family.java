@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import io.refloat.environment.ClusterInstant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,8 +38,8 @@ public record Family(
     return former.stream().anyMatch(FormerLimits::isEnding);
   }
 
-  Family withLimitsEndedAt(long micros) {
-    List<FormerLimits> ended = former.stream().map(limits -> limits.endedAt(micros)).toList();
+  Family withLimitsEndedAt(ClusterInstant moment) {
+    List<FormerLimits> ended = former.stream().map(limits -> limits.endedAt(moment)).toList();
     return new Family(id, name, maxVersions, maxAgeMicros, stillNeeded(ended));
   }
 

@@ -1,12 +1,15 @@
 package io.refloat.coordinator.state;
 
+import io.refloat.environment.ClusterInstant;
+
 /**
  * A family's limits as they stood when they were raised. Servers go on applying them to the puts
  * that were made until then, so that raising a limit brings nothing back.
  *
  * @param version how often the family's limits had been raised before
  * @param maxAgeMicros 0 if the limit on age was not raised
- * @param endedMicros when cells stopped expiring by that age, or 0 until that is known
+ * @param endedMicros when cells stopped expiring by that age, on the line of time that the limit
+ *     went by, or 0 until that is known
  */
 public record FormerLimits(int version, int maxVersions, long maxAgeMicros, long endedMicros) {
   /** Whether some server may still be applying the limit on age as a present one. */
@@ -14,8 +17,10 @@ public record FormerLimits(int version, int maxVersions, long maxAgeMicros, long
     return maxAgeMicros != 0 && endedMicros == 0;
   }
 
-  FormerLimits endedAt(long micros) {
-    return isEnding() ? new FormerLimits(version, maxVersions, maxAgeMicros, micros) : this;
+  /** What they kept is settled here, so that no later step of the time changes it. */
+  FormerLimits endedAt(ClusterInstant moment) {
+    long ended = Math.max(moment.oldestKept(maxAgeMicros) + maxAgeMicros, 1);
+    return isEnding() ? new FormerLimits(version, maxVersions, maxAgeMicros, ended) : this;
   }
 
   /** Whether these hide all that some {@code earlier} ones do, which can then be forgotten. */

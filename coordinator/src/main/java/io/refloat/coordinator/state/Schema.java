@@ -1,5 +1,6 @@
 package io.refloat.coordinator.state;
 
+import io.refloat.environment.ClusterInstant;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -37,19 +38,14 @@ public record Schema(
   }
 
   /**
-   * The schema once every server had this version by {@code micros}. If it raised a limit on age,
+   * The schema once every server had this version by {@code moment}. If it raised a limit on age,
    * nothing has expired by the old one since then, and a further version says so.
    */
-  Schema spreadBy(long micros) {
+  Schema spreadBy(ClusterInstant moment) {
     if (families.stream().noneMatch(Family::hasEndingLimits)) {
       return this;
     }
-    List<Family> ended = families.stream().map(it -> it.withLimitsEndedAt(micros)).toList();
+    List<Family> ended = families.stream().map(it -> it.withLimitsEndedAt(moment)).toList();
     return new Schema(table, name, version + 1, ended, lastFamilyId);
-  }
-
-  /** Whether what its shards return depends on the time. */
-  public boolean limitsAge() {
-    return families.stream().anyMatch(family -> family.maxAgeMicros() != 0);
   }
 }

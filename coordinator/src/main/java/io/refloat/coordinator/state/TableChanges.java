@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.Change.TableAltered;
 import io.refloat.coordinator.state.Change.TablePublished;
 import io.refloat.coordinator.state.Change.TableRemoved;
 import io.refloat.coordinator.state.Change.TableRetired;
+import io.refloat.environment.ClusterInstant;
 import java.util.List;
 
 /** What the changes of a whole table do to the state. */
@@ -16,7 +17,8 @@ record TableChanges(ClusterState state) {
           case TableAdded added -> add(added);
           case TablePublished(var id) -> publish(state.table(id));
           case TableAltered altered -> alter(state.table(altered.table()), altered);
-          case SchemaSpread(var id, var micros) -> spread(state.table(id), micros);
+          case SchemaSpread(var id, var micros) ->
+              spread(state.table(id), new ClusterInstant(micros, state.time().steps()));
           case TableRetired(var id) -> retire(state.table(id));
           case TableRemoved(var id) -> remove(state.table(id));
         };
@@ -53,9 +55,9 @@ record TableChanges(ClusterState state) {
     return table;
   }
 
-  private static Table spread(Table table, long micros) {
+  private static Table spread(Table table, ClusterInstant by) {
     table.spread();
-    Schema next = table.schema().spreadBy(micros);
+    Schema next = table.schema().spreadBy(by);
     if (next.version() != table.schema().version()) {
       table.alter(next);
     }

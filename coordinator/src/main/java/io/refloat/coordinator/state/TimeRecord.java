@@ -1,12 +1,17 @@
 package io.refloat.coordinator.state;
 
+import io.refloat.environment.TimeSteps;
+
 /**
- * What was last recorded of the cluster's time, for the day when every node starts afresh.
+ * What was last recorded of the cluster's time. It goes on from here if nobody remembers it.
  *
- * @param micros the time then, which has certainly passed
- * @param machines how many had a vote on it
+ * @param runningMicros the running time then, or 0 if there has never been a time
+ * @param inDoubt most machines have not agreed with it since the whole cluster was last off
+ * @param machines how many have a vote on it
+ * @param countedMicros the running time at which that many were last heard at once
  */
-public record TimeRecord(long micros, int machines) {
+public record TimeRecord(
+    long runningMicros, TimeSteps steps, boolean inDoubt, int machines, long countedMicros) {
   /** That of a new cluster. */
-  public static final TimeRecord NONE = new TimeRecord(0, 0);
+  public static final TimeRecord NONE = new TimeRecord(0, TimeSteps.NONE, false, 0, 0);
 }

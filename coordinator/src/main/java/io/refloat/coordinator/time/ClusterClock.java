@@ -2,303 +2,320 @@ package io.refloat.coordinator.time;
 
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.Environment;
+import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
-import io.refloat.protocol.Address;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
+import io.refloat.storage.ClockReading;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The cluster's time, as one active coordinator keeps it. Used on the core's thread only.
  *
- * <p>The time runs on the monotonic clock, and wall clocks only steer it. Each machine has one
- * vote, however many nodes it runs, and a majority is one of the machines that were last recorded,
- * not of those that happen to be heard. A new coordinator takes the time over from the servers.
- * Deleting expired cells cannot be undone, and so goes by a second time, which lags: one that most
- * machines agreed on, and still agreed on a while later.
+ * <p>The running time is taken over from a server that remembers it, or else goes on from the
+ * record. Wall clocks only decide when the time {@linkplain TimeSteps steps}, so a wrong decision
+ * here costs true timestamps, but expires nothing. A step needs most of the recorded machines, not
+ * of those that happen to be heard.
  */
-public final class ClusterClock {
+final class ClusterClock {
   private static final Logger log = LoggerFactory.getLogger(ClusterClock.class);
 
   /** Follows clocks that drift by up to a millisecond a second, twice the most that NTP slews. */
   private static final long SLEW_DIVISOR = 1_000;
 
-  /** Every offset is from this process's monotonic clock. */
-  private record Vote(long offsetMicros, long heardMicros) {}
+  /** No shutdown is this slow, so those that last longest do not become the majority. */
+  private static final Duration MACHINES_ARE_MISSED_FOR = Duration.ofDays(1);
 
   private final Environment environment;
-  private final String ownHost;
+  private final Timeouts timeouts;
   private final long toleranceMicros;
-  private final long settlingMicros;
-  private final long recountMicros;
-  private final long patienceMicros;
+  private final boolean trustsAnyMachines;
+  private final Ballot ballot = new Ballot();
   private final long startedMicros;
-  private final Map<Address, Vote> votes = new HashMap<>();
+  private final long stepsAtStart;
 
-  private final Set<Address> heardFrom = new HashSet<>();
-
-  /** Told a time that came from votes, which says nothing about an earlier coordinator's. */
-  private final Set<Address> toldByVotes = new HashSet<>();
-
-  private TimeRecord recorded = TimeRecord.NONE;
-  private long recordedMicros;
-
-  /** The most machines that were heard at once since then, while the time was upheld. */
-  private int machinesHeard;
-
-  private boolean trustsAnyMachines;
-  private boolean saidToBeInDoubt;
-  private Source source = Source.GUESS;
+  /** The running time less this process's monotonic clock. */
   private long offsetMicros;
 
-  /** The most machines that have agreed with the present time. */
-  private int backers;
-
-  private long firstHeardMicros;
+  private TimeSteps steps;
+  private boolean inDoubt;
+  private int machines;
   private long countedMicros;
+  private TimeRecord latest;
+  private TimeRecord durable;
 
-  /** Since when most machines have agreed on another time, without a break. */
+  /** Until then it is not known whether the cluster was off, and servers are told nothing. */
+  private boolean hasTime;
+
+  // These are on the monotonic clock.
+  private long firstServerHeardMicros = Long.MAX_VALUE;
+  private long caughtUpMicros = Long.MAX_VALUE;
+  private long advancedMicros;
+  private long reportsAreFreshMicros = Long.MIN_VALUE;
   private long outvotedSinceMicros;
 
+  /** The most machines that have agreed with the present line. */
+  private int backers;
+
   private boolean disputed;
-  private long candidateMicros;
+
+  /** Deleting cannot be undone, so it goes by a time that most agreed on, and still did later. */
   private long agreedMicros;
 
-  /** Where the present time came from. */
-  private enum Source {
-    GUESS,
-    EARLIER_COORDINATOR,
-    VOTES
-  }
-
-  public ClusterClock(Environment environment, Timeouts timeouts, String ownHost) {
-    this.environment = environment;
-    this.ownHost = ownHost;
-    toleranceMicros = micros(timeouts.clockSkew());
-    settlingMicros = micros(timeouts.clockSettling());
-    recountMicros = micros(timeouts.heartbeat());
-    patienceMicros = micros(timeouts.giveUp());
-    startedMicros = monotonicMicros();
-    countedMicros = startedMicros;
-    recordedMicros = startedMicros;
-    outvotedSinceMicros = countedMicros;
-    offsetMicros = environment.wallMicros() - countedMicros;
-  }
+  private long candidateMicros;
 
   /**
    * Takes up what earlier coordinators recorded.
    *
-   * @param trustAnyMachines an operator vouches for the clocks of those that are up
+   * @param trustsAnyMachines an operator vouches for the clocks of those that are up
    */
-  public void resume(TimeRecord record, boolean trustAnyMachines) {
-    recorded = record;
-    trustsAnyMachines = trustAnyMachines;
+  ClusterClock(
+      Environment environment, Timeouts timeouts, TimeRecord record, boolean trustsAnyMachines) {
+    this.environment = environment;
+    this.timeouts = timeouts;
+    this.trustsAnyMachines = trustsAnyMachines;
+    toleranceMicros = micros(timeouts.clockSkew());
+    startedMicros = monotonicMicros();
+    advancedMicros = startedMicros;
+    outvotedSinceMicros = startedMicros;
+    offsetMicros = record.runningMicros() - startedMicros;
+    steps = record.steps();
+    stepsAtStart = steps.count();
+    inDoubt = record.inDoubt();
+    machines = record.machines();
+    countedMicros = record.countedMicros();
+    latest = record;
+    durable = record;
   }
 
   /**
-   * What is due to be recorded. More machines count at once, and fewer only after a while, and only
-   * if those that are left agree with the time.
+   * Takes in the latest running time that servers marked in storage, or 0. They may have served a
+   * little past that or the record, and the time is given out only once it has passed that too.
    */
-  public Optional<TimeRecord> takeRecord() {
+  void marked(long runningMicros) {
     long now = monotonicMicros();
-    if (machinesHeard == 0
-        || (machinesHeard <= recorded.machines() && now - recordedMicros < settlingMicros)) {
-      return Optional.empty();
+    if (!hasTime) {
+      offsetMicros = Math.max(offsetMicros, runningMicros - now);
+      caughtUpMicros = now + micros(timeouts.clockCatchUp());
     }
-    recorded = new TimeRecord(now + offsetMicros, machinesHeard);
-    recordedMicros = now;
-    machinesHeard = 0;
-    return Optional.of(recorded);
+  }
+
+  void vote(ClockReading clock, Duration validFor) {
+    ballot.cast(clock, validFor);
+  }
+
+  /** Takes in the clocks of a server. */
+  void heard(String server, String host, String rack, ClockReport report) {
+    long now = monotonicMicros();
+    firstServerHeardMicros = Math.min(firstServerHeardMicros, now);
+    long readMicros = now;
+    if (isFollowedBy(report)) {
+      long running = report.getClusterMicros() - steps.shiftMicros();
+      inherit(running - now, now);
+      // By its own copy of the time, the vote does not depend on how long the report took.
+      readMicros =
+          Math.abs(running - offsetMicros - now) <= toleranceMicros ? running - offsetMicros : now;
+    }
+    var clock = new ClockReading(server, host, rack, report.getWallMicros(), readMicros * 1_000);
+    ballot.cast(clock, timeouts.clockSkew().plusNanos((now - readMicros) * 1_000));
+  }
+
+  /** Whether the server has been told the time since its last step. */
+  boolean isFollowedBy(ClockReport report) {
+    return report.getClusterMicros() != 0 && report.getSteps() == steps.count();
+  }
+
+  /** Whether more votes are needed soon. */
+  boolean isUnsettled() {
+    return !hasTime || inDoubt;
+  }
+
+  /** No server follows a former line any more. */
+  void completeSteps() {
+    if (hasTime) {
+      steps = steps.completedAt(monotonicMicros() + offsetMicros);
+    }
   }
 
   /**
-   * Takes in a server's clocks, and returns the time to answer it with.
+   * Counts the votes, and returns what is due to be recorded.
    *
-   * @param known the addresses of all of the cluster's servers, dead or alive
+   * @param isUnused the cluster has never had a table
    */
-  public ClusterTime heard(Address server, ClockReport report, Supplier<Stream<Address>> known) {
+  Optional<TimeRecord> advance(boolean isUnused) {
     long now = monotonicMicros();
-    if (report.getWallMicros() != 0) {
-      firstHeardMicros = heardFrom.isEmpty() ? now : firstHeardMicros;
-      boolean first = heardFrom.add(server);
-      if (report.getClusterMicros() != 0
-          && !toldByVotes.contains(server)
-          && mayInherit(now, first)) {
-        inherit(report.getClusterMicros() - now);
-      }
-      votes.put(server, new Vote(offsetOf(report, now), now));
+    long elapsed = now - advancedMicros;
+    advancedMicros = now;
+    if (elapsed > micros(timeouts.late())) {
+      // Clocks seem to be behind by as long as their reports have waited for this process.
+      reportsAreFreshMicros = now + micros(timeouts.late());
+      outvotedSinceMicros = now;
     }
-    if (!votes.isEmpty() && (source == Source.GUESS || now - countedMicros >= recountMicros)) {
-      count(now, known);
+    ballot.forgetStale(environment.nanos());
+    machines = Math.max(machines, ballot.machines());
+    Optional<Consensus> most = ballot.consensus(presentOffsetMicros(), toleranceMicros);
+    if (hasTime) {
+      steer(now, Math.min(elapsed, toleranceMicros), most, isUnused);
+    } else if (now >= firstServerHeardMicros) {
+      start(now, most.filter(it -> isEnough(it) && now >= reportsAreFreshMicros));
     }
-    if (source == Source.VOTES && report.getClusterMicros() == 0) {
-      toldByVotes.add(server);
+    return hasTime ? recordIfDue(now) : Optional.empty();
+  }
+
+  void becameDurable(TimeRecord record) {
+    durable = record;
+  }
+
+  /** The time to tell a server at once. It is empty while a step is not durable. */
+  ClusterTime time() {
+    return timeBy(durable);
+  }
+
+  /** The time to tell a server in a reply that waits until all records so far are durable. */
+  ClusterTime timeOnceDurable() {
+    return timeBy(latest);
+  }
+
+  private ClusterTime timeBy(TimeRecord record) {
+    if (!hasTime || record.steps().count() != steps.count()) {
+      return ClusterTime.getDefaultInstance();
     }
     return ClusterTime.newBuilder()
-        .setNowMicros(source == Source.GUESS ? 0 : now + offsetMicros)
+        .setNowMicros(monotonicMicros() + presentOffsetMicros())
         .setAgreedMicros(agreedMicros)
-        .setProvisionalMicros(isInDoubt() ? provisionalMicros(now) : 0)
+        .setSteps(TimeWire.encode(record.steps()))
+        .setRecordedRunningMicros(record.runningMicros())
         .build();
   }
 
   /**
-   * Whether a server that has joined must be told the time before it is given shards. If the
-   * machines do not come to agree, it is in the end given those that need no more than a
-   * provisional one.
+   * A report is old when it arrives, so the latest of the servers' times is best. But not for ever,
+   * or the server with the fastest monotonic clock would drag the time along.
    */
-  public boolean isAwaitedBy(ClockReport report) {
-    return report.getWallMicros() != 0 && report.getClusterMicros() == 0 && !isInDoubt();
+  private void inherit(long offset, long now) {
+    if (!hasTime
+        || (steps.count() == stepsAtStart
+            && now - startedMicros < micros(timeouts.clockSettling()))) {
+      offsetMicros = Math.max(offsetMicros, offset);
+      backers = Integer.MAX_VALUE;
+      hasTime = true;
+    }
   }
 
-  /**
-   * Whether the wait for a majority has run out. Until there is one, nothing can be said to expire.
-   */
-  public boolean isInDoubt() {
-    return source == Source.GUESS
-        && !heardFrom.isEmpty()
-        && monotonicMicros() - firstHeardMicros >= patienceMicros;
-  }
-
-  /**
-   * The earliest clock that is not known to be behind. A shard's timestamps never go back, so one
-   * that was ahead would stay with it.
-   */
-  private long provisionalMicros(long now) {
-    if (!saidToBeInDoubt) {
-      saidToBeInDoubt = true;
+  /** Nobody remembers the time. Waits for most machines to agree on one, but not for long. */
+  private void start(long now, Optional<Consensus> most) {
+    boolean isFirst = latest.runningMicros() == 0;
+    if ((most.isEmpty() && now - firstServerHeardMicros < micros(timeouts.giveUp()))
+        || (!isFirst && now < caughtUpMicros)) {
+      return;
+    }
+    if (isFirst) {
+      // A shard's timestamps never go back, so a guess that was ahead would stay with it.
+      offsetMicros = most.map(Consensus::offsetMicros).orElseGet(ballot::earliestOffsetMicros);
+    }
+    hasTime = true;
+    Optional<Consensus> believed = most.filter(it -> aheadMicros(it) >= -toleranceMicros);
+    step(now, believed.map(it -> Math.max(aheadMicros(it), 0)).orElse(0L));
+    backers = believed.map(Consensus::backers).orElse(0);
+    inDoubt = believed.isEmpty();
+    if (inDoubt) {
       log.warn(
-          "Too few of the cluster's {} machines agree on the time, so tables with a limit on age"
-              + " stay offline. Start more servers, mend wrong clocks, or restart the coordinators"
-              + " with --trust-clocks",
-          Math.max(recorded.machines(), 2));
+          "Too few of the cluster's {} machines agree on a time that it could be, so it goes on"
+              + " from the last that was recorded. Timestamps may be behind until they do",
+          machines);
     }
-    return Stream.concat(
-            Stream.of(environment.wallMicros()),
-            votes.values().stream().map(vote -> now + vote.offsetMicros()))
-        .filter(time -> time >= recorded.micros())
-        .min(Long::compare)
-        .orElse(recorded.micros() + now - startedMicros);
   }
 
-  /** Not for ever, or the server with the fastest monotonic clock would drag the time along. */
-  private boolean mayInherit(long now, boolean firstReport) {
-    return source == Source.GUESS
-        || (now - startedMicros < settlingMicros
-            && (firstReport || source == Source.EARLIER_COORDINATOR));
-  }
-
-  /** A report is old by the time that it arrives, so the latest of the servers' times is best. */
-  private void inherit(long offset) {
-    if (source != Source.EARLIER_COORDINATOR || offset > offsetMicros + toleranceMicros) {
-      candidateMicros = 0;
-    }
-    offsetMicros = source == Source.EARLIER_COORDINATOR ? Math.max(offsetMicros, offset) : offset;
-    source = Source.EARLIER_COORDINATOR;
-    backers = Integer.MAX_VALUE;
-  }
-
-  /** The difference between a server's two clocks does not depend on how long its report took. */
-  private long offsetOf(ClockReport report, long now) {
-    boolean inStep = Math.abs(now + offsetMicros - report.getClusterMicros()) <= toleranceMicros;
-    return report.getWallMicros() - (inStep ? report.getClusterMicros() - offsetMicros : now);
-  }
-
-  private void count(long now, Supplier<Stream<Address>> known) {
-    boolean afterAGap = now - countedMicros > toleranceMicros;
-    long elapsed = Math.min(now - countedMicros, toleranceMicros);
-    countedMicros = now;
-    Optional<Consensus> found = consensus(now);
-    if (found.isEmpty() || afterAGap) {
-      outvotedSinceMicros = now;
-    }
+  private void steer(long now, long elapsed, Optional<Consensus> found, boolean isUnused) {
     if (found.isEmpty()) {
+      outvotedSinceMicros = now;
       dispute("The machines' wall clocks disagree, so expired cells are kept until most agree");
       return;
     }
     Consensus most = found.get();
-    if (source == Source.GUESS && !isEnough(most, known)) {
-      return; // a server that was told this would pass it on to the next coordinator
-    }
-    long ahead = most.offsetMicros() - offsetMicros;
-    if (source != Source.GUESS && Math.abs(ahead) <= toleranceMicros) {
+    long ahead = aheadMicros(most);
+    if (Math.abs(ahead) <= toleranceMicros) {
       offsetMicros += Math.clamp(ahead, -elapsed / SLEW_DIVISOR, elapsed / SLEW_DIVISOR);
-      backers = Math.max(backers, most.backers());
-      uphold(now, most, known);
-    } else if (isConvincing(most, now - outvotedSinceMicros, known)) {
-      correct(now, most);
+      uphold(now, most);
+    } else if (!isEnough(most)) {
+      outvotedSinceMicros = now;
+    } else if (isConvincing(now, most, isUnused)) {
+      step(now, ahead);
+      backers = most.backers();
+      inDoubt = false;
     } else {
       dispute(
-          "Most wall clocks have jumped by %d s; the cluster's time follows only if they stay there"
+          "Most wall clocks are %d s ahead of the cluster's time, which follows only if they stay"
               .formatted(ahead / 1_000_000));
     }
   }
 
-  private boolean isConvincing(Consensus most, long forMicros, Supplier<Stream<Address>> known) {
-    if (most.backers() <= backers) {
-      return forMicros >= settlingMicros && isEnough(most, known);
+  /** A time that most machines have never backed is given up without the usual wait. */
+  private boolean isConvincing(long now, Consensus most, boolean isUnused) {
+    long outvotedFor = now - outvotedSinceMicros;
+    if (outvotedFor >= micros(timeouts.clockSettling())) {
+      return true;
     }
-    // Clocks seem to be behind for as long as their reports are late.
-    return isEnough(most, known)
-        && (most.offsetMicros() >= offsetMicros - toleranceMicros || forMicros >= toleranceMicros);
+    boolean wasAGuess = isUnused && most.backers() > backers;
+    return aheadMicros(most) > 0
+        ? (inDoubt || wasAGuess) && now >= reportsAreFreshMicros
+        : wasAGuess && outvotedFor >= toleranceMicros;
   }
 
-  private Optional<Consensus> consensus(long now) {
-    votes.values().removeIf(vote -> now - vote.heardMicros() > toleranceMicros);
-    Map<String, List<Long>> byHost = new HashMap<>();
-    byHost.put(ownHost, new ArrayList<>(List.of(environment.wallMicros() - now)));
-    votes.forEach(
-        (server, vote) ->
-            byHost.computeIfAbsent(server.host(), _ -> new ArrayList<>()).add(vote.offsetMicros()));
-    List<Long> ofHosts =
-        byHost.values().stream()
-            .flatMap(nodes -> Consensus.among(nodes, offsetMicros, toleranceMicros).stream())
-            .map(Consensus::offsetMicros)
-            .toList();
-    return Consensus.among(ofHosts, offsetMicros, toleranceMicros);
-  }
-
-  private void uphold(long now, Consensus most, Supplier<Stream<Address>> known) {
+  private void uphold(long now, Consensus most) {
     outvotedSinceMicros = now;
     disputed = false;
-    machinesHeard = Math.max(machinesHeard, most.voters());
-    long time = now + offsetMicros;
-    if (time - candidateMicros >= settlingMicros && isEnough(most, known)) {
-      agreedMicros = Math.max(agreedMicros, candidateMicros);
-      candidateMicros = time;
+    backers = Math.max(backers, most.backers());
+    if (now + offsetMicros - countedMicros >= micros(MACHINES_ARE_MISSED_FOR)) {
+      machines = ballot.machines();
+    }
+    if (isEnough(most)) {
+      inDoubt = false;
+      long time = now + presentOffsetMicros();
+      if (time - candidateMicros >= micros(timeouts.clockSettling())) {
+        agreedMicros = candidateMicros;
+        candidateMicros = time;
+      }
     }
   }
 
-  /** One machine is believed only if the cluster has no other, even a dead one. */
-  private boolean isEnough(Consensus most, Supplier<Stream<Address>> known) {
-    return trustsAnyMachines
-        || (2 * most.backers() > recorded.machines()
-            && (most.backers() > 1 || known.get().allMatch(it -> it.host().equals(ownHost))));
-  }
-
-  private void correct(long now, Consensus most) {
-    if (source != Source.GUESS) {
-      long seconds = (most.offsetMicros() - offsetMicros) / 1_000_000;
-      log.warn("The cluster's time moves by {} s, to follow most of its wall clocks", seconds);
+  private void step(long now, long byMicros) {
+    if (Math.abs(byMicros) > toleranceMicros) {
+      log.info(
+          "The cluster's time steps by {} s, to most of its wall clocks", byMicros / 1_000_000);
     }
-    source = Source.VOTES;
-    machinesHeard = Math.max(machinesHeard, most.voters());
-    offsetMicros = most.offsetMicros();
-    backers = most.backers();
+    steps = steps.after(byMicros);
     outvotedSinceMicros = now;
     disputed = false;
     candidateMicros = 0;
     agreedMicros = 0;
+  }
+
+  private Optional<TimeRecord> recordIfDue(long now) {
+    long running = now + offsetMicros;
+    countedMicros = ballot.machines() == machines ? running : countedMicros;
+    if (steps.equals(latest.steps())
+        && running - latest.runningMicros() < micros(timeouts.clockRecording())) {
+      return Optional.empty();
+    }
+    latest = new TimeRecord(running, steps, inDoubt, machines, countedMicros);
+    return Optional.of(latest);
+  }
+
+  private boolean isEnough(Consensus most) {
+    return trustsAnyMachines || 2 * most.backers() > machines;
+  }
+
+  private long aheadMicros(Consensus most) {
+    return most.offsetMicros() - presentOffsetMicros();
+  }
+
+  private long presentOffsetMicros() {
+    return offsetMicros + steps.shiftMicros();
   }
 
   private void dispute(String why) {

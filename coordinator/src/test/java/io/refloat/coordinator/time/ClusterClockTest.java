@@ -2,12 +2,15 @@ package io.refloat.coordinator.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.coordinator.state.TimeRecord;
+import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,11 +86,93 @@ class ClusterClockTest {
   void oneOfSeveralMachinesIsNotToldItsOwnTimeWhichItWouldPassOnToTheNextCoordinator() {
     run(
         cluster -> {
-          cluster.everSeen.put(Address.parse("b:1"), 0L);
+          cluster.takeOver(new TimeRecord(cluster.truth.wallMicros(), TimeSteps.NONE, false, 2, 0));
           cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
           cluster.set("a:1", HOUR).beat(5);
 
           assertThat(cluster.last.getNowMicros()).isZero();
+        });
+  }
+
+  @Test
+  void aMachineThatJoinsDuringAJumpOfAllDoesNotHurryTheStep() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).beat(5);
+          cluster.isUnused = false;
+          cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
+          cluster.set("a:1", HOUR).set("b:1", HOUR).set("c:1", HOUR).beat(30);
+
+          assertThat(cluster.error()).isZero();
+        });
+  }
+
+  @Test
+  void aStepIsToldToNobodyUntilItIsDurable() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).beat(5);
+          cluster.logIsStalled = true;
+          cluster.coordinator.jumpClock(Duration.ofSeconds(HOUR));
+          cluster.set("a:1", HOUR).set("b:1", HOUR).beat(70);
+          assertThat(cluster.last.getNowMicros()).isZero();
+
+          cluster.logIsStalled = false;
+          cluster.beat(2);
+          assertThat(cluster.error()).isEqualTo(HOUR);
+        });
+  }
+
+  @Test
+  void machinesThatAreGoneCountForADay() {
+    run(
+        cluster -> {
+          long now = cluster.truth.wallMicros();
+          long counted = now - (24 * HOUR - 100) * 1_000_000;
+          cluster.takeOver(new TimeRecord(now, TimeSteps.NONE, false, 3, counted));
+          cluster.set("a:1", 0).set("b:1", 0).beat(95);
+          assertThat(cluster.record.machines()).isEqualTo(3);
+
+          cluster.beat(10);
+          assertThat(cluster.record.machines()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aColdStartGoesOnFromTheRecordAndStepsAsSoonAsMostMachinesAgree() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).set("c:1", 0).beat(5);
+          cluster.isUnused = false;
+          cluster.servers.clear();
+          cluster.truth.sleep(Duration.ofSeconds(HOUR));
+          cluster.takeOver(cluster.record);
+          cluster.set("a:1", 0).beat(100);
+          assertThat(cluster.error()).isBetween(-HOUR - 1, -HOUR);
+          assertThat(cluster.record.inDoubt()).isTrue();
+
+          cluster.set("b:1", 0).beat(1);
+          assertThat(cluster.error()).isZero();
+          assertThat(cluster.record.inDoubt()).isFalse();
+        });
+  }
+
+  @Test
+  void aServerThatSleptThroughAColdStartDoesNotAddItsSleepToTheRunningTime() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).beat(5);
+          var asleep = ClockReport.newBuilder().setSteps(cluster.record.steps().count());
+          cluster.truth.sleep(Duration.ofSeconds(HOUR));
+          cluster.takeOver(cluster.record);
+          cluster.beat(5);
+
+          cluster.takeOver(cluster.record);
+          long now = cluster.truth.wallMicros() + HOUR * 1_000_000;
+          cluster.clock.heard("c:1", "c", "r", asleep.setClusterMicros(now).build());
+          cluster.beat(5);
+
+          assertThat(cluster.error()).isZero();
         });
   }
 
@@ -102,21 +187,27 @@ class ClusterClockTest {
   private static final class Cluster {
     final SimulatedNode truth;
     final SimulatedNode coordinator;
-    final ClusterClock clock;
     final Map<Address, Long> servers = new LinkedHashMap<>();
-    final Map<Address, Long> everSeen = new LinkedHashMap<>();
+    ClusterClock clock;
+    TimeRecord record = TimeRecord.NONE;
+    boolean isUnused = true;
+    boolean logIsStalled;
     boolean toldBefore;
     ClusterTime last = ClusterTime.getDefaultInstance();
 
     Cluster(Simulation simulation) {
       truth = simulation.driver();
       coordinator = simulation.node("a");
-      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, "a");
+      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, record, false);
+    }
+
+    void takeOver(TimeRecord recorded) {
+      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, recorded, false);
+      clock.marked(0);
     }
 
     Cluster set(String server, long errorSeconds) {
       servers.put(Address.parse(server), errorSeconds);
-      everSeen.putAll(servers);
       return this;
     }
 
@@ -131,9 +222,18 @@ class ClusterClockTest {
                       .setWallMicros(wall)
                       .setClusterMicros(toldBefore ? wall : 0)
                       .build();
-              last = clock.heard(server, report, everSeen.keySet()::stream);
+              clock.heard(server.toString(), server.host(), "r", report);
             });
+        var own = new ClockReading("a:0", "a", "r", coordinator.wallMicros(), coordinator.nanos());
+        clock.vote(own, Timeouts.DEFAULT.clockSkew());
+        clock.advance(isUnused).filter(_ -> !logIsStalled).ifPresent(this::store);
+        last = clock.time();
       }
+    }
+
+    private void store(TimeRecord next) {
+      record = next;
+      clock.becameDurable(next);
     }
 
     long error() {

@@ -141,7 +141,7 @@ class WrongClockTest {
   }
 
   @Test
-  void withMostMachinesAwayAfterAPowerCutOnlyTablesWithALimitOnAgeWait() {
+  void withMostMachinesAwayAfterAPowerCutEveryTableServesByTheRecordedTime() {
     PlainCluster.run(
         cluster -> {
           Table ageless = cluster.create("ageless", 2);
@@ -154,11 +154,7 @@ class WrongClockTest {
           assertThat(ageless.get("r").orElseThrow().cells().getFirst().timestampMicros())
               .isLessThanOrEqualTo(cluster.simulation.driver().wallMicros());
           assertThat(cluster.client.admin().status().getTimeInDoubt()).isTrue();
-          var again = counters.increment();
-          cluster.sleep(Duration.ofSeconds(5));
-          cluster.startServer("server-2", cluster.storage);
-          cluster.startServer("server-3", cluster.storage);
-          Counters.assertAllAre(2, again);
+          Counters.assertAllAre(2, counters.increment());
         });
   }
 
@@ -188,7 +184,7 @@ class WrongClockTest {
   }
 
   @Test
-  void aLimitOnAgeThatIsSetWhileTheTimeIsInDoubtTakesEffectOnceItIsKnown() {
+  void aLimitOnAgeThatIsSetWhileTheTimeIsInDoubtTakesEffectAndExpiresNothing() {
     PlainCluster.run(
         cluster -> {
           Table table = cluster.create("t", 1);
@@ -202,12 +198,11 @@ class WrongClockTest {
           long id = admin.submit(OperationRequest.alterTable("t", List.of(FAMILY), List.of()));
           cluster.sleep(Duration.ofSeconds(5));
           assertThat(table.get("r")).isPresent();
-          assertThat(admin.operation(id).getState()).isEqualTo(Operation.State.RUNNING);
+          assertThat(admin.operation(id).getState()).isEqualTo(Operation.State.COMPLETED);
 
           List.of("server-2", "server-3", "server-4")
               .forEach(name -> cluster.startServer(name, cluster.storage));
-          cluster.await(
-              "it ends", () -> admin.operation(id).getState() == Operation.State.COMPLETED);
+          cluster.await("the time is known", () -> !cluster.status().getTimeInDoubt());
           assertThat(table.get("r")).isPresent();
         });
   }
@@ -221,6 +216,7 @@ class WrongClockTest {
           cluster.startCoordinator(cluster.storage, it -> it.withTrustClocks(true));
           cluster.startServer("server-1", cluster.storage);
           Counters.assertAllAre(2, counters.increment());
+          assertThat(cluster.status().getTimeInDoubt()).isFalse();
         });
   }
 

@@ -11,6 +11,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Segment;
+import io.refloat.storage.ClockReading;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -227,6 +229,11 @@ public final class FileService implements SharedStorage {
   @Override
   public void probe() {
     nodes.requireFresh();
+  }
+
+  @Override
+  public void readClocks(Consumer<ClockReading> each) {
+    nodes.readClocks(each);
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
+import io.refloat.storage.ClockReading;
 import io.refloat.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,6 +145,28 @@ final class NodeDirectory implements AutoCloseable {
   CompletableFuture<FollowReply> ping(Node node, Duration timeout) {
     var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
     return call(node, CopiesGrpc.getFollowMethod(), nothing, timeout);
+  }
+
+  /** On a thread of its own, since making a channel takes long. */
+  void readClocks(Consumer<ClockReading> each) {
+    List<Node> alive = view.byName().values().stream().filter(Node::alive).toList();
+    environment.start("read-clocks", () -> alive.forEach(node -> readClock(node, each)));
+  }
+
+  private void readClock(Node node, Consumer<ClockReading> each) {
+    long sent = environment.nanos();
+    ping(node, timeouts.late())
+        .thenAccept(
+            reply -> {
+              Duration took = environment.since(sent);
+              if (reply.getWallMicros() != 0 && took.compareTo(timeouts.late()) <= 0) {
+                String host = node.address().host();
+                long midway = sent + took.toNanos() / 2;
+                each.accept(
+                    new ClockReading(
+                        node.name(), host, node.rack(), reply.getWallMicros(), midway));
+              }
+            });
   }
 
   <Q, R> CompletableFuture<R> call(

@@ -205,7 +205,12 @@ final class CopiesService implements AutoCloseable {
         environment.after(Duration.ofMillis(millis), () -> news.complete(FrameRange.EMPTY));
     Callers.whenGone(() -> news.complete(FrameRange.EMPTY));
     return news.whenComplete((_, _) -> timeUp.cancel())
-        .thenApply(frames -> FollowReply.newBuilder().setAcknowledged(frames.toProto()).build());
+        .thenApply(
+            frames ->
+                FollowReply.newBuilder()
+                    .setAcknowledged(frames.toProto())
+                    .setWallMicros(environment.wallMicros())
+                    .build());
   }
 
   private FetchReply fetch(FetchRequest request) throws IOException {

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -53,16 +52,17 @@ public final class Commands {
    */
   public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
       throws InterruptedException, ExecutionException {
-    Set<Long> awaitingTime = schemas.awaitingTime(request.getSchemasList());
-    List<CompletableFuture<Result>> results = begin(request, awaitingTime);
+    long steps = host.clock().steps().count();
+    boolean awaitsTime = steps < request.getSteps();
+    List<CompletableFuture<Result>> results = begin(request, awaitsTime);
     CompletableFuture<?>[] ends = results.toArray(CompletableFuture<?>[]::new);
     if (!endsWithin(CompletableFuture.allOf(ends), wait) && idleWait.isPositive()) {
       endsWithin(CompletableFuture.anyOf(ends), idleWait);
     }
     var reply =
         CommandReply.newBuilder()
-            .setNowMicros(host.clock().nowMicros())
-            .setAwaitsTime(!awaitingTime.isEmpty())
+            .setNowMicros(host.clock().now().micros())
+            .setSteps(steps)
             .setProgress(opener.progress());
     for (int i = 0; i < results.size(); i++) {
       CommandResult result = ControlWire.encode(results.get(i));
@@ -85,17 +85,15 @@ public final class Commands {
   }
 
   private synchronized List<CompletableFuture<Result>> begin(
-      CommandRequest request, Set<Long> awaitingTime) {
-    schemas.adopt(
-        request.getSchemasList().stream().filter(it -> !awaitingTime.contains(it.getId())).toList(),
-        shards);
+      CommandRequest request, boolean awaitsTime) {
+    schemas.adopt(request.getSchemasList(), shards);
     opensSettledBelow = Math.max(opensSettledBelow, request.getOpensSettledBelow());
     var results = new ArrayList<CompletableFuture<Result>>();
     var openings = new Openings(request);
     for (ShardCommand command : request.getCommandsList()) {
       results.add(
           switch (command.getKindCase()) {
-            case OPEN -> open(command, openings, awaitingTime);
+            case OPEN -> open(command, openings, awaitsTime);
             case INQUIRY -> inquire(command);
             case FLUSH -> flush(command);
             case COMPACT -> compact(command);
@@ -110,7 +108,7 @@ public final class Commands {
   }
 
   private CompletableFuture<Result> open(
-      ShardCommand command, Openings openings, Set<Long> awaitingTime) {
+      ShardCommand command, Openings openings, boolean awaitsTime) {
     long epoch = command.getEpoch();
     HostedShard present = shards.find(new ShardId(command.getShardId()));
     if (present != null && present.epoch().value() == epoch) {
@@ -119,8 +117,8 @@ public final class Commands {
     if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
       return failed("the epoch has been closed, or is no longer wanted");
     }
-    if (awaitingTime.contains(command.getOpen().getTableId())) {
-      return failed("its table has a limit on age, and the cluster's time is not known here yet");
+    if (awaitsTime) {
+      return failed("the latest step of the cluster's time is not known here yet");
     }
     Supplier<Schema> schema = schemas.follow(command.getOpen().getTableId());
     if (schema == null) {

@@ -1,6 +1,7 @@
 package io.refloat.server.hosting;
 
 import com.google.protobuf.ByteString;
+import io.refloat.environment.ClusterInstant;
 import io.refloat.protocol.control.BequestOrBuilder;
 import io.refloat.protocol.control.CommandResult;
 import io.refloat.protocol.control.Open;
@@ -51,11 +52,11 @@ public final class ControlWire {
         arrivedNanos + wait.toNanos());
   }
 
-  /** A limit on age that is still being raised is taken to have ended at {@code nowMicros}. */
-  static Schema decodeSchema(TableSchema table, long nowMicros) {
+  /** A limit on age that is still being raised is taken to have ended at {@code now}. */
+  static Schema decodeSchema(TableSchema table, ClusterInstant now) {
     return new Schema(
         table.getId(),
-        table.getFamiliesList().stream().map(family -> decodeFamily(family, nowMicros)).toList());
+        table.getFamiliesList().stream().map(family -> decodeFamily(family, now)).toList());
   }
 
   static CommandResult encode(CompletableFuture<Result> result) {
@@ -115,12 +116,12 @@ public final class ControlWire {
         bequest.getFlushedThrough());
   }
 
-  private static Family decodeFamily(FamilySchema family, long nowMicros) {
+  private static Family decodeFamily(FamilySchema family, ClusterInstant now) {
     var former = new ArrayList<FormerLimits>();
     for (FormerLimitsOrBuilder limits : family.getFormerList()) {
-      long ended = limits.getEndedMicros() == 0 ? nowMicros : limits.getEndedMicros();
-      long oldestKept = limits.getMaxAgeMicros() == 0 ? 0 : ended - limits.getMaxAgeMicros();
-      boolean ending = limits.getMaxAgeMicros() != 0 && limits.getEndedMicros() == 0;
+      long age = limits.getMaxAgeMicros();
+      boolean ending = age != 0 && limits.getEndedMicros() == 0;
+      long oldestKept = ending ? now.oldestKept(age) : limits.getEndedMicros() - age;
       former.add(
           new FormerLimits(limits.getVersion(), limits.getMaxVersions(), oldestKept, ending));
     }

@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.shard.Edit;
 import io.refloat.shard.FileChange;
@@ -330,13 +331,13 @@ public final class HostedShard {
     }
 
     @Override
-    public long nowMicros() {
-      return host.clock().nowMicros();
+    public ClusterInstant now() {
+      return host.clock().now();
     }
 
     @Override
-    public long agreedMicros() {
-      return host.clock().agreedMicros();
+    public ClusterInstant agreed() {
+      return host.clock().agreed();
     }
 
     @Override

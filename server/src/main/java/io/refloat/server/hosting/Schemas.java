@@ -1,5 +1,6 @@
 package io.refloat.server.hosting;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.life.ServerClock;
 import io.refloat.shard.model.Schema;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest schema that this incarnation has been told of, for each table in use here. */
@@ -35,25 +35,6 @@ final class Schemas {
     told.forEach(this::adopt);
   }
 
-  /** The tables whose schemas must not be adopted yet, for want of the cluster's time. */
-  Set<Long> awaitingTime(List<TableSchema> told) {
-    return clock.isConfirmed()
-        ? Set.of()
-        : told.stream()
-            .filter(Schemas::limitsAge)
-            .map(TableSchema::getId)
-            .collect(Collectors.toSet());
-  }
-
-  private static boolean limitsAge(TableSchema table) {
-    return table.getFamiliesList().stream()
-        .anyMatch(
-            family ->
-                family.getMaxAgeMicros() != 0
-                    || family.getFormerList().stream()
-                        .anyMatch(it -> it.getMaxAgeMicros() != 0 && it.getEndedMicros() == 0));
-  }
-
   private void adopt(TableSchema table) {
     Newest known = tables.get(table.getId());
     if (known == null) {
@@ -74,20 +55,33 @@ final class Schemas {
     }
     // If a limit on age is being raised, the shard's last owner may have applied it until now.
     newest.take(newest.message);
-    return () -> newest.schema;
+    return newest::schema;
   }
 
   private final class Newest {
     TableSchema message;
     volatile Schema schema;
+    volatile long shiftMicros;
 
     Newest(TableSchema table) {
       take(table);
     }
 
+    /** After a step back, a limit on age that is still being raised would hide new cells. */
+    Schema schema() {
+      if (clock.steps().shiftMicros() < shiftMicros) {
+        synchronized (Schemas.this) {
+          take(message);
+        }
+      }
+      return schema;
+    }
+
     void take(TableSchema table) {
+      ClusterInstant now = clock.now();
       message = table;
-      schema = ControlWire.decodeSchema(table, clock.nowMicros());
+      schema = ControlWire.decodeSchema(table, now);
+      shiftMicros = now.steps().shiftMicros();
     }
   }
 }

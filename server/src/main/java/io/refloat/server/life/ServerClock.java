@@ -1,6 +1,9 @@
 package io.refloat.server.life;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.Environment;
+import io.refloat.environment.TimeSteps;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import java.time.Duration;
@@ -10,18 +13,22 @@ import org.slf4j.LoggerFactory;
 /**
  * This process's copy of the cluster's time. The coordinator's answers set it, and the monotonic
  * clock carries it on between them, however long they stay away. The wall clock gives only the
- * first guess, so nothing that it does later changes a timestamp or a read.
+ * first guess, by which no shard is served.
  */
 public final class ServerClock {
   private static final Logger log = LoggerFactory.getLogger(ServerClock.class);
 
-  /** The time is the monotonic clock plus an offset, but stands still while below the floor. */
-  private record Setting(long offsetMicros, long floorMicros, boolean told) {}
+  /**
+   * The running time is the monotonic clock plus an offset, but stands still while below the floor.
+   * All of this changes at once, so that no reader has the time of a step without the step.
+   */
+  private record Setting(
+      long offsetMicros, long floorMicros, TimeSteps steps, long agreedMicros, boolean told) {}
 
   private final Environment environment;
   private final long toleranceMicros;
   private volatile Setting setting;
-  private volatile long agreedMicros;
+  private volatile long recordedRunningMicros;
 
   // Guarded by this.
   private long lastSentNanos;
@@ -31,7 +38,8 @@ public final class ServerClock {
     this.environment = environment;
     toleranceMicros = tolerance.toNanos() / 1_000;
     lastSentNanos = environment.nanos();
-    setting = new Setting(environment.wallMicros() - micros(lastSentNanos), 0, false);
+    long offset = environment.wallMicros() - micros(lastSentNanos);
+    setting = new Setting(offset, 0, TimeSteps.NONE, 0, false);
     environment
         .metrics()
         .gauge(
@@ -41,24 +49,31 @@ public final class ServerClock {
   }
 
   /** Goes back only if most of the cluster's clocks have. */
-  public long nowMicros() {
-    Setting now = setting;
-    return Math.max(now.floorMicros(), micros(environment.nanos()) + now.offsetMicros());
+  public ClusterInstant now() {
+    return nowBy(setting);
   }
 
   /** A time that has certainly passed. It stands still while no coordinator answers. */
-  public long agreedMicros() {
-    return Math.min(agreedMicros, nowMicros());
+  public ClusterInstant agreed() {
+    Setting present = setting;
+    return new ClusterInstant(
+        Math.min(present.agreedMicros(), nowBy(present).micros()), present.steps());
   }
 
-  /** Whether the time is the cluster's. Until then it is fit for timestamps, but not for expiry. */
-  public boolean isConfirmed() {
-    return setting.told();
+  public TimeSteps steps() {
+    return setting.steps();
+  }
+
+  /** The latest running time that a coordinator is known to have recorded, or 0. */
+  public long recordedRunningMicros() {
+    return recordedRunningMicros;
   }
 
   public ClockReport report() {
+    Setting present = setting;
     return ClockReport.newBuilder()
-        .setClusterMicros(setting.told() ? nowMicros() : 0)
+        .setClusterMicros(present.told() ? nowBy(present).micros() : 0)
+        .setSteps(present.steps().count())
         .setWallMicros(environment.wallMicros())
         .build();
   }
@@ -69,22 +84,34 @@ public final class ServerClock {
    * answer therefore does no harm.
    */
   public synchronized void adjust(long sentNanos, ClusterTime time) {
-    boolean told = time.getNowMicros() != 0;
-    long given = told || setting.told() ? time.getNowMicros() : time.getProvisionalMicros();
-    if (given == 0 || sentNanos - lastSentNanos < 0) {
+    Setting old = setting;
+    TimeSteps steps = TimeWire.decode(time.getSteps());
+    if (time.getNowMicros() == 0
+        || sentNanos - lastSentNanos < 0
+        || steps.count() < old.steps().count()) {
       return;
     }
     lastSentNanos = sentNanos;
-    long before = nowMicros();
+    long given = time.getNowMicros() - steps.shiftMicros();
+    long before = old.told() ? runningMicros(old) : 0;
     long received = micros(environment.nanos());
-    long offset = Math.clamp(setting.offsetMicros(), given - received, given - micros(sentNanos));
+    long expected = old.offsetMicros() - (old.told() ? 0 : steps.shiftMicros());
+    long offset = Math.clamp(expected, given - received, given - micros(sentNanos));
     boolean wasFarAhead = before - (received + offset) > toleranceMicros;
-    setting = new Setting(offset, wasFarAhead ? 0 : before, told);
     // A new coordinator knows of no agreed time at first, but what had passed has passed.
-    agreedMicros = Math.max(wasFarAhead ? 0 : agreedMicros, time.getAgreedMicros());
-    if (told) {
-      sayIfWallIsOff();
-    }
+    boolean goesOn = !wasFarAhead && steps.count() == old.steps().count();
+    long agreed = Math.max(goesOn ? old.agreedMicros() : 0, time.getAgreedMicros());
+    setting = new Setting(offset, wasFarAhead ? 0 : before, steps, agreed, true);
+    recordedRunningMicros = time.getRecordedRunningMicros();
+    sayIfWallIsOff();
+  }
+
+  private ClusterInstant nowBy(Setting given) {
+    return new ClusterInstant(runningMicros(given) + given.steps().shiftMicros(), given.steps());
+  }
+
+  private long runningMicros(Setting given) {
+    return Math.max(given.floorMicros(), micros(environment.nanos()) + given.offsetMicros());
   }
 
   private void sayIfWallIsOff() {
@@ -102,7 +129,7 @@ public final class ServerClock {
   }
 
   private long skewMicros() {
-    return environment.wallMicros() - nowMicros();
+    return environment.wallMicros() - now().micros();
   }
 
   private static long micros(long nanos) {

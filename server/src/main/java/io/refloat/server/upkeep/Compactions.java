@@ -58,7 +58,7 @@ final class Compactions {
 
   /** One that is behind goes before requests, since it makes them cheaper. The others go after. */
   void startDue(List<Sight> sights, boolean requestsWait) {
-    periodic.markDue(sights, clock.agreedMicros());
+    periodic.markDue(sights, clock.agreed().micros());
     List<Sight> due =
         sights.stream()
             .filter(sight -> !sight.hosted().isLeaving())

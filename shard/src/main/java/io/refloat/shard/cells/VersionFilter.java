@@ -1,5 +1,6 @@
 package io.refloat.shard.cells;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.FormerLimits;
 import java.util.Arrays;
@@ -25,11 +26,11 @@ public final class VersionFilter {
   private long lastTimestamp;
   private int lastPeriod;
 
-  /** The present limit on age is applied as at {@code nowMicros}. */
-  public VersionFilter(Family family, long nowMicros) {
+  /** The present limit on age is applied as at {@code now}. */
+  public VersionFilter(Family family, ClusterInstant now) {
     this.family = family;
     former = family.former();
-    oldestKept = family.oldestKept(nowMicros);
+    oldestKept = family.oldestKept(now);
     ahead = new int[former.size() + 1];
     beginColumn();
   }

@@ -1,5 +1,6 @@
 package io.refloat.shard.compaction;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Is shown sorted cells, one after another, and says which are worth keeping. */
 public final class Sieve {
   private final Schema schema;
-  private final long agreedMicros;
+  private final ClusterInstant agreed;
   private final Reach reach;
 
   private final StoredCell previous = new StoredCell();
@@ -27,11 +28,11 @@ public final class Sieve {
    * Makes a sieve for one rewrite.
    *
    * @param schema at least as new as every cell, or a new family would pass for dropped
-   * @param agreedMicros a time that has certainly passed: what had expired by then is dropped
+   * @param agreed a time that has certainly passed: what had expired by then is dropped
    */
-  public Sieve(Schema schema, long agreedMicros, Reach reach) {
+  public Sieve(Schema schema, ClusterInstant agreed, Reach reach) {
     this.schema = schema;
-    this.agreedMicros = agreedMicros;
+    this.agreed = agreed;
     this.reach = reach;
   }
 
@@ -48,7 +49,7 @@ public final class Sieve {
     }
     if (otherFamily) {
       Family family = schema.withId(cell.family());
-      versions = family == null ? null : new VersionFilter(family, agreedMicros);
+      versions = family == null ? null : new VersionFilter(family, agreed);
     }
     if (newRow || otherFamily) {
       familyDeleted = rowDeleted;

@@ -1,5 +1,6 @@
 package io.refloat.shard.edit;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.Kind;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.model.Cell;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Draft {
   private final Change change;
   private final Schema schema;
-  private final long nowMicros;
+  private final ClusterInstant now;
   private final long pickedTimestamp;
   private final NavigableSet<NewCell> cells = new TreeSet<>(NewCell.ORDER);
 
@@ -40,8 +41,8 @@ public final class Draft {
 
   /** For a change with no condition on cells. */
   public Draft(
-      Change change, Schema schema, List<Cell> newest, long nowMicros, long pickedTimestamp) {
-    this(change, schema, newest, List.of(), nowMicros, pickedTimestamp);
+      Change change, Schema schema, List<Cell> newest, ClusterInstant now, long pickedTimestamp) {
+    this(change, schema, newest, List.of(), now, pickedTimestamp);
   }
 
   /**
@@ -56,11 +57,11 @@ public final class Draft {
       Schema schema,
       List<Cell> newest,
       List<Cell> selected,
-      long nowMicros,
+      ClusterInstant now,
       long pickedTimestamp) {
     this.change = change;
     this.schema = schema;
-    this.nowMicros = nowMicros;
+    this.now = now;
     this.pickedTimestamp = pickedTimestamp;
     for (Cell cell : newest) {
       stored.add(version(cell.column(), cell.timestampMicros(), cell.value()));
@@ -185,7 +186,7 @@ public final class Draft {
   /** The column's newest version, as the mutations so far have left it. */
   private @Nullable NewCell newest(Column column) {
     NewCell beforeVersions = tombstone(column);
-    long lowest = schema.named(column.family()).oldestKept(nowMicros);
+    long lowest = schema.named(column.family()).oldestKept(now);
     NewCell newest = null;
     for (NavigableSet<NewCell> set : List.of(stored, cells)) {
       NewCell first = set.higher(beforeVersions);

@@ -1,5 +1,6 @@
 package io.refloat.shard.model;
 
+import io.refloat.environment.ClusterInstant;
 import java.util.List;
 
 /**
@@ -25,8 +26,8 @@ public record Family(
     return former.isEmpty() ? 0 : former.getLast().version() + (former.getLast().ending() ? 0 : 1);
   }
 
-  /** The lowest timestamp that has not expired at {@code nowMicros}. */
-  public long oldestKept(long nowMicros) {
-    return maxAgeMicros <= 0 ? 0 : nowMicros - maxAgeMicros;
+  /** The lowest timestamp that has not expired at {@code now}. */
+  public long oldestKept(ClusterInstant now) {
+    return maxAgeMicros <= 0 ? 0 : now.oldestKept(maxAgeMicros);
   }
 }

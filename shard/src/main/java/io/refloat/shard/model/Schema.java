@@ -30,6 +30,11 @@ public final class Schema {
     return UUID.nameUUIDFromBytes(description).getMostSignificantBits();
   }
 
+  /** Whether what its shards return depends on the time. */
+  public boolean limitsAge() {
+    return byId.values().stream().anyMatch(family -> family.maxAgeMicros() > 0);
+  }
+
   /** Every family, in order of id. */
   public List<Family> families() {
     return List.copyOf(byId.values());

@@ -1,5 +1,6 @@
 package io.refloat.shard.read;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Family;
 import io.refloat.shard.model.Schema;
@@ -25,14 +26,14 @@ public final class ReadPlan {
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
   private final Selection selection;
   private final Schema schema;
-  private final long nowMicros;
+  private final ClusterInstant now;
   private boolean cutsColumns;
 
   /** An unknown family is an {@link InvalidRequestException}. */
-  public ReadPlan(Selection selection, Schema schema, long nowMicros) {
+  public ReadPlan(Selection selection, Schema schema, ClusterInstant now) {
     this.selection = selection;
     this.schema = schema;
-    this.nowMicros = nowMicros;
+    this.now = now;
     if (selection.families().isEmpty() && selection.columns().isEmpty()) {
       schema.families().forEach(family -> parts.put(family.id(), part(family, null)));
     }
@@ -62,7 +63,7 @@ public final class ReadPlan {
   }
 
   private Part part(Family family, @Nullable NavigableSet<byte[]> qualifiers) {
-    long lowest = Math.max(selection.fromMicros(), family.oldestKept(nowMicros));
+    long lowest = Math.max(selection.fromMicros(), family.oldestKept(now));
     return new Part(family, qualifiers, lowest);
   }
 
@@ -76,8 +77,13 @@ public final class ReadPlan {
     return schema;
   }
 
-  long nowMicros() {
-    return nowMicros;
+  ClusterInstant now() {
+    return now;
+  }
+
+  /** Differs whenever a plan for the same reading of the time might hide other cells. */
+  public long fingerprint() {
+    return schema.fingerprint() + (schema.limitsAge() ? now.steps().hashCode() : 0);
   }
 
   boolean isTooNew(long timestamp) {

@@ -93,8 +93,8 @@ final class RowReader {
         qualifier,
         first.epoch(),
         first.counter(),
-        plan.nowMicros(),
-        plan.schema().fingerprint(),
+        plan.now().micros(),
+        plan.fingerprint(),
         cutWithinColumn ? cells.getLast().timestampMicros() : RowPosition.WHOLE_COLUMN);
   }
 
@@ -130,7 +130,7 @@ final class RowReader {
     if (resumeAt.family() == family) {
       cursor.seek(resumeAt);
     }
-    var versions = new VersionFilter(part.family(), plan.nowMicros());
+    var versions = new VersionFilter(part.family(), plan.now());
     StoredCell cell;
     while (!isDone() && (cell = inRow()) != null && cell.family() == family) {
       noteMoves();

@@ -3,6 +3,7 @@ package io.refloat.shard.memory;
 import static io.refloat.shard.fixture.Words.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.cells.StoredCell;
@@ -35,7 +36,7 @@ class MemoryTablesTest {
 
   private byte[] edit(long counter) {
     Change change = cluster.change(row(), null, put("f:" + random.nextInt(3), "value"));
-    return new Draft(change, cluster.schema(), List.of(), 0, random.nextInt(100))
+    return new Draft(change, cluster.schema(), List.of(), ClusterInstant.at(0), random.nextInt(100))
         .encode(new Sequence(1, counter));
   }
 

@@ -1,0 +1,59 @@
+package io.refloat.coordinator.time;
+
+import io.refloat.storage.ClockReading;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The wall clocks that were heard lately, as offsets from this process's monotonic clock. Each
+ * machine has one vote, however many nodes it runs. Nodes of one host that claim different racks
+ * stand for different machines, as those of a local cluster do.
+ */
+final class Ballot {
+  private record Machine(String host, String rack) {}
+
+  private record Vote(long offsetMicros, long untilNanos) {}
+
+  private final Map<Machine, Map<String, Vote>> votes = new HashMap<>();
+
+  /** Replaces the node's earlier vote. */
+  void cast(ClockReading clock, Duration validFor) {
+    long offset = clock.wallMicros() - Math.floorDiv(clock.nanos(), 1_000);
+    votes
+        .computeIfAbsent(new Machine(clock.host(), clock.rack()), _ -> new HashMap<>())
+        .put(clock.node(), new Vote(offset, clock.nanos() + validFor.toNanos()));
+  }
+
+  void forgetStale(long nowNanos) {
+    votes.values().forEach(nodes -> nodes.values().removeIf(it -> nowNanos - it.untilNanos() > 0));
+    votes.values().removeIf(Map::isEmpty);
+  }
+
+  int machines() {
+    return votes.size();
+  }
+
+  /** What most of the machines that were heard agree on. One whose own nodes differ abstains. */
+  Optional<Consensus> consensus(long presentMicros, long toleranceMicros) {
+    var ofMachines = new ArrayList<Long>();
+    for (Map<String, Vote> nodes : votes.values()) {
+      List<Long> offsets = nodes.values().stream().map(Vote::offsetMicros).toList();
+      Consensus.among(offsets, presentMicros, toleranceMicros)
+          .ifPresent(it -> ofMachines.add(it.offsetMicros()));
+    }
+    return Consensus.among(ofMachines, presentMicros, toleranceMicros);
+  }
+
+  /** There must be a vote. */
+  long earliestOffsetMicros() {
+    return votes.values().stream()
+        .flatMap(nodes -> nodes.values().stream())
+        .mapToLong(Vote::offsetMicros)
+        .min()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,47 @@
+package io.refloat.environment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class TimeStepsTest {
+  private static final long MINUTE = 60_000_000;
+  private static final long START = 1_000_000 * MINUTE;
+
+  private record Cell(long runningMicros, long timestamp) {}
+
+  @Test
+  void noStepsExpireACellEarlyHoweverManyTheyAre() {
+    var random = new SplittableRandom(1);
+    List<Cell> cells = new ArrayList<>();
+    TimeSteps steps = TimeSteps.NONE;
+    long running = START;
+    for (int i = 0; i < 400; i++) {
+      running += random.nextLong(10 * MINUTE);
+      cells.add(new Cell(running, running + steps.shiftMicros()));
+      steps = steps.after(random.nextLong(-20 * MINUTE, 200 * MINUTE)).completedAt(running);
+
+      for (long age : new long[] {MINUTE, 30 * MINUTE, 1_000 * MINUTE, Long.MAX_VALUE}) {
+        long oldestKept = steps.oldestKept(running + steps.shiftMicros(), age);
+        long now = running;
+        assertThat(cells)
+            .noneMatch(it -> now - it.runningMicros() < age && it.timestamp() < oldestKept);
+      }
+      assertThat(steps.former()).hasSizeLessThanOrEqualTo(32);
+    }
+  }
+
+  @Test
+  void aLineCountsUntilTheLimitHasPassedSinceItWasLeft() {
+    TimeSteps underWay = TimeSteps.NONE.after(120 * MINUTE);
+    TimeSteps completed = underWay.completedAt(START);
+    long age = 10 * MINUTE;
+
+    assertThat(completed.oldestKept(START + 129 * MINUTE, age)).isEqualTo(START - MINUTE);
+    assertThat(completed.oldestKept(START + 131 * MINUTE, age)).isEqualTo(START + 121 * MINUTE);
+    assertThat(underWay.oldestKept(START + 131 * MINUTE, age)).isEqualTo(START + MINUTE);
+  }
+}

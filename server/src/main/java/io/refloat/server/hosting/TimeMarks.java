@@ -1,0 +1,72 @@
+package io.refloat.server.hosting;
+
+import io.refloat.environment.ClusterInstant;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Marks the running time in shared storage while no coordinator records it. Cells go on expiring
+ * here meanwhile, and would come back if a cold start went on from the coordinator's last record.
+ *
+ * <p>A mark is a name and nothing else. Times are rounded, so that servers share their marks.
+ */
+public final class TimeMarks {
+  private static final Logger log = LoggerFactory.getLogger(TimeMarks.class);
+
+  private final HostedShards shards;
+  private final Host host;
+  private final SharedStorage storage;
+  private final Timeouts timeouts;
+  private @Nullable StoragePath last;
+  private long markedMicros;
+
+  private TimeMarks(HostedShards shards, Host host, SharedStorage storage, Timeouts timeouts) {
+    this.shards = shards;
+    this.host = host;
+    this.storage = storage;
+    this.timeouts = timeouts;
+  }
+
+  /** It runs until the incarnation ends. The coordinator's sweep removes the last mark. */
+  public static void start(
+      HostedShards shards, Host host, SharedStorage storage, Timeouts timeouts) {
+    host.lifetime().start("mark-time", new TimeMarks(shards, host, storage, timeouts)::run);
+  }
+
+  private void run() throws InterruptedException {
+    while (!host.lifetime().isOver()) {
+      host.lifetime().environment().sleep(timeouts.heartbeat());
+      try {
+        markIfDue();
+      } catch (StorageException e) {
+        log.debug("Cannot mark the time: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void markIfDue() {
+    long recorded = host.clock().recordedRunningMicros();
+    ClusterInstant now = host.clock().now();
+    long running = now.micros() - now.steps().shiftMicros();
+    if (recorded == 0
+        || running - Math.max(recorded, markedMicros) < timeouts.clockMarking().toNanos() / 1_000
+        || shards.all().stream().noneMatch(shard -> shard.schema().limitsAge())) {
+      return;
+    }
+    long rounded = running - running % (timeouts.clockRecording().toNanos() / 1_000);
+    var mark = new StoragePath(StorageLayout.timeMark(now.steps().count(), rounded));
+    storage.fenceLog(mark);
+    markedMicros = rounded;
+    StoragePath earlier = last;
+    last = mark;
+    if (earlier != null) {
+      storage.delete(earlier);
+    }
+  }
+}
