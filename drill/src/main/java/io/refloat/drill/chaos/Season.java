@@ -75,7 +75,7 @@ final class Season {
     dice = new Dice(layout, lookout, possible, random.split());
     troubles = new Troubles(run, stage.cluster(), hardware, corrupt, random.split());
     extras = new Extras(run, stage, hardware, troubles, chosen);
-    parts = new Storm.Parts(run, load, lookout, dice, troubles, tally);
+    parts = new Storm.Parts(run, load, lookout, dice, troubles, tally, model.timeOff());
   }
 
   /** Stops early at a violation, so that the logs end near its cause. */
@@ -175,6 +175,7 @@ final class Season {
   private void restartEverything() throws IOException, InterruptedException {
     run.step("restarting everything");
     strikeBriefly(Harm.CLUSTER_LOSS, layout.nodes());
+    model.timeOff().noteColdStart();
     awaitWhole();
   }
 

@@ -7,6 +7,7 @@ import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Canaries;
 import io.refloat.drill.load.Load;
+import io.refloat.drill.model.TimeOff;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
 import java.io.IOException;
@@ -37,7 +38,13 @@ final class Storm {
 
   /** What all the storms of a drill work with. */
   record Parts(
-      DrillRun run, Load load, Lookout lookout, Dice dice, Troubles troubles, Tally tally) {}
+      DrillRun run,
+      Load load,
+      Lookout lookout,
+      Dice dice,
+      Troubles troubles,
+      Tally tally,
+      TimeOff timeOff) {}
 
   private record Ending(long dueNanos, Fault fault) {}
 
@@ -46,6 +53,7 @@ final class Storm {
   private final Parts parts;
   private final List<Node> weakDisks;
   private final Damage damage;
+  private final ClockWatch clocks;
   private final Queue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingLong(Ending::dueNanos));
   private long accountedUntil;
@@ -57,6 +65,7 @@ final class Storm {
     this.load = parts.load();
     this.weakDisks = weakDisks;
     this.damage = new Damage(layout);
+    this.clocks = new ClockWatch(layout, parts.timeOff());
   }
 
   /** Returns with no fault in force, though nodes may still be starting. */
@@ -157,6 +166,7 @@ final class Storm {
     }
     accountedUntil = sinceLast.to();
     damage.update(parts.troubles().inForce());
+    clocks.update(parts.troubles().inForce(), load.now());
   }
 
   /** Lets time pass until {@code enough} or for {@code longest}, ending faults as they fall due. */

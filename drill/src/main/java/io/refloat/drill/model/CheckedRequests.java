@@ -44,6 +44,7 @@ final class CheckedRequests {
     try {
       WriteResult result = table.write(change.toRowChange(row.key));
       Interval during = ledger.since(sent);
+      ledger.timeOff.noteAnswer();
       row.note(during, change + " gave " + result);
       row.expected.write(change, result, during);
       ledger.writes.increment();
@@ -169,6 +170,7 @@ final class CheckedRequests {
       Interval during) {
     row.note(during, "%s of %s gave %d cells".formatted(what, asked, cells.size()));
     ledger.reads.increment();
+    ledger.timeOff.noteAnswer();
     try {
       expected.read(asked, cells, during);
     } catch (Mismatch mismatch) {

@@ -28,9 +28,10 @@ final class ExpectedColumn {
    * @param possibly when the limits may have met these versions
    * @param certainly when they must have
    */
-  void limit(Period limits, Interval possibly, Interval certainly) {
+  void limit(Period limits, Interval possibly, Interval certainly, TimeOff timeOff) {
     if (!certainly.isEmpty()) {
-      long oldest = limits.oldestKept(certainly.to() - Interval.CLOCK_SLACK_MICROS);
+      long late = timeOff.lateness(certainly.to(), limits.maxAgeMicros());
+      long oldest = limits.oldestKept(certainly.to() - late - Interval.CLOCK_SLACK_MICROS);
       versions.removeAll(
           those(it -> it.timestamp.to() < oldest || fewestNewerThan(it) >= limits.maxVersions()));
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpectedRow {
   private final SchemaHistory schema;
+  private final TimeOff timeOff;
   private final NavigableMap<Columns.Name, ExpectedColumn> columns = new TreeMap<>();
 
   /** The timestamps that servers picked, as far as they have been read, by the change's number. */
@@ -37,8 +38,9 @@ final class ExpectedRow {
   private long possiblyFrom;
   private long certainlyFrom;
 
-  ExpectedRow(SchemaHistory schema) {
+  ExpectedRow(SchemaHistory schema, TimeOff timeOff) {
     this.schema = schema;
+    this.timeOff = timeOff;
   }
 
   void write(DrawnChange change, WriteResult result, Interval during) {
@@ -92,7 +94,7 @@ final class ExpectedRow {
   }
 
   ExpectedRow copy() {
-    var copy = new ExpectedRow(schema);
+    var copy = new ExpectedRow(schema, timeOff);
     columns.forEach((name, column) -> copy.columns.put(name, column.copy()));
     copy.picked.putAll(picked);
     copy.changes = changes;
@@ -113,7 +115,8 @@ final class ExpectedRow {
             column.limit(
                 period,
                 period.possibly().intersect(possibly),
-                period.certainly().intersect(certainly));
+                period.certainly().intersect(certainly),
+                timeOff);
           }
         });
     columns.values().removeIf(column -> column.versions().isEmpty());
@@ -151,7 +154,7 @@ final class ExpectedRow {
             timestamp.isPresent()
                 ? new ExpectedVersion(
                     value, Interval.at(timestamp.getAsLong()), ExpectedVersion.CHOSEN)
-                : new ExpectedVersion(value, during.asTheClusterSeesIt(), changes));
+                : new ExpectedVersion(value, timeOff.timestampsDuring(during), changes));
   }
 
   private void notePicked(ExpectedVersion version) {

@@ -16,6 +16,7 @@ final class ModelLedger {
   final LongAdder rowsGivenUp = new LongAdder();
 
   final Environment environment;
+  final TimeOff timeOff;
   private final Consumer<Violation> violations;
   private final long startMicros;
   private final long startNanos;
@@ -25,6 +26,7 @@ final class ModelLedger {
     this.violations = violations;
     startMicros = environment.wallMicros();
     startNanos = environment.nanos();
+    timeOff = new TimeOff(this::now);
   }
 
   /** The drill's own wall clock is taken for true, but it is never let go back. */

@@ -85,6 +85,11 @@ public final class ModelLoad implements AutoCloseable {
     }
   }
 
+  /** To be told of cold starts, by whoever causes them. */
+  public TimeOff timeOff() {
+    return ledger.timeOff;
+  }
+
   public ModelFigures figures() {
     return ledger.figures();
   }

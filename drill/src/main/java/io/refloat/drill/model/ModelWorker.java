@@ -155,6 +155,7 @@ final class ModelWorker {
     if (number < plan.heavyWorkers() && slot % 2 == 1) {
       profile = slot == 1 ? OwnedRow.Profile.LARGE_VALUES : OwnedRow.Profile.MANY_COLUMNS;
     }
-    return new OwnedRow(plan.key(number, slot, givenUp.size()), profile, table.schema);
+    return new OwnedRow(
+        plan.key(number, slot, givenUp.size()), profile, table.schema, ledger.timeOff);
   }
 }

@@ -23,10 +23,10 @@ final class OwnedRow {
   final ExpectedRow expected;
   private final Deque<String> events = new ArrayDeque<>();
 
-  OwnedRow(ByteString key, Profile profile, SchemaHistory schema) {
+  OwnedRow(ByteString key, Profile profile, SchemaHistory schema, TimeOff timeOff) {
     this.key = key;
     this.profile = profile;
-    this.expected = new ExpectedRow(schema);
+    this.expected = new ExpectedRow(schema, timeOff);
   }
 
   void note(Interval during, String event) {

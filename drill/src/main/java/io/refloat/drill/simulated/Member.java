@@ -47,6 +47,9 @@ final class Member<T> {
 
   @Nullable Trap trap;
 
+  /** Whether some fault has hit it since it was last healed. */
+  boolean struck;
+
   /** Is shown its calls to storage, each with the name, and says whether it has struck at one. */
   BiPredicate<Faults.Call, String> tripwire = (_, _) -> false;
 
@@ -76,6 +79,10 @@ final class Member<T> {
     return dead || !started.isDone() ? Optional.empty() : Optional.of(started.join());
   }
 
+  boolean isSound() {
+    return !dead && !struck;
+  }
+
   void kill() {
     dead = true;
     process.kill();
@@ -98,6 +105,7 @@ final class Member<T> {
   }
 
   void heal() {
+    struck = false;
     storageFailures = 0;
     storageStalled = false;
     catalogCut = false;

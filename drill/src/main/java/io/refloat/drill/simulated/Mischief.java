@@ -184,6 +184,7 @@ final class Mischief {
 
   /** Returns what undoes the fault. */
   private Runnable strike(Kind kind, Member<?> victim) {
+    victim.struck |= kind != Kind.JUMP_CLOCK && kind != Kind.BAD_WEATHER;
     switch (kind) {
       case KILL -> victim.kill();
       case PAUSE -> pause(victim);

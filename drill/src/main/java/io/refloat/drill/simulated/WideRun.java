@@ -67,6 +67,7 @@ public final class WideRun {
     try (Load load = Load.create(driver, connect(hasty), plan);
         var model =
             new ModelLoad(driver, connect(ClientOptions.DEFAULT), breadth.model(), this::fail)) {
+      new TimeWatch(run.store, model.timeOff()).start();
       model.start();
       run.sufferFaults(load, plan);
       model.readAll();

@@ -8,6 +8,7 @@ import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.DeadLog;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
+import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.server.ahead.InheritedManifest;
@@ -42,6 +43,8 @@ final class Wiretap {
   private Consumer<String> listener = _ -> {};
   private Consumer<List<String>> recoveryListener = _ -> {};
   private Consumer<String> manifestListener = _ -> {};
+  private Runnable stepListener = () -> {};
+  private long stepsOfTime;
 
   private record Order(CompletableFuture<?> reply, long dueNanos) {}
 
@@ -76,6 +79,13 @@ final class Wiretap {
   /** Tells {@code listener} the hosts of the heir and the splitters in each order to inherit. */
   void onInheritance(Consumer<List<String>> listener) {
     recoveryListener = listener;
+  }
+
+  /**
+   * Runs {@code listener} when the first server reports a new step of the time, or a cold start.
+   */
+  void onStepOfTime(Runnable listener) {
+    stepListener = listener;
   }
 
   Network on(SimulatedNode node) {
@@ -115,6 +125,10 @@ final class Wiretap {
         lastOrderToInherit.put(to.host(), new Order(reply, dueNanos));
       }
       case FetchEditsRequest fetch -> reply.thenAccept(answer -> noteFetched(fetch, answer));
+      case HeartbeatRequest beat when beat.getClock().getSteps() > stepsOfTime -> {
+        stepsOfTime = beat.getClock().getSteps();
+        stepListener.run();
+      }
       case RecordManifestRequest _ -> manifestListener.accept(from);
       default -> {}
     }

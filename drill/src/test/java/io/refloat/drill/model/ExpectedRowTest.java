@@ -18,8 +18,9 @@ class ExpectedRowTest {
   private static final Family FAMILY = Family.named("a").withMaxVersions(2);
 
   private final SchemaHistory schema = new SchemaHistory(List.of(FAMILY));
-  private final ExpectedRow row = new ExpectedRow(schema);
   private long now = 1_000 * SECOND;
+  private final TimeOff timeOff = new TimeOff(() -> now);
+  private final ExpectedRow row = new ExpectedRow(schema, timeOff);
 
   @Test
   void theNewestVersionsMustAllBeThereAndNoOthers() {
@@ -83,6 +84,62 @@ class ExpectedRowTest {
   }
 
   @Test
+  void aColdStartExcusesLateExpiryByItsLengthAndNothingEarly() {
+    alter(FAMILY.withMaxAge(Duration.ofSeconds(20)));
+    beOffFor(30);
+    long written = now;
+    put(1, written);
+
+    now = written + 14 * SECOND;
+    assertBreaks(Promise.LATEST_WRITE);
+    now = written + 54 * SECOND;
+    read(cell(1, written));
+    now = written + 56 * SECOND;
+    assertBreaks(Promise.GONE_FOR_GOOD, cell(1, written));
+  }
+
+  @Test
+  void aColdStartExcusesNothingAfterSomeMinutes() {
+    alter(FAMILY.withMaxAge(Duration.ofSeconds(20)));
+    beOffFor(30);
+    now += 220 * SECOND;
+    long written = now;
+    put(1, written);
+
+    now = written + 26 * SECOND;
+    assertBreaks(Promise.GONE_FOR_GOOD, cell(1, written));
+  }
+
+  @Test
+  void aColdStartDoesNotExcuseAVersionThatWasFoundGone() {
+    alter(FAMILY.withMaxAge(Duration.ofSeconds(20)));
+    long written = now;
+    put(1, written);
+    now += 19 * SECOND;
+    read();
+    beOffFor(30);
+
+    assertBreaks(Promise.GONE_FOR_GOOD, cell(1, written));
+  }
+
+  @Test
+  void aTimestampMayBeBehindByAnOutageOnlyWhileFewRightClocksAreUp() {
+    var put = new DrawnChange.Set(COLUMN, OptionalLong.empty(), ModelValues.of(1, 0));
+    timeOff.noteClocks(false);
+    beOffFor(30);
+    write(put);
+    assertBreaks(Promise.TRUE_TIME, cell(1, now + 6 * SECOND));
+    assertBreaks(Promise.TRUE_TIME, cell(1, now - 36 * SECOND));
+    read(cell(1, now - 34 * SECOND));
+
+    timeOff.noteClocks(true);
+    now += 6 * SECOND;
+    write(new DrawnChange.ClearRow());
+    write(put);
+    assertBreaks(Promise.TRUE_TIME, cell(1, now - 6 * SECOND));
+  }
+
+  @Test
   void aPickedTimestampIsNearTheTrueTimeAndNeverGoesBack() {
     write(new DrawnChange.Set(COLUMN, OptionalLong.empty(), ModelValues.of(1, 0)));
     assertBreaks(Promise.TRUE_TIME, cell(1, now + 6 * SECOND));
@@ -106,6 +163,13 @@ class ExpectedRowTest {
     assertThatThrownBy(() -> row.write(add, new WriteResult(true, List.of(21L)), tick()))
         .isInstanceOf(Mismatch.class);
     row.write(add, new WriteResult(true, List.of(11L)), tick());
+  }
+
+  private void beOffFor(int seconds) {
+    timeOff.noteAnswer();
+    timeOff.noteColdStart();
+    now += seconds * SECOND;
+    timeOff.noteAnswer();
   }
 
   private void assertBreaks(Promise promise, Cell... cells) {
