@@ -17,6 +17,7 @@ import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -225,6 +226,7 @@ public final class SimulatedRun {
     long start = driver.nanos();
     store.all().forEach(Member::kill);
     store.all().forEach(Member::revive);
+    setAMinorityOfClocksWrong();
     awaitStatus(
         "every server has joined again",
         status -> Collections.disjoint(before, incarnationsIn(status)));
@@ -232,6 +234,17 @@ public final class SimulatedRun {
     if (driver.since(start).compareTo(PROGRESS_WITHIN) > 0) {
       throw new AssertionError("coming to rest after a restart took " + driver.since(start));
     }
+  }
+
+  /** They are wrong alike, and stay so. {@link ColdStartRun} goes on to majorities. */
+  private void setAMinorityOfClocksWrong() {
+    RandomGenerator random = store.simulation.random();
+    var members = new ArrayList<>(store.all());
+    Collections.shuffle(members, random);
+    Duration error = ColdStartRun.drawError(random);
+    members.stream()
+        .limit(random.nextInt((members.size() + 1) / 2))
+        .forEach(member -> member.process().jumpClock(error));
   }
 
   private static List<Long> incarnationsIn(ClusterStatus status) {
@@ -269,28 +282,6 @@ public final class SimulatedRun {
     return live == knobs.servers() && status.getOfflineShards() == 0;
   }
 
-  /**
-   * A jump of a clock is the one fault that is never healed. But once nobody remembers the time and
-   * no majority shows any one time, nothing could both serve and expire rightly. So this does what
-   * the status asks of an operator, and allows no more time for it.
-   */
-  private void mendClocksIfNoMajorityAgrees() {
-    List<Long> clocks =
-        Stream.concat(store.servers.stream(), store.active().stream())
-            .map(member -> member.process().wallMicros())
-            .toList();
-    long skew = knobs.silenceLimit().toNanos() / 1_000;
-    for (long clock : clocks) {
-      if (2 * clocks.stream().filter(it -> Math.abs(it - clock) <= skew).count() > clocks.size()) {
-        return;
-      }
-    }
-    for (Member<?> member : store.all()) {
-      long behind = driver.wallMicros() - member.process().wallMicros();
-      member.process().jumpClock(Duration.ofNanos(behind * 1_000));
-    }
-  }
-
   private void awaitStatus(String what, Predicate<ClusterStatus> wanted)
       throws InterruptedException {
     Object last = "nothing";
@@ -301,9 +292,6 @@ public final class SimulatedRun {
           return;
         }
         last = status;
-        if (status.getTimeInDoubt()) {
-          mendClocksIfNoMajorityAgrees();
-        }
       } catch (RefloatException e) {
         last = e;
       }

@@ -46,6 +46,8 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
           SimulatedRun.Result result = SimulatedRun.of(run.seed() + done);
           total = total.plus(result.tally());
           digest = 31 * digest + result.digest();
+          doing = "the cold starts";
+          ColdStartRun.of(run.seed() + done);
         }
         if (parts.contains(Part.WIDE)) {
           doing = "the wide simulation";

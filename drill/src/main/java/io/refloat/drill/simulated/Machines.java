@@ -1,0 +1,133 @@
+package io.refloat.drill.simulated;
+
+import io.grpc.MethodDescriptor;
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.server.Identity;
+import io.refloat.server.ServerSettings;
+import io.refloat.server.StorageServer;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import io.refloat.storage.memory.MemoryStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of machines with the shipped settings, each with one wall clock and a server. The first
+ * two also have a coordinator.
+ */
+final class Machines {
+  private static final String RACK = "rack";
+  private static final int COORDINATOR_PORT = 1;
+  private static final int SERVER_PORT = 2;
+
+  final List<Machine> all;
+  final RefloatClient client;
+  boolean loseRepliesToHeartbeats;
+  private final Simulation simulation;
+  private final MemoryStorage storage;
+  private final List<Address> coordinators;
+
+  /** Starts them all. */
+  Machines(Simulation simulation, int count) {
+    this.simulation = simulation;
+    storage = new MemoryStorage(simulation.node("storage"));
+    all = IntStream.rangeClosed(1, count).mapToObj(i -> new Machine("machine-" + i)).toList();
+    coordinators = all.stream().limit(2).map(it -> new Address(it.host, COORDINATOR_PORT)).toList();
+    SimulatedNode driver = simulation.driver();
+    var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
+    client = RefloatClient.connect(coordinators, options, driver.network(), driver);
+    all.forEach(Machine::start);
+  }
+
+  private Network networkOf(SimulatedNode server) {
+    return new ForwardingNetwork(server.network()) {
+      @Override
+      public <Q, R> CompletableFuture<R> call(
+          Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        CompletableFuture<R> reply = network.call(to, method, request, timeout);
+        return loseRepliesToHeartbeats && request instanceof HeartbeatRequest
+            ? new CompletableFuture<>()
+            : reply;
+      }
+    };
+  }
+
+  final class Machine {
+    private final String host;
+    private @Nullable SimulatedNode coordinator;
+    private @Nullable SimulatedNode server;
+    private Duration error = Duration.ZERO;
+
+    private Machine(String host) {
+      this.host = host;
+    }
+
+    /** Does nothing if it is up. */
+    void start() {
+      if (server != null) {
+        return;
+      }
+      var identity = new Identity(host, RACK, new Address(host, SERVER_PORT));
+      var settings = ServerSettings.of(identity, coordinators).withHeap(SimulatedStore.HEAP_BYTES);
+      SimulatedNode node = boot();
+      server = node;
+      node.start(
+          "main",
+          () -> StorageServer.start(settings, node, networkOf(node), storage.connect(node)));
+      var address = new Address(host, COORDINATOR_PORT);
+      if (coordinators.contains(address)) {
+        startCoordinator(CoordinatorSettings.of(host, RACK, address));
+      }
+    }
+
+    void killCoordinator() {
+      Stream.ofNullable(coordinator).forEach(SimulatedNode::kill);
+      coordinator = null;
+    }
+
+    void cutPower() {
+      killCoordinator();
+      Stream.ofNullable(server).forEach(SimulatedNode::kill);
+      server = null;
+    }
+
+    /** It lasts through a power cut. */
+    void setClockError(Duration next) {
+      Stream.concat(Stream.ofNullable(coordinator), Stream.ofNullable(server))
+          .forEach(node -> node.jumpClock(next.minus(error)));
+      error = next;
+    }
+
+    boolean showsTheTime() {
+      return server != null && error.isZero();
+    }
+
+    private void startCoordinator(CoordinatorSettings settings) {
+      SimulatedNode node = boot();
+      coordinator = node;
+      node.start(
+          "main", () -> Coordinator.start(settings, node, node.network(), storage.connect(node)));
+    }
+
+    private SimulatedNode boot() {
+      SimulatedNode node = simulation.node(host);
+      node.jumpClock(error);
+      return node;
+    }
+
+    @Override
+    public String toString() {
+      return host;
+    }
+  }
+}

@@ -1,0 +1,362 @@
+package io.refloat.drill.simulated;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.client.Family;
+import io.refloat.client.OperationRequest;
+import io.refloat.client.RowChange;
+import io.refloat.client.Table;
+import io.refloat.drill.simulated.Machines.Machine;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A cell's age is the time for which the cluster has run, whatever wall clocks say. */
+class RunningTimeTest {
+  @Test
+  void aMachineThatStartsWithItsClockAheadLosesNothingHoweverLongThatLasts() {
+    run(
+        1,
+        ofHours(1),
+        cluster -> {
+          cluster.count();
+          cluster.cutPower(Duration.ZERO);
+          cluster.start(ofHours(2), 0);
+          cluster.sleep(ofMinutes(5));
+          cluster.machines.client.admin().run(OperationRequest.compactTable("t"));
+
+          assertThat(cluster.count()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void whatIsWrittenWhileAMachinesClockIsBehindOutlastsItsMending() {
+    run(
+        1,
+        ofHours(1),
+        cluster -> {
+          cluster.cutPower(Duration.ZERO);
+          cluster.start(ofHours(-2), 0);
+          cluster.sleep(ofMinutes(2));
+          cluster.count();
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofMinutes(5));
+
+          assertThat(cluster.count()).isEqualTo(2);
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void twoMachinesOfFiveThatOutlastTheOthersAndStartAheadChangeNothing() {
+    run(
+        5,
+        ofHours(1),
+        cluster -> {
+          cluster.count();
+          cluster.machines.all.subList(2, 5).forEach(Machine::cutPower);
+          cluster.sleep(ofMinutes(3));
+          cluster.cutPower(Duration.ZERO);
+          cluster.start(ofHours(2), 0, 1);
+          cluster.sleep(ofMinutes(3));
+
+          assertThat(cluster.count()).isEqualTo(2);
+          assertThat(cluster.errorOfANewTimestamp()).isBetween(-5L, 0L);
+        });
+  }
+
+  @Test
+  void aJumpOfAllClocksWhileAMachineJoinsChangesNothing() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var machines = new Machines(simulation, 3);
+          machines.all.getLast().cutPower();
+          var cluster = new Cluster(simulation, machines, ofHours(1));
+          cluster.count();
+          cluster.setClocks(ofHours(2));
+          cluster.start(ofHours(2), 2);
+          cluster.sleep(ofSeconds(5));
+
+          assertThat(cluster.count()).isEqualTo(2);
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void aJumpOfAllClocksThatIsFollowedExpiresNothing() {
+    run(
+        3,
+        ofHours(1),
+        cluster -> {
+          cluster.count();
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofSeconds(70));
+
+          assertThat(cluster.count()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void halfOfTheMachinesServeATableWithALimitOnAge() {
+    run(
+        4,
+        ofHours(1),
+        cluster -> {
+          cluster.count();
+          cluster.cutPower(ofSeconds(10));
+          cluster.start(Duration.ZERO, 0, 1);
+
+          assertThat(cluster.count()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void theFirstMachineToComeBackLeavesNoTimestampsAheadAndTheOthersSetTheTimeRightAtOnce() {
+    run(
+        3,
+        Duration.ZERO,
+        cluster -> {
+          cluster.cutPower(ofSeconds(30));
+          cluster.start(ofDays(365), 0);
+          cluster.count();
+          cluster.start(Duration.ZERO, 1, 2);
+          cluster.sleep(ofSeconds(2));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void whatWasHiddenWhenALimitWasRaisedStaysHiddenAcrossTwoColdStarts() {
+    run(
+        3,
+        ofSeconds(20),
+        cluster -> {
+          cluster.put("before any");
+          cluster.sleep(ofSeconds(21));
+          cluster.limitAge(ofHours(1));
+          cluster.restartAfter(ofMinutes(1));
+          assertThat(cluster.has("before any")).isFalse();
+
+          cluster.limitAge(ofSeconds(20));
+          cluster.put("between");
+          cluster.sleep(ofSeconds(90));
+          assertThat(cluster.has("between")).isFalse();
+          cluster.put("young");
+          cluster.limitAge(ofHours(1));
+          cluster.restartAfter(ofMinutes(1));
+
+          for (int minute = 0; minute < 5; minute++) {
+            assertThat(Stream.of("before any", "between", "young").filter(cluster::has))
+                .containsExactly("young");
+            cluster.sleep(ofMinutes(1));
+          }
+        });
+  }
+
+  @Test
+  void whatExpiredWhileNoCoordinatorRanStaysHiddenAfterAColdStart() {
+    run(
+        3,
+        ofSeconds(60),
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.sleep(ofSeconds(61));
+          assertThat(cluster.has("r")).isFalse();
+          cluster.restartAfter(ofMinutes(1));
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  void expiryIsLateByAnOutageOnlyUntilTheLimitOnAgeHasPassedOnceMore() {
+    run(
+        3,
+        ofMinutes(5),
+        cluster -> {
+          cluster.put("before");
+          cluster.restartAfter(ofHours(2));
+          cluster.put("after");
+          cluster.sleep(ofSeconds(285));
+          assertThat(cluster.has("before")).isTrue();
+          cluster.put("later");
+          cluster.sleep(ofSeconds(20));
+          assertThat(cluster.has("before")).isFalse();
+          assertThat(cluster.has("after")).isFalse();
+
+          cluster.sleep(ofSeconds(279));
+          assertThat(cluster.has("later")).isTrue();
+          cluster.sleep(ofSeconds(2));
+          assertThat(cluster.has("later")).isFalse();
+        });
+  }
+
+  @Test
+  void aServerThatIsNotToldOfAStepStampsNoCellThatExpiresEarly() {
+    run(
+        3,
+        ofMinutes(5),
+        cluster -> {
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofSeconds(50));
+          cluster.machines.loseRepliesToHeartbeats = true;
+          cluster.sleep(ofMinutes(5));
+          cluster.count();
+          cluster.machines.loseRepliesToHeartbeats = false;
+          cluster.sleep(ofMinutes(4));
+
+          assertThat(cluster.count()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  @KnownBug("C1")
+  void aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended() {
+    run(
+        1,
+        Duration.ZERO,
+        cluster -> {
+          cluster.cutPower(Duration.ZERO);
+          cluster.start(ofHours(2), 0);
+          cluster.count();
+          cluster.setClocks(Duration.ZERO);
+          cluster.sleep(ofMinutes(2));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug("C5")
+  void halfOfTheMachinesGiveTrueTimestampsAfterAnOutage() {
+    run(
+        4,
+        Duration.ZERO,
+        cluster -> {
+          cluster.cutPower(ofMinutes(1));
+          cluster.start(Duration.ZERO, 0, 1);
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug("C4")
+  void aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit() {
+    run(
+        1,
+        ofMinutes(3),
+        cluster -> {
+          cluster.setClocks(ofHours(2));
+          cluster.sleep(ofMinutes(5));
+          long now = cluster.simulation.driver().wallMicros();
+          cluster.table.write(
+              RowChange.of("r").put("f", copyFromUtf8("q"), now, copyFromUtf8("v")));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  @KnownBug("C4")
+  void anExpiredCellStaysHiddenWhenAllClocksGoBack() {
+    run(
+        1,
+        ofSeconds(10),
+        cluster -> {
+          cluster.put("r");
+          cluster.setClocks(ofHours(-2));
+          cluster.sleep(ofSeconds(70));
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  private interface Script {
+    void run(Cluster cluster) throws InterruptedException;
+  }
+
+  private static void run(int machines, Duration maxAge, Script script) {
+    Simulation.run(
+        1,
+        simulation ->
+            script.run(new Cluster(simulation, new Machines(simulation, machines), maxAge)));
+  }
+
+  private static final class Cluster {
+    final Simulation simulation;
+    final Machines machines;
+    final Table table;
+
+    Cluster(Simulation simulation, Machines machines, Duration maxAge) throws InterruptedException {
+      this.simulation = simulation;
+      this.machines = machines;
+      machines.client.admin().run(OperationRequest.createTable("t", family(maxAge), List.of()));
+      table = machines.client.table("t");
+      sleep(ofSeconds(3));
+    }
+
+    void limitAge(Duration maxAge) {
+      machines.client.admin().run(OperationRequest.alterTable("t", family(maxAge), List.of()));
+    }
+
+    void cutPower(Duration length) throws InterruptedException {
+      machines.all.forEach(Machine::cutPower);
+      sleep(length);
+    }
+
+    void start(Duration clockError, int... which) {
+      for (int index : which) {
+        machines.all.get(index).setClockError(clockError);
+        machines.all.get(index).start();
+      }
+    }
+
+    void restartAfter(Duration outage) throws InterruptedException {
+      cutPower(outage);
+      machines.all.forEach(Machine::start);
+    }
+
+    void setClocks(Duration error) {
+      machines.all.forEach(machine -> machine.setClockError(error));
+    }
+
+    long count() {
+      return table.increment(copyFromUtf8("counter"), "f", copyFromUtf8("n"), 1);
+    }
+
+    void put(String row) {
+      table.write(RowChange.of(row).put("f", "q", "v"));
+    }
+
+    boolean has(String row) {
+      return table.get(row).isPresent();
+    }
+
+    /** In seconds. */
+    long errorOfANewTimestamp() {
+      put("probe");
+      long picked = table.get("probe").orElseThrow().cells().getFirst().timestampMicros();
+      return Math.round((picked - simulation.driver().wallMicros()) / 1e6);
+    }
+
+    void sleep(Duration duration) throws InterruptedException {
+      simulation.driver().sleep(duration);
+    }
+
+    private static List<Family> family(Duration maxAge) {
+      return List.of(Family.named("f").withMaxAge(maxAge));
+    }
+  }
+}
