@@ -1,0 +1,30 @@
+# Without a majority of right clocks, timestamps are wrong
+
+Id: C1, C4, C5, C6 (what is left of them). Status: open.
+
+No wall clock can [make a cell that a server stamped expire early](bug-wrong-clocks-erased-cells.md) any more. But the true time is known only from wall clocks, and four things remain when most of them are wrong or away.
+
+## What a user sees
+
+If everything starts while most machines' clocks are wrong or switched off, or most clocks are wrong alike for over a minute, the timestamps that servers pick are off, and a shard that was written while they were ahead keeps them ahead.
+A column in which clients choose some timestamps and servers others may then give the wrong one as its newest, a cell that a client stamped may expire early, and an expired cell may show again.
+Keep most machines' clocks right, start the nodes only once their clocks are set, and look whether `refloat status` says that the time is in doubt.
+
+## Why there is no cure
+
+In each case the cluster sees exactly what it sees in another, in which it must do what it does. Each has a test in `RunningTimeTest` that is expected to fail.
+
+| what happens | it looks just like | test |
+|---|---|---|
+| Most clocks are ahead at a cold start, or for over a minute. Timestamps are ahead, and stay so in the shards that were written, until the true time has caught up | A long outage, or clocks that have been mended. A shard's timestamps cannot go back afterwards, or a later put would hide behind an earlier one | `aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended` |
+| After an outage no majority of right clocks is up. Timestamps are behind by its length, until there is one, or the operator vouches for the rest with `--trust-clocks` | A short outage, after which the machines that are up are ahead. To believe them would cause the case above, which does not heal | `halfOfTheMachinesGiveTrueTimestampsAfterAnOutage` |
+| Most clocks are ahead for longer than a limit on age, and than three minutes, or from the cluster's first start. A cell that a client stamps with the true time expires early | Right clocks, and a client that loads old data, which must expire | `aCellThatAClientStampedOutlastsClocksThatAreAllAheadForLongerThanItsLimit` |
+| Most clocks go back for over a minute. An expired cell that has not been deleted shows again | The mending of clocks that were ahead, after which new cells must not count as expired | `anExpiredCellStaysHiddenWhenAllClocksGoBack` |
+
+We made the second case smaller by letting file nodes and standbys vote. Members of the catalog and the nodes of HDFS do not.
+
+## Two narrower cases, known only from reading
+
+An expired cell can also show again, for a while, if it expired when its server could reach neither a coordinator nor the catalog, and everything then lost power. Nothing had recorded that time. The alternative is to let expiry stand still through every such partition.
+
+A server whose monotonic clock stood still, as on a suspended virtual machine, stamps cells too low by that much until its next heartbeat is answered. They expire early by as much. After a stop of more than a few seconds it has been fenced, and takes no write, unless no coordinator ran either.
