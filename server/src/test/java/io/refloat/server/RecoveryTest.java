@@ -2,6 +2,7 @@ package io.refloat.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandResult.State;
 import io.refloat.protocol.control.DeadLog;
@@ -156,6 +157,39 @@ class RecoveryTest {
 
           heir.put(bed.newShardOn(heir), "r", "v");
           splitter.put(bed.newShardOn(splitter), "r", "v");
+        });
+  }
+
+  @Test
+  void onFullDisksALogThatJustFitsInTheHeirsMemoryIsRecovered() {
+    assertRecoveredOnFullDisks(16 << 20);
+  }
+
+  @Test
+  @KnownBug("K13")
+  void onFullDisksALogThatIsLargerThanTheHeirsMemoryIsRecovered() {
+    assertRecoveredOnFullDisks(4 << 20);
+  }
+
+  /** The log has 6 MB, and memory tables get two fifths of a heap. */
+  private static void assertRecoveredOnFullDisks(long heirsHeap) {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(AheadPace.OFF));
+          TestServer heir = bed.server("heir", settings -> settings.withHeap(heirsHeap));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(6).toList();
+          String value = "v".repeat(10_000);
+          shards.forEach(shard -> rows(100).forEach(row -> server.put(shard, row, value)));
+          server.node().kill();
+          bed.storage.setCapacity(1 << 30);
+          bed.storage.leaveFree(0);
+
+          bed.recover(server.incarnation(), heir);
+
+          shards.forEach(
+              shard -> assertThat(heir.valueOf(shard, rows(100).getLast())).isEqualTo(value));
         });
   }
 

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Column;
@@ -202,6 +203,25 @@ class SchedulingTest {
           }
 
           assertThat(scans).map(it -> it.join()).map(ScanReply::getRowsCount).containsOnly(1);
+        });
+  }
+
+  @Test
+  @KnownBug("K29")
+  void callersThatNeverFetchTheirAnswersHoldUpNoOtherLargeRead() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
+          ShardRecord shard = bed.newShardOn(server);
+          server.put(shard, "r", "v".repeat(2 << 20));
+          var neverFetched = getsOf(shard, Collections.nCopies(10, "r")).setAcceptsParts(true);
+          server.send(DataGrpc.getReadMethod(), neverFetched.build()).join();
+
+          Duration sent = bed.simulation.elapsed();
+          assertThat(server.read(shard, "r").hasRow()).isTrue();
+
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofSeconds(5));
         });
   }
 

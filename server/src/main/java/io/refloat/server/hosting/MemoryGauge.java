@@ -118,6 +118,22 @@ public final class MemoryGauge implements Heir.Memory {
     return promise;
   }
 
+  /**
+   * The same when storage is full, and a spill would be refused. A replay then waits for the others
+   * to give back what they did not need, and may take all that is free. It may also go a quarter
+   * over the limit, into memory that puts would need, since none are taken.
+   */
+  synchronized long promiseWithoutSpilling(long logBytes) {
+    long wanted = logBytes * HEAP_PER_REPLAYED_BYTE + HEAP_PER_REPLAY;
+    long room = limit + limit / 4 - bytes();
+    if (room <= 0 || (room < wanted && promised.get() > 0)) {
+      return promised.get() > 0 ? 0 : promiseForReplay(logBytes);
+    }
+    long promise = Math.min(wanted, room);
+    promised.addAndGet(promise);
+    return promise;
+  }
+
   /** Half of what is free; but with next to nothing, the log would be read too often. */
   @Override
   public synchronized long hold(long wanted) {

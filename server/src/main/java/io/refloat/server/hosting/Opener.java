@@ -104,7 +104,10 @@ public final class Opener {
       return;
     }
     while (!shard.isLeaving()) {
-      long promise = memory.promiseForReplay(inheritedBytes);
+      long promise =
+          context.storage().space().isFull()
+              ? memory.promiseWithoutSpilling(inheritedBytes)
+              : memory.promiseForReplay(inheritedBytes);
       if (promise > 0) {
         load(shard, inheritances, promise);
         Shard loaded = shard.loaded();
