@@ -24,7 +24,7 @@ We deleted the limit, and the merging on demand of files whose blocks were too l
 On the way in, a value was held six times: as it was parsed, as the shard took it, three times while its edit was encoded, and in the memtable. Now the shard takes the parsed array, the edit is written once
 into an array of the exact size, and the memtable keeps that array. The memtable also counts what G1 wastes on a large array, which is up to as much again.
 
-A read that asks for several versions of 10 MB still needs them all in one reply, and is told to ask for fewer if they exceed the budget. On 256 MB that means one at a time.
+A read of several versions of 10 MB needed them all in one reply, until a column could be [cut between versions](bug-large-versions-refused.md).
 
 ## The index
 

@@ -27,6 +27,8 @@ row that is written all the time reads well. Once a later edit *of this row's re
 changed, and the client begins it again, ten times at most. The client puts the pieces together, so `get` and `scan` return rows of up to 256 MB whole. `Scan.inPieces()` and
 `--in-pieces` remain for larger ones, and say that each piece has its own instant.
 
+That was not enough for a row that takes longer to read than the time between two seals. The server [now keeps](bug-busy-wide-row-unreadable.md) the first piece's tables while it has room.
+
 ## A wrong guess
 
 We first thought that it was enough to look for later cells. But a delete followed by a full compaction leaves no cell at all, and the rest of the row would silently be missing.
