@@ -8,11 +8,14 @@ import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.file.ReadScope;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the items of one admitted call. Each is first tried from memory, in one turn at a processor.
@@ -20,6 +23,7 @@ import java.util.function.Supplier;
  * that it holds up nothing else.
  */
 final class CallRunner<A, R> {
+  private static final Logger log = LoggerFactory.getLogger(CallRunner.class);
   private static final Duration WHEN_NONE_IS_GIVEN = Duration.ofMinutes(1);
 
   /** An item may be slow without copying much, as when it passes many dead cells. */
@@ -154,7 +158,17 @@ final class CallRunner<A, R> {
 
     void finish() {
       meter.trim();
-      call.answer(indexes, begun.isEmpty() ? List.of() : operations.finish(begun), meter);
+      call.answer(indexes, begun.isEmpty() ? List.of() : answers(), meter);
+    }
+
+    /** A bug here has changed no shard, so it fails these items, and need not end the process. */
+    private List<A> answers() {
+      try {
+        return operations.finish(begun);
+      } catch (RuntimeException e) {
+        log.error("A call could not be answered", e);
+        return Collections.nCopies(begun.size(), operations.refused(Refusals.LOST_ANSWER));
+      }
     }
   }
 }

@@ -31,6 +31,8 @@ final class Refusals {
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);
 
+  static final Refusal LOST_ANSWER = of(Reason.UNCERTAIN, "an internal error lost the answer", 100);
+
   private Refusals() {}
 
   static Refusal overloaded(String why) {

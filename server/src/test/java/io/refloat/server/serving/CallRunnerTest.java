@@ -9,8 +9,11 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.ReadScope;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -39,6 +42,32 @@ class CallRunnerTest {
     reply.sent().complete(true);
   }
 
+  @Test
+  void aBugInAnsweringFailsOnlyItsCallAndGivesItsMemoryBack() {
+    var environment = Environment.system();
+    var budget = new MemoryBudget(environment, 32 << 20);
+    var gets =
+        new GetsThatStopHalfway(Waste.REFUSED) {
+          @Override
+          public List<Boolean> finish(List<Supplier<Boolean>> begun) {
+            throw new IllegalStateException("a bug");
+          }
+        };
+    var reply = new TrackedReply<List<Boolean>>();
+    var released = new CompletableFuture<Boolean>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(
+            null, Progress::newBuilder, () -> released.complete(true));
+    var call = new PendingCall<>(gets, terms, environment, reply);
+    var scheduler = new RequestScheduler(environment, budget);
+
+    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory().run();
+
+    assertThat(reply.join()).hasSize(GETS).containsOnly(false);
+    reply.sent().complete(true);
+    assertThat(released).succeedsWithin(Duration.ofMinutes(1));
+  }
+
   enum Waste {
     REFUSED,
     NO_ROOM,
@@ -46,7 +75,7 @@ class CallRunnerTest {
   }
 
   /** From memory, each does much work, and then is refused or must wait. */
-  private static final class GetsThatStopHalfway implements RowOperations<Boolean, List<Boolean>> {
+  private static class GetsThatStopHalfway implements RowOperations<Boolean, List<Boolean>> {
     private final Waste waste;
     int triedFromMemory;
 
