@@ -15,7 +15,7 @@ Once they are gone, the rest is read as before: from the present tables if the r
 **Tests.** `CutRowTest.aRowThatIsWrittenSealedAndFlushedBetweenItsPiecesIsStillReadAsOfTheFirst`, which was seen to fail with the old code, and `whatIsKeptForARowsPiecesIsTakenBackWhenThereIsNoRoom`.
 The 1,500 disturbed reads of that class now run both with and without room to keep anything.
 
-**Rerun.** RERUN5
+**Rerun.** Both reproductions held, in one run each. The second had 47 gets answered and none failed, beside 1,350 writes.
 
 **Cost.** Memory, within the limit on memory tables.
 

@@ -19,7 +19,7 @@ We decided against reading without a claim and starting again if the row had cha
 **Tests.** In `CostlyReadTest`: `aChangeThatReadsTwiceWaitsForTheMemoryOfBoth`, `aConditionPassesMoreDeadCellsThanFitInMemory`, and three tests of claims.
 All five were seen to fail with the old code.
 
-**Rerun.** RERUN2
+**Rerun.** `ConditionsHangServer` held: 19,246 changes ended, and the small table never waited a second. `ConditionOnWideRow` held. One run each.
 
 **Cost.** A put can now wait for a slow condition on its own row. Such a condition reads its row twice.
 A change whose two reads together exceed the budget, such as an append to a value of 10 MB on a heap of 256 MB, is refused at once as too large.

@@ -16,7 +16,7 @@ An heir replays a dead server's edits into memory, and writes what does not fit 
 A replay got half of the free memory at most, so it wrote files long before it had to. When storage is full it now gets all that is free, and up to a quarter more than the limit on memory tables, since no puts need
 memory then. It also waits for other replays to end, rather than write a file (`MemoryGauge.promiseWithoutSpilling`). The cost is that such an heir may refuse deletes until it can flush.
 
-`RecoveryTest.onFullDisksALogThatJustFitsInTheHeirsMemoryIsRecovered` was seen to fail without that. RERUN13
+`RecoveryTest.onFullDisksALogThatJustFitsInTheHeirsMemoryIsRecovered` was seen to fail without that. The hunt's reproduction, `FullDisksStopRecovery`, now holds (one run).
 
 ## What is left
 

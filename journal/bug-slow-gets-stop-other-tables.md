@@ -12,6 +12,6 @@ There it pauses every 4,096 cells, and ends if its deadline has passed. The same
 
 **Tests.** `CostlyReadTest.aReadOfManyDeadCellsGivesUpItsTurnAndHeedsItsDeadline`, and the case `DEAD_CELLS` of `CallRunnerTest`. Both were seen to fail without the fix.
 
-**Rerun.** RERUN3
+**Rerun.** `SlowGetsStopOtherTables` held in one run: the get of the other table took under a second.
 
 **Cost.** A long read does its first 100,000 cells twice, and pauses. Long reads share the processors, so hundreds of them still add some hundreds of milliseconds to other requests.

@@ -17,6 +17,8 @@ Reads that come while one such question is under way share the next (`Confirmati
   It is also what happens with file nodes of an older version, and always on HDFS.
 - Those entries count as 64 bytes of log each. Before, an empty entry counted as nothing, so one unflushed edit could have held on to half an hour of them.
   Now flushing, splitting ahead and trimming treat them like any trickle of writes.
+- When storage has next to no room, there are at most twenty such entries a second, as with the old lease. On a full HDFS they go into what is left of the log's last block, which by arithmetic lasts about a day.
+  That was tested in the simulation only.
 
 **Twins that were looked for,** by reading. An unmet condition is logged like any change. "No such family" and scans go through the same confirmation.
 The waits of heirs and of closed shards are for a dead owner's lease, and there is none to wait for now. The coordinator answers only after an append
@@ -27,6 +29,16 @@ return cells that expired while it slept.
 **Tests.** `ReadLeaseTest.asShippedAServerWhoseClocksStoodStillAnswersNoStaleRead`, and the three after it.
 `SharedStorageContract.aFencedWriterIsNeverConfirmed`. `LogWriterFaultsTest.aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy`.
 The simulation draws leases of 0, 50, 200 and 3,000 ms as before. With 0, half of a server's pauses now stop its clocks and timers too.
+The first test was seen to fail with the old default, and the one on piling up without the 64 bytes. A new planted bug, `clock-trusted-without-a-lease`, is caught at seed 5, and the four older ones of leases are still caught.
+
+**Rerun.** `SuspendedServer` had no stale read in six suspensions.
 
 **Cost.** The default of `--lease-ms` went from 50 to 0, and the file nodes' protocol has one more call. Every read waits for one or two
 round trips to three file nodes, or on HDFS for a sync. A file node that falls silent holds reads up for about 100 ms. Recoveries no longer wait 50 ms.
+
+Gets of one small row, with all nodes and the client on four cores of a busy machine, in two runs each. HDFS was not measured.
+
+| gets a second | lease of 50 ms | no lease |
+|---|---|---|
+| one thread | 2,300 to 2,400 (0.4 ms each) | 810 (1.2 ms each) |
+| 64 threads | 45,000 to 47,000 | 20,000 to 21,000 |

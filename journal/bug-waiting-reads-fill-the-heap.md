@@ -18,7 +18,7 @@ no longer counted, so writers filled the same room again. Each waiting read kept
 **Tests.** `CostlyReadTest.aReadHoldsNoMemoryTableWhileItWaitsForMemory` and `SchedulingTest.flushedTablesThatWaitingReadsHoldCountTowardsTheServersMemory`.
 Both were seen to fail without the fix. `FloodTest` has a heap of 256 MB again, and also runs its five floods at once.
 
-**Rerun.** RERUN1
+**Rerun.** `SlowReaderKillsServers` held through 5 GB of puts. `LargePutsKillServer` held for ten rounds on 256 MB; in the five whose output was kept, all 144 requests succeeded. One run each.
 
 **Cost.** When memory is short, a read may do part of its work a few times, and reserves up to half as much again as it needs until it is done. A read that
 may wait takes one more lock, twice. `FloodTest` takes about twice as long.

@@ -121,7 +121,7 @@ final class Incarnation {
 
     TimeMarks.start(shards, host, process.storage(), settings.timeouts());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());
-    var lease = new ReadLease(log, settings.lease(), settings.timeouts(), lifetime);
+    var lease = new ReadLease(log, upkeep::space, settings.lease(), settings.timeouts(), lifetime);
     desk =
         new DataService.Desk(
             shards, new Writes(shards, host, upkeep, lease), new Reads(shards, lease));

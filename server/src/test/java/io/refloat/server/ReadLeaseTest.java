@@ -240,6 +240,32 @@ class ReadLeaseTest {
         });
   }
 
+  @Test
+  void onExhaustedStorageReadsGoOnAndTakeAtMostTwentyAppendsASecond() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", ReadLeaseTest::asShipped);
+          ShardRecord shard = bed.newShardOn(server);
+          bed.storage.setCapacity(1 << 30);
+          bed.storage.leaveFree(0);
+          // Only appends prove anything, as on HDFS.
+          server
+              .storage()
+              .inject(
+                  (_, _) ->
+                      Thread.currentThread().getName().contains("confirm")
+                          ? new Fate.Refuse()
+                          : Fate.PROMPT);
+          Duration start = bed.simulation.elapsed();
+          for (int i = 0; i < 100; i++) {
+            assertThat(server.valueOf(shard, "r")).isNull();
+          }
+
+          assertThat(bed.simulation.elapsed().minus(start)).isBetween(ofSeconds(5), ofSeconds(6));
+        });
+  }
+
   private static ServerSettings asShipped(ServerSettings settings) {
     return settings.withLease(ServerSettings.DEFAULT_LEASE);
   }

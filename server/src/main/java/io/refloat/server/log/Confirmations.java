@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.refloat.environment.Environment;
 import io.refloat.server.life.Lifetime;
+import io.refloat.storage.StorageSpace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * append decides: it is what leaves a slow node behind, and what learns of a fence.
  */
 final class Confirmations {
+  /** When storage has next to no room, what is left of a log's last block must last for a day. */
+  private static final Duration GAP_WHEN_EXHAUSTED = Duration.ofMillis(50);
+
   private final WriteAheadLog log;
+  private final Supplier<StorageSpace> space;
   private final Duration patience;
   private final Lifetime lifetime;
 
@@ -24,8 +30,10 @@ final class Confirmations {
   private boolean underWay;
   private @Nullable CompletableFuture<Boolean> next;
 
-  Confirmations(WriteAheadLog log, Duration patience, Lifetime lifetime) {
+  Confirmations(
+      WriteAheadLog log, Supplier<StorageSpace> space, Duration patience, Lifetime lifetime) {
     this.log = log;
+    this.space = space;
     this.patience = patience;
     this.lifetime = lifetime;
   }
@@ -50,9 +58,15 @@ final class Confirmations {
     log.confirmUnfenced().whenComplete((yes, failure) -> unfenced.complete(failure == null && yes));
     unfenced
         .whenComplete((_, _) -> late.cancel())
-        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : log.commitCounted())
+        .thenCompose(yes -> yes ? completedFuture(!lifetime.isOver()) : append())
         .thenAccept(round::complete)
         .thenRun(this::beginNext);
+  }
+
+  private CompletableFuture<Boolean> append() {
+    return space.get().level() == StorageSpace.Level.EXHAUSTED
+        ? lifetime.endsWithin(GAP_WHEN_EXHAUSTED).thenCompose(_ -> log.commitCounted())
+        : log.commitCounted();
   }
 
   private void beginNext() {

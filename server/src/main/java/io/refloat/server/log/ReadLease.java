@@ -2,7 +2,9 @@ package io.refloat.server.log;
 
 import io.refloat.environment.Timeouts;
 import io.refloat.server.life.Lifetime;
+import io.refloat.storage.StorageSpace;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Keeps a server that was replaced without knowing it from answering out of stale memory.
@@ -21,9 +23,14 @@ public final class ReadLease {
   private final Lifetime lifetime;
   private final long lengthNanos;
 
-  public ReadLease(WriteAheadLog log, Duration length, Timeouts timeouts, Lifetime lifetime) {
+  public ReadLease(
+      WriteAheadLog log,
+      Supplier<StorageSpace> space,
+      Duration length,
+      Timeouts timeouts,
+      Lifetime lifetime) {
     this.log = log;
-    this.confirmations = new Confirmations(log, timeouts.lag(), lifetime);
+    this.confirmations = new Confirmations(log, space, timeouts.lag(), lifetime);
     this.lifetime = lifetime;
     this.lengthNanos = length.toNanos();
   }
