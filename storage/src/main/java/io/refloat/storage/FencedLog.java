@@ -14,6 +14,20 @@ public record FencedLog(long first, long end, List<Span> spans) {
   }
 
   /**
+   * The first entry from {@code entry} on that is in no span, and is not trimmed. Only a
+   * {@linkplain SharedStorage#salvageLog salvaged} log has one before its end.
+   */
+  public long firstMissingFrom(long entry) {
+    long next = Math.max(entry, first);
+    for (Span span : spans) {
+      if (span.first <= next) {
+        next = Math.max(next, span.end);
+      }
+    }
+    return next;
+  }
+
+  /**
    * At least one entry, from {@code first} up to {@code end}, taking about {@code bytes}.
    *
    * @param locator where they lay at the time. Copies move, so it is left out of equality

@@ -93,6 +93,16 @@ public interface SharedStorage extends AutoCloseable {
   }
 
   /**
+   * Fences a {@linkplain #listLost lost} log as well as can be, and returns all of it that live
+   * disks still have. Acknowledged entries may be missing, at the end or between two spans, and are
+   * then gone for good. So only an operator may ask for this, unless the log is fenced already.
+   * Storage that cannot tell what is left does nothing, and returns no entry.
+   */
+  default FencedLog salvageLog(StoragePath path) {
+    return new FencedLog(0, 0, List.of());
+  }
+
+  /**
    * Deletes a file or log, if it is there. A live log is fenced first, so its writer is never
    * acknowledged again, even if the name is used again. Of a {@linkplain #listLost lost} log, only
    * the parts that can be reached are fenced.

@@ -10,6 +10,7 @@ import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ListLossesReply;
+import io.refloat.storage.FencedLog;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LostData;
 import io.refloat.storage.LostData.Entries;
@@ -59,7 +60,20 @@ record LossSurvey(Term term) {
     unlisted.retainAll(paths);
     unlisted.removeAll(unreadable().keySet());
     unlisted.removeIf(path -> term.storage().list(path, "", 1).contains(new StoragePath(path)));
-    return survey(unlisted).losses().stream().filter(loss -> paths.contains(loss.path())).toList();
+    return survey(unlisted).losses().stream()
+        .filter(loss -> paths.contains(loss.path()))
+        .map(this::narrowed)
+        .toList();
+  }
+
+  /** A live disk may still have the first entries of a log's lost part. */
+  private Loss narrowed(Loss loss) {
+    if (loss.kind() != Loss.Kind.LOG || loss.fromEntry() == Loss.UNKNOWN_ENTRY) {
+      return loss;
+    }
+    FencedLog left = term.storage().salvageLog(new StoragePath(loss.path()));
+    return new Loss(
+        loss.kind(), loss.path(), loss.server(), left.firstMissingFrom(loss.fromEntry()));
   }
 
   /** What the image refers to, and storage does not list. */
@@ -113,7 +127,7 @@ record LossSurvey(Term term) {
     for (Incarnation server : unfenced(image)) {
       String path = StorageLayout.serverLog(server.value());
       if (lost.getOrDefault(path, List.of()).contains(Entries.ALL)) {
-        losses.add(new Loss(Loss.Kind.LOG, path, server, 0));
+        losses.add(new Loss(Loss.Kind.LOG, path, server, Loss.UNKNOWN_ENTRY));
       }
     }
     for (DeadLog log : image.deadLogs()) {

@@ -8,6 +8,9 @@ public sealed interface Effect {
   /** Fences a dead server's log, until a record says that it is fenced. */
   record FenceLog(Incarnation server) implements Effect {}
 
+  /** The same for a log that an operator has given up: the fence keeps whatever is left of it. */
+  record SalvageLog(Incarnation server) implements Effect {}
+
   /** Hands a table's schema to its servers, until {@link Change.SchemaSpread} is recorded. */
   record SpreadSchema(TableId table, long version) implements Effect {}
 

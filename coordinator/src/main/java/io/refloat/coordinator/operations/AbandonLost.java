@@ -14,7 +14,6 @@ import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Resource;
 import io.refloat.procedure.Step;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +43,7 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
     return Plan.<ClusterState, Change, Effect>begin()
         .step("check", this::check, Step::done)
         .commit("end the logs where they are lost", this::cutLogs)
+        .then("fence what is left of the others", this::salvageLogs)
         .then("take the files from their shards", this::relieveShards)
         .then("wait for the shards to open", this::awaitShards);
   }
@@ -51,21 +51,20 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
   private Next cutLogs(Step<ClusterState, Change, Effect> step) {
     for (Loss loss : losses) {
       if (loss.kind() == Loss.Kind.LOG) {
-        step.change(
-            step.state()
-                .servers()
-                .recoveryOf(loss.server())
-                .filter(Recovery::needsLog)
-                .map(unfenced -> bequeathNoTail(unfenced, step.wallMicros()))
-                .orElse(new Change.TailCut(loss.server(), loss.fromEntry())));
+        step.change(new Change.TailCut(loss.server(), loss.fromEntry()));
       }
     }
     return step.done();
   }
 
-  private static Change bequeathNoTail(Recovery unfenced, long micros) {
-    List<Long> weights = Collections.nCopies(unfenced.orphans().size(), 1L);
-    return new Change.LogBequeathed(unfenced.incarnation(), List.of(), weights, micros);
+  /** Only storage can tell where a log ends that could not be fenced. */
+  private Next salvageLogs(Step<ClusterState, Change, Effect> step) {
+    return ofKind(losses, Loss.Kind.LOG)
+        .map(Loss::server)
+        .filter(it -> step.state().servers().recoveryOf(it).filter(Recovery::needsLog).isPresent())
+        .findFirst()
+        .map(server -> step.send(new Effect.SalvageLog(server)).waitFor(server))
+        .orElseGet(step::done);
   }
 
   /** A server that has a shard knows its old contents, so the shard is closed and opened anew. */

@@ -19,10 +19,13 @@ import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,9 @@ public final class DeadLogs {
   private final Leases leases;
   private final Loads loads;
   private final Map<Incarnation, String> troubles = new ConcurrentHashMap<>();
+
+  /** Those that are being salvaged. A plain fence would count their missing entries as owed. */
+  private final Set<Incarnation> givenUp = new HashSet<>();
 
   public DeadLogs(Term term, Leases leases, Loads loads) {
     this.term = term;
@@ -53,9 +59,47 @@ public final class DeadLogs {
     term.engine().post(transaction -> fence(transaction.state(), server, 1));
   }
 
+  /** Fences a log that an operator has given up, and bequeaths what is left of it. */
+  public void salvage(Incarnation server) {
+    term.engine()
+        .post(
+            transaction -> {
+              if (needsFence(transaction.state(), server) && givenUp.add(server)) {
+                salvage(server, 1);
+              }
+            });
+  }
+
+  private void salvage(Incarnation server, int attempt) {
+    var path = new StoragePath(StorageLayout.serverLog(server.value()));
+    term.inBackground(
+        "salvage " + path,
+        () -> term.storage().salvageLog(path),
+        (transaction, answer) -> {
+          switch (answer) {
+            case Answer.Replied(FencedLog left) -> {
+              givenUp.remove(server);
+              bequeath(transaction, server, () -> untilGap(transaction.state(), server, left));
+            }
+            case Answer.Failed(Throwable cause) -> {
+              log.warn("Cannot salvage {} yet: {}", path, cause.toString());
+              transaction.after(RETRY.after(attempt), _ -> salvage(server, attempt + 1));
+            }
+          }
+        });
+  }
+
+  /** No shard may get an edit without those before it. Before the tail, its runs have those. */
+  private static List<Span> untilGap(ClusterState state, Incarnation server, FencedLog left) {
+    long tail = state.manifests().of(server).map(last -> last.place().tailEntry()).orElse(0L);
+    long end = left.firstMissingFrom(tail);
+    log.warn("The log of {} has been given up from entry {} on", server, end);
+    return left.spans().stream().filter(span -> span.end() <= end).toList();
+  }
+
   /** Tries until it succeeds: nothing may happen to the server's shards before. */
   private void fence(ClusterState state, Incarnation server, int attempt) {
-    if (!needsFence(state, server)) {
+    if (!needsFence(state, server) || givenUp.contains(server)) {
       troubles.remove(server);
       return;
     }
@@ -68,7 +112,9 @@ public final class DeadLogs {
           switch (answer) {
             case Answer.Replied(FencedLog fenced) -> {
               troubles.remove(server);
-              bequeath(transaction, server, fenced);
+              if (!givenUp.contains(server)) {
+                bequeath(transaction, server, () -> spansOwed(server, fenced));
+              }
             }
             case Answer.Failed(Throwable cause) -> {
               complain(server, path, cause, attempt);
@@ -133,7 +179,9 @@ public final class DeadLogs {
   }
 
   private void bequeath(
-      Transaction<ClusterState, Change, Effect> transaction, Incarnation server, FencedLog fenced) {
+      Transaction<ClusterState, Change, Effect> transaction,
+      Incarnation server,
+      Supplier<List<Span>> spans) {
     if (!needsFence(transaction.state(), server)) {
       return;
     }
@@ -144,7 +192,6 @@ public final class DeadLogs {
     List<Long> weights =
         orphans.stream().map(shard -> 1 + loads.unflushedBytesOf(server, shard)).toList();
     transaction.change(
-        new Change.LogBequeathed(
-            server, spansOwed(server, fenced), weights, transaction.wallMicros()));
+        new Change.LogBequeathed(server, spans.get(), weights, transaction.wallMicros()));
   }
 }

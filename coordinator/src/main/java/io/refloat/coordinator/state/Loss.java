@@ -7,6 +7,9 @@ package io.refloat.coordinator.state;
  * @param fromEntry for a log, the first entry of its tail that cannot be read
  */
 public record Loss(Kind kind, String path, Incarnation server, long fromEntry) {
+  /** In place of an entry, for a log that could not be fenced. No tail is cut by it. */
+  public static final long UNKNOWN_ENTRY = Long.MAX_VALUE;
+
   /** What the path was. */
   public enum Kind {
     SORTED_FILE,

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -171,6 +172,16 @@ public final class FileService implements SharedStorage {
     sealer.seal(new LogRef(path, log.getId()), open);
   }
 
+  /** Whether all live copies of an open segment answer, and that is too little to seal it. */
+  public boolean isBeyondSealing(Segment open) {
+    return sealer.isBeyondSealing(open);
+  }
+
+  @Override
+  public FencedLog salvageLog(StoragePath path) {
+    return retries.call(() -> salvageOnce(path));
+  }
+
   @Override
   public List<StoragePath> list(String prefix, String after, int limit) {
     var found = new ArrayList<StoragePath>();
@@ -245,11 +256,8 @@ public final class FileService implements SharedStorage {
 
   /** No fence could get past them. The mark comes first, lest their writer go on in another. */
   private void dropLostSegments(SegmentChain doomed) {
-    String name = doomed.path().name();
     List<Segment> empty =
-        names.listLost(name.substring(0, name.length() - 1), Names.MAX_PAGE).stream()
-            .filter(lost -> lost.getPath().equals(name))
-            .flatMap(lost -> lost.getSegmentsList().stream())
+        lostSegmentsOf(doomed.path()).stream()
             .filter(doomed.open()::contains)
             .map(it -> OpenSegment.sealed(SegmentId.of(it.getId()), FrameRange.EMPTY, List.of()))
             .toList();
@@ -257,6 +265,31 @@ public final class FileService implements SharedStorage {
       names.fence(doomed.path(), nodes.newId().toProto());
       names.seal(doomed.ref(), empty);
     }
+  }
+
+  private List<Segment> lostSegmentsOf(StoragePath path) {
+    String name = path.name();
+    return names.listLost(name.substring(0, name.length() - 1), Names.MAX_PAGE).stream()
+        .filter(lost -> lost.getPath().equals(name))
+        .flatMap(lost -> lost.getSegmentsList().stream())
+        .toList();
+  }
+
+  private FencedLog salvageOnce(StoragePath path) {
+    if (!names.lookUp(path).hasLog()) {
+      return SharedStorage.super.salvageLog(path);
+    }
+    var marked = new SegmentChain(path, names.fence(path, nodes.newId().toProto()));
+    List<Segment> lost = lostSegmentsOf(path);
+    return requireFinal(marked, sealer.salvage(marked.ref(), marked.open(), lost))
+        .withGaps(it -> lost.contains(it) ? remainsOf(it) : SegmentChain.framesOf(it));
+  }
+
+  /** A copy that is damaged still has the frames before the damage. */
+  private FrameRange remainsOf(Segment sealed) {
+    FrameRange whole = SegmentChain.framesOf(sealed);
+    FrameRange longest = sealer.longestLiveCopy(sealed).frames();
+    return longest.length() < whole.length() ? longest : whole;
   }
 
   private SegmentChain fenceOnce(StoragePath path) {
@@ -277,8 +310,11 @@ public final class FileService implements SharedStorage {
   }
 
   private SegmentChain sealRest(SegmentChain marked) {
-    return sealer
-        .seal(marked.ref(), marked.open())
+    return requireFinal(marked, sealer.seal(marked.ref(), marked.open()));
+  }
+
+  private static SegmentChain requireFinal(SegmentChain marked, Optional<SegmentChain> sealed) {
+    return sealed
         .filter(SegmentChain::isFinal)
         .orElseThrow(
             () ->

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Seals open segments behind their writer's back: destroys the tokens, chooses a length, gets those
@@ -40,13 +42,44 @@ final class Sealer {
    * open; empty if the log has been deleted. What it could seal stays sealed if it fails.
    */
   Optional<SegmentChain> seal(LogRef log, List<Segment> open) {
+    return seal(log, open, this::close);
+  }
+
+  /** The same, but each of {@code lost} is ended where the longest of its live copies ends. */
+  Optional<SegmentChain> salvage(LogRef log, List<Segment> open, List<Segment> lost) {
+    return seal(log, open, it -> lost.contains(it) ? closeAtLongest(it) : close(it));
+  }
+
+  /** Whether every live copy answers, and all that they say is too little for a seal. */
+  boolean isBeyondSealing(Segment open) {
+    return !open.getUnused()
+        && hearLiveCopies(open)
+            .filter(heard -> SealChoice.from(heard, open.getCopiesCount()).isEmpty())
+            .isPresent();
+  }
+
+  /** The most that any live node has of a segment. Each of them must answer. */
+  SealChoice longestLiveCopy(Segment segment) {
+    return hearLiveCopies(segment)
+        .map(SealChoice::longestOf)
+        .orElseThrow(
+            () ->
+                new StorageException(
+                    Reason.UNAVAILABLE,
+                    "a live node that may have segment %s does not answer"
+                        .formatted(SegmentId.of(segment.getId()))));
+  }
+
+  private Optional<SegmentChain> seal(
+      LogRef log, List<Segment> open, UnaryOperator<Segment> close) {
     // Not by the message, whose first hash code loads two hundred classes of protobuf's reflection.
     var attempts = new Answers<SegmentId, Segment>(nodes.environment());
     for (Segment segment : open) {
       attempts.expect(
           SegmentId.of(segment.getId()),
           CompletableFuture.supplyAsync(
-              () -> close(segment), work -> nodes.environment().start("sealer of " + log, work)));
+              () -> close.apply(segment),
+              work -> nodes.environment().start("sealer of " + log, work)));
     }
     var ended = new ArrayList<Answer<SegmentId, Segment>>();
     while (!attempts.isExhausted()) {
@@ -90,13 +123,38 @@ final class Sealer {
     return OpenSegment.sealed(id, choice.frames(), holders);
   }
 
+  /** Repair makes the other copies, so that a lack of nodes cannot stop this. */
+  private Segment closeAtLongest(Segment segment) {
+    SealChoice longest = longestLiveCopy(segment);
+    return OpenSegment.sealed(SegmentId.of(segment.getId()), longest.frames(), longest.holders());
+  }
+
+  /** Empty if one of them does not answer. */
+  private Optional<List<Testimony>> hearLiveCopies(Segment segment) {
+    Answers<Node, RevokeReply> answers = revoke(segment, Node::alive);
+    var heard = new ArrayList<Testimony>();
+    while (!answers.isExhausted()) {
+      Answer<Node, RevokeReply> answer = answers.next();
+      RevokeReply reply = answer.reply();
+      if (reply == null) {
+        return Optional.empty();
+      }
+      heard.add(testimonyOf(answer.from(), reply));
+    }
+    return Optional.of(heard);
+  }
+
+  private static Testimony testimonyOf(Node node, RevokeReply reply) {
+    return new Testimony(node, reply.getStanding(), FrameRange.of(reply.getExtent()));
+  }
+
   private boolean needsCopying(SealChoice choice) {
     return choice.needsCopying(maker::isDurable);
   }
 
   private SealChoice hearCopies(Segment segment) {
     long start = nodes.environment().nanos();
-    Answers<Node, RevokeReply> answers = revoke(segment);
+    Answers<Node, RevokeReply> answers = revoke(segment, _ -> true);
     var heard = new ArrayList<Testimony>();
     Optional<SealChoice> choice = Optional.empty();
     Duration limit = nodes.timeouts().call();
@@ -108,9 +166,7 @@ final class Sealer {
       }
       RevokeReply reply = answer.get().reply();
       if (reply != null) {
-        heard.add(
-            new Testimony(
-                answer.get().from(), reply.getStanding(), FrameRange.of(reply.getExtent())));
+        heard.add(testimonyOf(answer.get().from(), reply));
         choice = SealChoice.from(heard, segment.getCopiesCount());
       }
       if (choice.isPresent()) {
@@ -130,10 +186,10 @@ final class Sealer {
                     Reason.UNAVAILABLE, "too few copies of " + name + " answer"));
   }
 
-  private Answers<Node, RevokeReply> revoke(Segment segment) {
+  private Answers<Node, RevokeReply> revoke(Segment segment, Predicate<Node> wanted) {
     var answers = new Answers<Node, RevokeReply>(nodes.environment());
     for (Copy copy : segment.getCopiesList()) {
-      for (Node node : nodes.holding(List.of(copy))) {
+      for (Node node : nodes.holding(List.of(copy)).stream().filter(wanted).toList()) {
         var request =
             RevokeRequest.newBuilder()
                 .setNode(node.name())

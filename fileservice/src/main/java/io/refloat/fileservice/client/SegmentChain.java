@@ -10,7 +10,9 @@ import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * A log's segments, as the catalog listed them at one moment. They are ordered by their entries'
@@ -46,21 +48,29 @@ record SegmentChain(StoragePath path, Log log) {
    * What a final chain holds. A gap cannot come of any fault in the model, and is {@code CORRUPT}.
    */
   FencedLog toFencedLog() {
-    var segments = new ArrayList<>(log.getSegmentsList());
-    segments.sort(Comparator.comparing(SegmentChain::framesOf, IN_ORDER));
+    FencedLog all = withGaps(SegmentChain::framesOf);
+    long end = all.firstMissingFrom(all.first());
+    if (end < all.end()) {
+      throw new StorageException(Reason.CORRUPT, ref() + " lacks the entries from " + end + " on");
+    }
+    return all;
+  }
+
+  /** What a final chain holds, if only {@code readable} of each segment counts. */
+  FencedLog withGaps(Function<Segment, FrameRange> readable) {
+    var segments = new ArrayList<Map.Entry<Segment, FrameRange>>();
+    log.getSegmentsList().forEach(it -> segments.add(Map.entry(it, readable.apply(it))));
+    segments.sort(Map.Entry.comparingByValue(IN_ORDER));
     var spans = new ArrayList<FencedLog.Span>();
     long end = log.getFirst();
-    for (Segment segment : segments) {
-      FrameRange range = framesOf(segment);
-      if (range.first() > end) {
-        throw new StorageException(
-            Reason.CORRUPT, ref() + " lacks the entries from " + end + " to " + range.first());
-      }
+    for (Map.Entry<Segment, FrameRange> each : segments) {
+      Segment segment = each.getKey();
+      FrameRange range = each.getValue();
       if (range.end() > end) {
         var whole =
             new FencedLog.Span(
                 range.first(), range.end(), range.length(), Locators.ofSpan(path, log, segment));
-        spans.add(whole.part(end, range.end()));
+        spans.add(whole.part(Math.max(end, range.first()), range.end()));
         end = range.end();
       }
     }

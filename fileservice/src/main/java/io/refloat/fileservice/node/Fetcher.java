@@ -178,7 +178,7 @@ final class Fetcher {
       }
       Collections.rotate(sources, -1);
     }
-    throw Refusals.unavailable("no source can supply segment " + segment + ": " + failures);
+    throw Refusals.noSource(segment, failures);
   }
 
   private ReadReply read(Source source, SegmentId segment, long offset, long limit)

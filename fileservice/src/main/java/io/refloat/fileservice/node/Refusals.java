@@ -6,6 +6,7 @@ import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 
 /** The ways in which a file node says no. Callers tell them apart by their codes. */
 final class Refusals {
@@ -24,6 +25,11 @@ final class Refusals {
 
   static StatusRuntimeException damaged(SegmentId segment, long offset) {
     return refusal(Status.DATA_LOSS, "segment " + segment + " has no valid frame at " + offset);
+  }
+
+  /** Only once the node's own copy has been found wanting. */
+  static StatusRuntimeException noSource(SegmentId segment, List<String> failures) {
+    return refusal(Status.DATA_LOSS, "no source can supply segment " + segment + ": " + failures);
   }
 
   static StatusRuntimeException unavailable(String why) {

@@ -1,5 +1,6 @@
 package io.refloat.fileservice.repair;
 
+import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.NodeRecord;
@@ -27,23 +28,34 @@ record Copier(
   private static final Duration CHECK_EVERY = Duration.ofMillis(500);
   private static final int FAILURES_WORTH_A_WARNING = 5;
 
-  /** Starts the remedy, and tells {@code then} whether it succeeded. */
-  void apply(Remedy remedy, int earlierFailures, Consumer<Boolean> then) {
+  /** How a remedy ended. */
+  enum Result {
+    MADE,
+    /** The target has answered that its own copy is no good, and that it could get no other. */
+    LACKING,
+    FAILED
+  }
+
+  /** Starts the remedy, and tells {@code then} how it ended. */
+  void apply(Remedy remedy, int earlierFailures, Consumer<Result> then) {
     environment.start(
         "catalog-copier",
         () -> {
-          boolean succeeded = false;
+          Result result = Result.FAILED;
           try {
             fetch(remedy);
-            succeeded = remedy.isInPlace() || list(remedy);
+            result = remedy.isInPlace() || list(remedy) ? Result.MADE : Result.FAILED;
             rate.add(remedy.segment().frames().length());
           } catch (ExecutionException | TimeoutException e) {
+            if (Status.fromThrowable(e).getCode() == Status.Code.DATA_LOSS) {
+              result = Result.LACKING;
+            }
             log.atLevel(earlierFailures == FAILURES_WORTH_A_WARNING ? Level.WARN : Level.DEBUG)
                 .log("Cannot repair segment {}: {}", remedy.segment().id(), e.getMessage());
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           } finally {
-            String outcome = succeeded ? "made" : "failed";
+            String outcome = result == Result.MADE ? "made" : "failed";
             environment
                 .metrics()
                 .counter(
@@ -52,7 +64,7 @@ record Copier(
                     "outcome",
                     outcome)
                 .increment();
-            then.accept(succeeded);
+            then.accept(result);
           }
         });
   }

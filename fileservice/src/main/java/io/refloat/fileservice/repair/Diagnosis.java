@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -17,13 +16,11 @@ import java.util.stream.Stream;
 /**
  * What is wrong with the copies of one sealed segment, and what to do about it next. No step leaves
  * it with fewer sound copies, and none that is made by choice leaves it in fewer racks.
- *
- * @param suspects nodes whose copy may be missing, short or corrupt
- * @param keepsFailing whether the obvious remedy has been tried in vain, so that another node
- *     should be
  */
-record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keepsFailing) {
+record Diagnosis(Sealed segment, Fleet fleet, Evidence evidence) {
   static final int COPIES = 3;
+
+  private static final int FAILURES_BEFORE_LEAVING_A_NODE = 3;
 
   /**
    * The quick test that nearly every segment passes: empty, or alive and staying on three racks.
@@ -43,25 +40,27 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keep
     return sound().size();
   }
 
-  /** Whether each of its nodes is gone, or has tried in vain to mend its copy. */
+  /**
+   * Whether each node that might have it has been given up, or has itself said that it has no good
+   * copy. That a live node does not answer proves nothing.
+   */
   boolean isLost() {
     return !segment.frames().isEmpty()
-        && segment.nodes().stream()
-            .allMatch(node -> fleet.isGone(node) || (keepsFailing && suspects.contains(node)));
+        && evidence.lacking().containsAll(strays())
+        && fleet.named(segment.nodes()).stream()
+            .allMatch(node -> fleet.isGivenUp(node.name()) || evidence.lacking().contains(node));
   }
 
   /** Nothing if all is well, or if nothing can be done until the fleet changes. */
   Optional<Remedy> remedy(RandomGenerator random) {
-    if (segment.frames().isEmpty() || alive().isEmpty()) {
+    if (segment.frames().isEmpty() || (alive().isEmpty() && lastResorts().isEmpty())) {
       return Optional.empty();
     }
-    if (keepsFailing && !suspects.isEmpty()) {
-      return addCopy(random).or(this::mendInPlace);
+    // Every other try, so that each doubtful copy still gets its turn.
+    if (keepsFailing() && evidence.failures() % 2 == 1 && !doubtful().isEmpty()) {
+      return addCopy(random).or(this::verifyNext);
     }
-    return mendInPlace()
-        .or(() -> addCopy(random))
-        .or(() -> spreadOut(random))
-        .or(this::unlistExtra);
+    return verifyNext().or(() -> addCopy(random)).or(() -> spreadOut(random)).or(this::unlistExtra);
   }
 
   /** The next step towards lying on {@code copyset}, if the segment lacks nothing. */
@@ -86,12 +85,34 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keep
     return Optional.empty();
   }
 
-  /** Changes no list, so a suspicion that was wrong or is out of date costs only a read. */
-  private Optional<Remedy> mendInPlace() {
-    return alive().stream()
-        .filter(node -> suspects.contains(node.name()) && node.writable())
-        .findFirst()
-        .map(node -> new Remedy(segment, urgency(), node, sourcesFor(node), segment.nodes()));
+  /**
+   * The doubtful copies take turns, so that a slow node hides no other. A suspect is mended in
+   * place, so a suspicion that was wrong or is out of date costs only a read.
+   */
+  private Optional<Remedy> verifyNext() {
+    List<NodeRecord> doubtful = doubtful();
+    if (doubtful.isEmpty()) {
+      return Optional.empty();
+    }
+    int turn = keepsFailing() ? evidence.failures() / 2 : evidence.failures();
+    NodeRecord node = doubtful.get(turn % doubtful.size());
+    return Optional.of(
+        isSuspect(node)
+            ? new Remedy(segment, urgency(), node, sourcesFor(node), segment.nodes())
+            : copyTo(node, counted()));
+  }
+
+  /** The suspects that could be mended, and the strays if there is nothing better. */
+  private List<NodeRecord> doubtful() {
+    return Stream.concat(
+            sound().isEmpty() ? strays().stream() : Stream.empty(),
+            alive().stream().filter(node -> isSuspect(node) && node.writable()))
+        .toList();
+  }
+
+  /** Whether the obvious remedy has been tried in vain, so that another node should be. */
+  private boolean keepsFailing() {
+    return evidence.failures() >= FAILURES_BEFORE_LEAVING_A_NODE;
   }
 
   private Optional<Remedy> addCopy(RandomGenerator random) {
@@ -185,7 +206,7 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keep
     Predicate<NodeRecord> fit =
         wanted.and(node -> node.takesCopies() && !segment.nodes().contains(node.name()));
     Optional<NodeRecord> partner =
-        keepsFailing ? Optional.empty() : draw(partners(kept, fit), random);
+        keepsFailing() ? Optional.empty() : draw(partners(kept, fit), random);
     if (partner.isPresent() && !partner.get().tight()) {
       return partner;
     }
@@ -214,16 +235,31 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keep
   }
 
   /**
-   * The sound copies take turns at coming first. Suspects come last, but do come: each may have the
-   * part that another lacks.
+   * The sound copies take turns at coming first. Suspects come later, and the target itself last,
+   * but they do come: each may have the part that another lacks.
    */
   private List<NodeRecord> sourcesFor(NodeRecord target) {
     var inTurn = new ArrayList<>(alive());
     Collections.rotate(inTurn, Long.hashCode(segment.id().random()));
-    return inTurn.stream()
-        .filter(node -> !node.equals(target))
-        .sorted(Comparator.comparing(node -> suspects.contains(node.name())))
-        .toList();
+    inTurn.sort(Comparator.comparing(this::isSuspect));
+    inTurn.addAll(lastResorts());
+    if (inTurn.remove(target)) {
+      inTurn.addLast(target);
+    }
+    return inTurn;
+  }
+
+  /** Copies that do not count, and yet may be all there is. */
+  private List<NodeRecord> lastResorts() {
+    return strays();
+  }
+
+  private List<NodeRecord> strays() {
+    return fleet.named(List.copyOf(evidence.strays())).stream().filter(NodeRecord::alive).toList();
+  }
+
+  private boolean isSuspect(NodeRecord node) {
+    return evidence.suspects().contains(node.name());
   }
 
   private List<NodeRecord> alive() {
@@ -231,7 +267,7 @@ record Diagnosis(Sealed segment, Fleet fleet, Set<String> suspects, boolean keep
   }
 
   private List<NodeRecord> sound() {
-    return alive().stream().filter(node -> !suspects.contains(node.name())).toList();
+    return alive().stream().filter(node -> !isSuspect(node)).toList();
   }
 
   private List<NodeRecord> staying() {

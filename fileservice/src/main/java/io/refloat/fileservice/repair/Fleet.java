@@ -10,44 +10,52 @@ import java.util.Set;
 /**
  * The file nodes at one moment.
  *
- * @param gone the names of the dead ones that are no longer waited for, so that their copies do not
- *     count
+ * @param givenUp the names of those that have been dead for as long as any node is waited for
  * @param targets those that can take new copies
  * @param isWaiting whether any node is dead but not yet gone
  */
 record Fleet(
     NodeTable table,
     Copysets copysets,
-    Set<String> gone,
+    Set<String> givenUp,
     List<NodeRecord> targets,
     boolean isWaiting) {
-  static Fleet of(NodeTable table, Copysets copysets, Set<String> gone) {
+  static Fleet of(NodeTable table, Copysets copysets, Set<String> givenUp) {
     return new Fleet(
         table,
         copysets,
-        gone,
+        givenUp,
         table.all().stream().filter(NodeRecord::takesCopies).toList(),
-        table.all().stream().anyMatch(node -> !node.alive() && !gone.contains(node.name())));
+        table.all().stream()
+            .anyMatch(
+                node -> !node.alive() && !node.isLeaving() && !givenUp.contains(node.name())));
   }
 
-  boolean isSameAs(NodeTable otherTable, Copysets otherCopysets, Set<String> otherGone) {
+  boolean isSameAs(NodeTable otherTable, Copysets otherCopysets, Set<String> otherGivenUp) {
     return table.version() == otherTable.version()
         && copysets.version() == otherCopysets.version()
-        && gone.equals(otherGone);
+        && givenUp.equals(otherGivenUp);
   }
 
   List<NodeRecord> named(List<String> names) {
     return names.stream().map(table::named).filter(Objects::nonNull).toList();
   }
 
+  /** Whether it is dead, and repair does not wait for it, as it never does for one that retires. */
   boolean isGone(String name) {
-    return gone.contains(name) || table.named(name) == null;
+    NodeRecord node = table.named(name);
+    return isGivenUp(name) || (node != null && !node.alive() && node.isLeaving());
+  }
+
+  /** Whether it has been dead for so long that its copies may be called lost. */
+  boolean isGivenUp(String name) {
+    return givenUp.contains(name) || table.named(name) == null;
   }
 
   /** Whether its copies belong elsewhere, because it is gone or is retiring. */
   boolean isOut(String name) {
     NodeRecord node = table.named(name);
-    return node == null || node.isLeaving() || gone.contains(name);
+    return node == null || node.isLeaving() || givenUp.contains(name);
   }
 
   int racksOf(List<String> names) {

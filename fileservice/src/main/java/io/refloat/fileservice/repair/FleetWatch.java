@@ -53,18 +53,18 @@ final class FleetWatch {
     if (table.version() != fleet.table().version()) {
       noteDeaths(deadIn(table));
     }
-    Set<String> gone =
-        dead.stream().filter(this::isGone).map(NodeRecord::name).collect(Collectors.toSet());
+    Set<String> givenUp =
+        dead.stream().filter(this::isGivenUp).map(NodeRecord::name).collect(Collectors.toSet());
     Copysets copysets = state.copysets();
-    if (!fleet.isSameAs(table, copysets, gone)) {
-      fleet = Fleet.of(table, copysets, gone);
+    if (!fleet.isSameAs(table, copysets, givenUp)) {
+      fleet = Fleet.of(table, copysets, givenUp);
     }
     return fleet;
   }
 
-  /** Logs that time has passed, if any node is being waited for. */
+  /** Logs that time has passed, if any dead node has yet to be given up. */
   void countAbsence(Duration passed) {
-    if (current().isWaiting()) {
+    if (state.nodes().all().stream().anyMatch(node -> !node.alive() && !isGivenUp(node))) {
       leadership.submit(
           Command.newBuilder()
               .setCountAbsence(CountAbsence.newBuilder().setMillis((int) passed.toMillis())));
@@ -76,8 +76,8 @@ final class FleetWatch {
     return environment.since(quietSinceNanos).compareTo(QUIET_AFTER_A_DEATH) < 0;
   }
 
-  private boolean isGone(NodeRecord node) {
-    return node.isLeaving() || state.absenceOf(node.name()).compareTo(waitFor()) >= 0;
+  private boolean isGivenUp(NodeRecord node) {
+    return state.absenceOf(node.name()).compareTo(waitFor()) >= 0;
   }
 
   private void noteDeaths(List<NodeRecord> deadNow) {

@@ -4,18 +4,21 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.state.Namespace;
 import io.refloat.fileservice.catalog.state.NodeRecord;
-import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.DeleteCopiesReply;
+import io.refloat.protocol.files.HeldCopy;
 import io.refloat.protocol.files.InventoryReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,7 +126,7 @@ record Inventories(
     if (!garbage.isEmpty()) {
       nodes.delete(node, garbage).get();
     }
-    List<SegmentId> surplus = held.stream().filter(id -> isSurplus(id, node)).toList();
+    List<SegmentId> surplus = surplusIn(page, node);
     if (!surplus.isEmpty()) {
       // A later leader may have listed one of them. If it does so from now on, the stamp changes.
       leadership.confirm().get();
@@ -138,17 +141,31 @@ record Inventories(
     }
   }
 
-  /** In this order: a segment leaves the mender's hands only after its new copy has been listed. */
-  private boolean isSurplus(SegmentId id, NodeRecord node) {
-    boolean inHand = mender.hasInHand(id);
-    if (!(namespace().segment(id) instanceof Sealed segment)
-        || segment.nodes().contains(node.name())) {
-      return false;
+  /** Those that must stay for now are looked at again soon. */
+  private List<SegmentId> surplusIn(InventoryReply page, NodeRecord node)
+      throws InterruptedException, ExecutionException {
+    var unlisted = new LinkedHashMap<SegmentId, Long>();
+    for (HeldCopy copy : page.getCopiesList()) {
+      if (namespace().segment(SegmentId.of(copy.getSegment())) instanceof Sealed segment
+          && !segment.nodes().contains(node.name())) {
+        unlisted.put(segment.id(), copy.getLength());
+      }
     }
-    NodeTable table = leadership.state().nodes();
-    long alive =
-        segment.nodes().stream().map(table::named).filter(n -> n != null && n.alive()).count();
-    return !inHand && alive >= Diagnosis.COPIES;
+    if (unlisted.isEmpty()) {
+      return List.of();
+    }
+    Set<String> inventoried = schedule.knownLiveNodes(leadership.state().nodes());
+    try {
+      List<SegmentId> surplus =
+          environment.await(
+              mender.surplusAmong(node.name(), unlisted, inventoried), nodes.timeout());
+      if (surplus.size() < unlisted.size()) {
+        schedule.hasSurplus(node.name());
+      }
+      return surplus;
+    } catch (TimeoutException e) {
+      throw new ExecutionException(e);
+    }
   }
 
   private Namespace namespace() {

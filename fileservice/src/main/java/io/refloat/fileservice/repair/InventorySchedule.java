@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Whose disk to compare with the catalog, and when: at once after a start of the node or the
@@ -97,6 +99,14 @@ final class InventorySchedule {
 
   synchronized boolean knowsEveryLiveNode(NodeTable table) {
     return table.all().stream().filter(NodeRecord::alive).allMatch(node -> turnOf(node).known);
+  }
+
+  /** Those that have had an inventory since they last started or were silent. */
+  synchronized Set<String> knownLiveNodes(NodeTable table) {
+    return table.all().stream()
+        .filter(node -> node.alive() && turnOf(node).known)
+        .map(NodeRecord::name)
+        .collect(Collectors.toSet());
   }
 
   private Turn turnOf(NodeRecord node) {

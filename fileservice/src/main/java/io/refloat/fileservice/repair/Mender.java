@@ -8,6 +8,7 @@ import io.refloat.fileservice.catalog.state.StoredSegment;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.segment.SegmentId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
 
 /**
  * Decides what is repaired when. One thread does all of it, in {@link #work}, which never waits;
@@ -29,7 +30,6 @@ final class Mender {
   /** Each copy ends in a commit, and the catalog can make about 9,000 of those a second. */
   private static final int COPIES_A_SECOND = 2_000;
 
-  private static final int FAILURES_BEFORE_LEAVING_A_NODE = 3;
   private static final Backoff RETRIES = new Backoff(Duration.ofMillis(200), Duration.ofMinutes(1));
 
   private final Namespace namespace;
@@ -41,12 +41,11 @@ final class Mender {
   private final LostSegments lost;
   private final Signal wake;
   private final Queue<Runnable> notes = new ConcurrentLinkedQueue<>();
-  private final Set<SegmentId> inHand = ConcurrentHashMap.newKeySet();
+  private final Set<SegmentId> inHand = new HashSet<>();
   private final Backlog backlog = new Backlog();
   private final RepairQueue queue = new RepairQueue();
   private final TokenBucket commits;
-  private final Map<SegmentId, Set<String>> suspects = new HashMap<>();
-  private final Map<SegmentId, Integer> failures = new HashMap<>();
+  private final Map<SegmentId, Evidence> evidence = new HashMap<>();
   private final RunningFetches running = new RunningFetches();
   private Fleet fleet;
   private Sweep sweep;
@@ -81,14 +80,52 @@ final class Mender {
   void suspect(SegmentId id, String node) {
     notes.add(
         () -> {
-          suspects.computeIfAbsent(id, _ -> new HashSet<>()).add(node);
+          revise(id, known -> known.suspecting(node));
           examine(id);
         });
   }
 
-  /** Whether a new copy may be about to be listed. True from before its fetch until it is. */
-  boolean hasInHand(SegmentId id) {
-    return inHand.contains(id);
+  /**
+   * Says which of a node's unlisted copies may be deleted, and keeps the others in mind as sources.
+   *
+   * @param lengths how much of each copy the node has
+   * @param inventoried the nodes whose missing copies have all been reported here by now
+   */
+  CompletableFuture<List<SegmentId>> surplusAmong(
+      String node, Map<SegmentId, Long> lengths, Set<String> inventoried) {
+    var answer = new CompletableFuture<List<SegmentId>>();
+    notes.add(
+        () -> {
+          var surplus = new ArrayList<SegmentId>();
+          lengths.forEach(
+              (id, length) -> {
+                if (!(namespace.segment(id) instanceof Sealed segment)
+                    || segment.nodes().contains(node)) {
+                  return;
+                }
+                if (canSpareACopy(segment, inventoried)) {
+                  revise(id, known -> known.withoutStray(node));
+                  surplus.add(id);
+                } else if (length >= segment.frames().length()
+                    && !evidenceOf(id).strays().contains(node)) {
+                  revise(id, known -> known.withStray(node).withoutFailures());
+                  examine(id);
+                }
+              });
+          answer.complete(surplus);
+        });
+    wake.raise();
+    return answer;
+  }
+
+  /** While a segment is in hand, an unlisted copy may be about to be listed. */
+  private boolean canSpareACopy(Sealed segment, Set<String> inventoried) {
+    Set<String> suspects = evidenceOf(segment.id()).suspects();
+    return !inHand.contains(segment.id())
+        && segment.nodes().stream()
+                .filter(node -> inventoried.contains(node) && !suspects.contains(node))
+                .count()
+            >= Diagnosis.COPIES;
   }
 
   CompletableFuture<Repair.Progress> progress() {
@@ -134,7 +171,7 @@ final class Mender {
 
   private void noticeFleet() {
     Fleet now = watch.current();
-    sweepAgain |= !fleet.isSameAs(now.table(), now.copysets(), now.gone());
+    sweepAgain |= !fleet.isSameAs(now.table(), now.copysets(), now.givenUp());
     fleet = now;
   }
 
@@ -144,12 +181,7 @@ final class Mender {
       return Optional.empty();
     }
     StoredSegment segment = namespace.segment(id);
-    suspects.computeIfPresent(
-        id,
-        (_, nodes) -> {
-          nodes.retainAll(segment == null ? List.of() : segment.nodes());
-          return nodes.isEmpty() ? null : nodes;
-        });
+    revise(id, known -> segment == null ? Evidence.NONE : known.listedOn(segment.nodes()));
     Optional<Remedy> remedy = Optional.empty();
     if (segment instanceof Sealed sealed) {
       remedy = diagnose(sealed);
@@ -163,7 +195,7 @@ final class Mender {
       queue.add(id, remedy.get().urgency(), remedy.get().target().name());
     } else {
       queue.remove(id);
-      failures.remove(id);
+      revise(id, Evidence::withoutFailures);
       balancer.forget(id);
       if (segment instanceof Sealed sealed && !backlog.contains(id)) {
         balancer.see(sealed, fleet);
@@ -174,10 +206,7 @@ final class Mender {
 
   private Optional<Remedy> diagnose(Sealed segment) {
     SegmentId id = segment.id();
-    int failed = failures.getOrDefault(id, 0);
-    boolean keepsFailing = failed >= FAILURES_BEFORE_LEAVING_A_NODE;
-    var diagnosis =
-        new Diagnosis(segment, fleet, suspects.getOrDefault(id, Set.of()), keepsFailing);
+    var diagnosis = new Diagnosis(segment, fleet, evidenceOf(id));
     backlog.record(id, diagnosis.soundCopies(), segment.frames().length());
     if (diagnosis.isLost()) {
       lost.add(id);
@@ -186,7 +215,7 @@ final class Mender {
     }
     // The same draw each time, so that its turn at one node is not a reason to queue at another.
     return diagnosis
-        .remedy(new SplittableRandom(id.random() + failed))
+        .remedy(new SplittableRandom(id.random() + evidenceOf(id).failures()))
         .or(() -> balancer.moveOf(id).flatMap(move -> diagnosis.moveTo(move.copyset())));
   }
 
@@ -215,31 +244,45 @@ final class Mender {
     inHand.add(id);
     running.add(remedy);
     // Cleared now rather than on success, lest a report that comes in meanwhile be cleared with it.
-    suspects.getOrDefault(id, new HashSet<>()).remove(target);
+    revise(id, known -> known.trusting(target));
     copier.apply(
         remedy,
-        failures.getOrDefault(id, 0),
-        succeeded -> {
-          notes.add(() -> end(remedy, succeeded));
+        evidenceOf(id).failures(),
+        result -> {
+          notes.add(() -> end(remedy, result));
           wake.raise();
         });
   }
 
-  private void end(Remedy remedy, boolean succeeded) {
+  private void end(Remedy remedy, Copier.Result result) {
     SegmentId id = remedy.segment().id();
+    boolean succeeded = result == Copier.Result.MADE;
     inHand.remove(id);
     running.remove(remedy);
     if (remedy.urgency().isGentle()) {
       balancer.stepEnded(id, succeeded);
     }
     if (succeeded || remedy.urgency().isGentle()) {
-      failures.remove(id);
+      revise(id, Evidence::withoutFailures);
       examine(id);
       return;
     }
     if (remedy.isInPlace()) {
-      suspects.computeIfAbsent(id, _ -> new HashSet<>()).add(remedy.target().name());
+      revise(id, known -> known.suspecting(remedy.target().name()));
     }
-    environment.after(RETRIES.after(failures.merge(id, 1, Integer::sum)), () -> lookAt(id));
+    if (result == Copier.Result.LACKING) {
+      revise(id, known -> known.withLacking(remedy.target()));
+    }
+    revise(id, Evidence::afterFailure);
+    environment.after(RETRIES.after(evidenceOf(id).failures()), () -> lookAt(id));
+  }
+
+  private Evidence evidenceOf(SegmentId id) {
+    return evidence.getOrDefault(id, Evidence.NONE);
+  }
+
+  private void revise(SegmentId id, UnaryOperator<Evidence> change) {
+    Evidence now = change.apply(evidenceOf(id));
+    evidence.compute(id, (_, _) -> now.equals(Evidence.NONE) ? null : now);
   }
 }

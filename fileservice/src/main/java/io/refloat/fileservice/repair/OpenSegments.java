@@ -90,19 +90,18 @@ final class OpenSegments {
       files.seal(new StoragePath(stuck.path()), Wire.of(stuck.log()), segments);
     } catch (StorageException e) {
       log.debug("Cannot seal what is open in {} yet: {}", stuck.path(), e.getMessage());
-      stuck.segments().forEach(segment -> judge(segment, e));
+      stuck.segments().forEach(segment -> judge(files, segment));
     }
   }
 
-  private void judge(Open segment, StorageException failure) {
+  private void judge(FileService files, Open segment) {
     Fleet fleet = watch.current();
     boolean awaited =
         fleet.named(segment.nodes()).stream()
-            .anyMatch(it -> !it.alive() && !fleet.isGone(it.name()));
-    // A single copy is enough only if its node has run ever since, and then it would be sealed now.
-    boolean tooFew = segment.nodes().stream().filter(node -> !fleet.isGone(node)).count() < 2;
-    boolean hopeless = !awaited && (tooFew || failure.reason() == StorageException.Reason.CORRUPT);
-    if (hopeless && namespace.segment(segment.id()) instanceof Open) {
+            .anyMatch(it -> !it.alive() && !fleet.isGivenUp(it.name()));
+    if (!awaited
+        && namespace.segment(segment.id()) instanceof Open
+        && files.isBeyondSealing(Wire.of(segment))) {
       lost.add(segment.id());
     } else {
       acquit(segment.id());

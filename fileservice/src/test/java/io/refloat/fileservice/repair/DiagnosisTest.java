@@ -70,7 +70,10 @@ class DiagnosisTest {
     var segment = new Sealed(new SegmentId(1, 1), marked(holders, ""), new FrameRange(100, 0, 1));
 
     Optional<Remedy> remedy =
-        new Diagnosis(segment, fleet, Set.copyOf(marked(holders, "?")), false)
+        new Diagnosis(
+                segment,
+                fleet,
+                new Evidence(Set.copyOf(marked(holders, "?")), Set.of(), Set.of(), 0))
             .remedy(new Random(1));
 
     assertThat(remedy.map(r -> r.target().name() + " -> " + String.join(" ", r.nodesAfter())))

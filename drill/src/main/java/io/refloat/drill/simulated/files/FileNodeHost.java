@@ -3,6 +3,7 @@ package io.refloat.drill.simulated.files;
 import io.refloat.fileservice.catalog.state.StoredSegment;
 import io.refloat.fileservice.node.FileNode;
 import io.refloat.fileservice.node.FileNodeSettings;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.localcluster.NodeDisk;
 import io.refloat.protocol.Address;
 import io.refloat.simulation.SimulatedNode;
@@ -49,8 +50,12 @@ final class FileNodeHost extends StorageHost {
     return tamperings;
   }
 
+  Path pathOf(SegmentId segment) {
+    return settings.pathOf(segment);
+  }
+
   boolean holds(StoredSegment.Sealed segment) {
-    return settings.pathOf(segment.id()).toFile().length() >= segment.frames().length();
+    return pathOf(segment.id()).toFile().length() >= segment.frames().length();
   }
 
   @Override

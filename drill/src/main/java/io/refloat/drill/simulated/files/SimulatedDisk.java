@@ -34,9 +34,9 @@ final class SimulatedDisk implements Disk {
   private static final Duration LOOK_EVERY = Duration.ofMillis(10);
 
   private final Environment process;
-  private final Duration usualLatency;
   private final Durability durability;
   private final Map<FileChannel, Opened> opened = new LinkedHashMap<>();
+  private Duration usualLatency;
   private Condition condition = Condition.SOUND;
 
   enum Condition {
@@ -87,6 +87,11 @@ final class SimulatedDisk implements Disk {
 
   void set(Condition now) {
     condition = now;
+  }
+
+  /** Of a sync, on average. */
+  void setLatency(Duration latency) {
+    usualLatency = latency;
   }
 
   /** Does for a killed process what the kernel would. */

@@ -113,6 +113,18 @@ public final class StoreOnFileService implements Closeable {
     inRack(rack).forEach(StorageHost::start);
   }
 
+  /** Any host of the store or its file service. */
+  StorageHost host(String name) {
+    return Stream.concat(hosts.stream(), files.hosts().stream())
+        .filter(host -> host.name.equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  SimulatedFileService files() {
+    return files;
+  }
+
   private List<StorageHost> inRack(String rack) {
     return Stream.concat(
             files.inRack(rack).stream(), hosts.stream().filter(it -> it.rack.equals(rack)))

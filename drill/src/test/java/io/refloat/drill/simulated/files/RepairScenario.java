@@ -9,6 +9,7 @@ import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.RepairSettings;
+import io.refloat.protocol.files.Segment;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.FencedLog;
@@ -114,6 +115,23 @@ final class RepairScenario {
       }
     }
     return count;
+  }
+
+  List<Segment> segmentsOf(StoragePath log) {
+    var request = LookupRequest.newBuilder().setPath(log.name()).build();
+    return service
+        .catalog
+        .call(CatalogGrpc.getLookupMethod(), request, WAIT)
+        .getLog()
+        .getSegmentsList();
+  }
+
+  /** Fails if anything is called lost within that time. */
+  void assertNothingLostFor(Duration time) throws InterruptedException {
+    for (long start = driver.nanos(); driver.since(start).compareTo(time) < 0; ) {
+      assertThat(client.listLost("", 10)).isEmpty();
+      driver.sleep(SECOND.dividedBy(5));
+    }
   }
 
   FileNodeHost node(String name) {
