@@ -102,6 +102,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has less than a fifth of its disk free"}
+      - alert: RefloatDiskDead
+        expr: refloat_disk_dead == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} has failed or hangs"}
       - alert: RefloatDamagedCopies
         expr: increase(refloat_damaged_copies_total[1h]) > 0
         labels: {severity: ticket}

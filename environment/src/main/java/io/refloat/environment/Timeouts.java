@@ -115,6 +115,11 @@ public record Timeouts(
     return call.multipliedBy(2);
   }
 
+  /** A disk that fails for this long, or takes this long over one call, counts as dead. */
+  public Duration deadDisk() {
+    return giveUp().multipliedBy(2);
+  }
+
   /** How long a call to shared storage is tried again before its caller is told that it failed. */
   public Duration storageOutage() {
     return call.multipliedBy(5);

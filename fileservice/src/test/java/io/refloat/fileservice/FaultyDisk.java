@@ -6,17 +6,23 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real disk that can be made to hang, fill up or fail its syncs. */
 public final class FaultyDisk implements Disk {
   private final AtomicInteger syncs = new AtomicInteger();
   private final AtomicInteger hanging = new AtomicInteger();
   private final AtomicLong written = new AtomicLong();
+
+  /** The node's own probe suffers like any call, but is left out of the counts. */
+  private volatile @Nullable FileChannel probe;
+
   private volatile CountDownLatch awake = new CountDownLatch(0);
   private volatile long capacity = Long.MAX_VALUE;
   private volatile Path folder = Path.of("");
@@ -61,14 +67,23 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public FileChannel open(Path path, OpenOption... options) throws IOException {
+    FileChannel file = Disk.super.open(path, options);
+    if (path.endsWith("probe")) {
+      probe = file;
+    }
+    return file;
+  }
+
+  @Override
   public int read(FileChannel file, ByteBuffer into, long offset) throws IOException {
-    awaitAwake();
+    awaitAwake(file);
     return Disk.super.read(file, into, offset);
   }
 
   @Override
   public int write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
-    awaitAwake();
+    awaitAwake(file);
     if (capacity != Long.MAX_VALUE
         && space(folder).freeBytes() < offset + bytes.remaining() - file.size()) {
       throw new IOException("No space left on device");
@@ -78,18 +93,18 @@ public final class FaultyDisk implements Disk {
       throw new IOException("No space left on device");
     }
     int count = Disk.super.write(file, bytes, offset);
-    written.addAndGet(count);
+    written.addAndGet((long) count * weightOf(file));
     return count;
   }
 
   @Override
   public void sync(FileChannel file) throws IOException {
-    awaitAwake();
+    awaitAwake(file);
     if (failingSyncs) {
       throw new IOException("Input/output error");
     }
     Disk.super.sync(file);
-    syncs.incrementAndGet();
+    syncs.addAndGet(weightOf(file));
   }
 
   @Override
@@ -105,18 +120,23 @@ public final class FaultyDisk implements Disk {
     return within == null ? file.length() : Stream.of(within).mapToLong(FaultyDisk::sizeOf).sum();
   }
 
-  private void awaitAwake() throws InterruptedIOException {
+  private int weightOf(FileChannel file) {
+    return file.equals(probe) ? 0 : 1;
+  }
+
+  private void awaitAwake(FileChannel file) throws InterruptedIOException {
     if (awake.getCount() == 0) {
       return;
     }
-    hanging.incrementAndGet();
+    int weight = weightOf(file);
+    hanging.addAndGet(weight);
     try {
       awake.await();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     } finally {
-      hanging.decrementAndGet();
+      hanging.addAndGet(-weight);
     }
   }
 }

@@ -161,6 +161,11 @@ public final class StatusCommand extends Subcommand {
 
   private static String stateOfRunning(
       Node node, CoordinatorView view, Optional<CatalogView> catalog, GatewayView gateways) {
+    if (catalog.stream()
+        .flatMap(leader -> leader.status().getFileNodesList().stream())
+        .anyMatch(it -> it.getName().equals(node.name()) && it.getDiskDead())) {
+      return NodeStates.DEAD_DISK;
+    }
     Optional<Boolean> joined =
         switch (node.role()) {
           case CATALOG, FILE_NODE -> catalog.map(leader -> leader.hears(node));

@@ -70,7 +70,8 @@ public final class Hardware implements AutoCloseable {
     controls.forEach(
         (node, its) -> {
           its.shiftWallClock(total(faults, Harm.CLOCK_JUMP, node));
-          its.slowDisk(total(faults, Harm.SLOW_DISK, node));
+          its.slowDisk(
+              total(faults, Harm.SLOW_DISK, node).plus(total(faults, Harm.DEAD_DISK, node)));
           its.fillDisk(faults.stream().anyMatch(fault -> fault.hits(Harm.FULL_DISK, node)));
           its.losePackets(lossesOnTheWayTo(node, faults));
           its.rejectCallsTo(portsThatReject(node, faults));

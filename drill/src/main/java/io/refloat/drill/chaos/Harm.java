@@ -33,6 +33,8 @@ public enum Harm {
   FULL_DISK,
   CORRUPT_BYTES,
   WIPED_DISK,
+  /** No read or sync ever ends, though the node runs. When it is over, the disk is a new one. */
+  DEAD_DISK,
   /** The disk is remembered when the fault begins, and put back in a restart when it ends. */
   ROLLED_BACK_DISK,
   /** The victims die silently, and what they had not synced is gone. */
@@ -65,7 +67,7 @@ public enum Harm {
           List.of(SERVER, COORDINATOR, FILE_NODE, CATALOG_MEMBER);
       case SLOW_DISK, FULL_DISK ->
           List.of(FILE_NODE, FILE_NODE, CATALOG_MEMBER, RACK, TWO_RACKS, EVERY_FILE_NODE);
-      case CORRUPT_BYTES, WIPED_DISK, ROLLED_BACK_DISK -> List.of(WEAK_DISKS);
+      case CORRUPT_BYTES, WIPED_DISK, DEAD_DISK, ROLLED_BACK_DISK -> List.of(WEAK_DISKS);
       case POWER_LOSS -> List.of(RACK, RACK, TWO_RACKS, EVERY_FILE_NODE, CATALOG_MAJORITY);
       case CLOCK_JUMP -> List.of(SERVER, COORDINATOR, CATALOG_MEMBER, RACK, TWO_RACKS);
       case CLUSTER_LOSS -> List.of(EVERYTHING);
@@ -83,7 +85,10 @@ public enum Harm {
 
   /** Whether it loses bytes that were synced, which the fault model allows of one disk only. */
   boolean spoilsDisk() {
-    return this == CORRUPT_BYTES || this == WIPED_DISK || this == ROLLED_BACK_DISK;
+    return this == CORRUPT_BYTES
+        || this == WIPED_DISK
+        || this == DEAD_DISK
+        || this == ROLLED_BACK_DISK;
   }
 
   boolean isOfLinks() {
@@ -94,7 +99,7 @@ public enum Harm {
   }
 
   boolean needsShim() {
-    return this != KILL && this != PAUSE && !spoilsDisk();
+    return this == DEAD_DISK || (this != KILL && this != PAUSE && !spoilsDisk());
   }
 
   String label() {

@@ -17,8 +17,10 @@ import io.refloat.drill.stage.Stage;
 import io.refloat.drill.storage.CatalogWatch;
 import io.refloat.drill.storage.CorruptDisks;
 import io.refloat.environment.Environment;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
+import io.refloat.localcluster.Role;
 import io.refloat.protocol.admin.Recovery;
 import java.io.IOException;
 import java.time.Duration;
@@ -70,8 +72,12 @@ final class Season {
     layout = stage.cluster().layout();
     corrupt = new CorruptDisks(run, stage.cluster());
     var random = new SplittableRandom(run.seed());
+    // A dead disk takes minutes to deal with, so it has a storm of its own.
     List<Harm> possible =
-        Stream.of(Harm.values()).filter(harm -> hardware.obstacleTo(harm).isEmpty()).toList();
+        Stream.of(Harm.values())
+            .filter(harm -> harm != Harm.DEAD_DISK)
+            .filter(harm -> hardware.obstacleTo(harm).isEmpty())
+            .toList();
     dice = new Dice(layout, lookout, possible, random.split());
     troubles = new Troubles(run, stage.cluster(), hardware, corrupt, random.split());
     extras = new Extras(run, stage, hardware, troubles, chosen);
@@ -87,13 +93,16 @@ final class Season {
       while (load.now() < end && run.violations().isEmpty()) {
         Duration left = Duration.ofNanos(end - load.now());
         Duration drawn = dice.between(SHORTEST_STORM, LONGEST_STORM);
-        weather(drawn.compareTo(left) < 0 ? drawn : left);
+        weather(drawn.compareTo(left) < 0 ? drawn : left, false);
         end += extras.isDue(false) ? takeExtraTurn() : 0;
       }
       while (extras.isDue(true)) {
         takeExtraTurn();
       }
       extras.finish();
+      if (hasTimeFor(Harm.DEAD_DISK, length)) {
+        weather(SHORTEST_STORM, true);
+      }
       run.step("scanning the table");
       model.readAll();
       load.scanAll();
@@ -104,13 +113,17 @@ final class Season {
       run.violations().add("the cluster did not become whole", e);
     }
     LoadReport report = stage.verify();
-    if (length.compareTo(SHORTEST_WITH_FULL_DISKS) >= 0
-        && run.violations().isEmpty()
-        && hardware.obstacleTo(Harm.FULL_DISK).isEmpty()) {
+    if (hasTimeFor(Harm.FULL_DISK, length)) {
       fillEveryDisk();
     }
     troubles.checkForExits();
     return new Drill.Findings(report.acknowledgedWrites(), figures(report));
+  }
+
+  private boolean hasTimeFor(Harm slowToEnd, Duration length) {
+    return length.compareTo(SHORTEST_WITH_FULL_DISKS) >= 0
+        && run.violations().isEmpty()
+        && hardware.obstacleTo(slowToEnd).isEmpty();
   }
 
   /** Comes last and has a record of its own, so that it excuses nothing in the storms'. */
@@ -142,12 +155,20 @@ final class Season {
     model.start();
   }
 
-  private void weather(Duration length) throws IOException, InterruptedException {
+  private void weather(Duration length, boolean withDeadDisk)
+      throws IOException, InterruptedException {
     List<Node> weakDisks = dice.weakDisks();
     List<Long> firstBoots = catalog.bootsOf(weakDisks);
     hardware.writeBack();
     var storm = new Storm(parts, layout, weakDisks);
+    if (withDeadDisk) {
+      storm.loseADisk();
+    }
     storm.rage(length);
+    if (!troubles.inForce().isEmpty()) {
+      awaitRepairWithout(weakDisks.getFirst());
+      storm.replaceDeadDisk();
+    }
     awaitWhole();
     var boots =
         new ArrayList<>(storm.spoiltTheDiskOf(weakDisks.getFirst()) ? firstBoots : List.of());
@@ -170,6 +191,19 @@ final class Season {
     awaitWhole();
     catalog.awaitRepair(List.of());
     return load.now() - from;
+  }
+
+  /** With only three file nodes there is nowhere to put its copies. */
+  private void awaitRepairWithout(Node lost) throws InterruptedException {
+    run.step("waiting for repair without the disk of " + lost);
+    catalog.await(
+        "to notice a dead disk",
+        status ->
+            status.getFileNodesList().stream()
+                .noneMatch(it -> it.getName().equals(lost.name()) && it.getAlive()));
+    if (layout.withRole(Role.FILE_NODE).size() > Copysets.SIZE) {
+      catalog.awaitRepair(List.of());
+    }
   }
 
   private void restartEverything() throws IOException, InterruptedException {

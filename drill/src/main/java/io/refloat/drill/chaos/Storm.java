@@ -32,6 +32,7 @@ final class Storm {
   private static final Duration LONGEST_GAP = Duration.ofSeconds(6);
   private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(2);
   private static final Duration LONGEST_STRAGGLE = Duration.ofSeconds(6);
+  private static final Duration FOR_GOOD = Duration.ofDays(1);
   private static final Duration BACK_WITHIN = Duration.ofSeconds(60);
   private static final List<Moment> AMBUSHES =
       List.of(Moment.ANY, Moment.RECOVERY, Moment.RECOVERY, Moment.OPERATION, Moment.TAKEOVER);
@@ -68,7 +69,19 @@ final class Storm {
     this.clocks = new ClockWatch(layout, parts.timeOff());
   }
 
-  /** Returns with no fault in force, though nodes may still be starting. */
+  /** The weak file node's disk dies now, and stays dead through the storm. */
+  void loseADisk() throws IOException, InterruptedException {
+    strike(new Fault(Harm.DEAD_DISK, weakDisks.subList(0, 1), FOR_GOOD, List.of(), FOR_GOOD));
+  }
+
+  /** Ends what {@link #rage} has left. */
+  void replaceDeadDisk() throws IOException, InterruptedException {
+    while (!endings.isEmpty()) {
+      end(endings.remove().fault());
+    }
+  }
+
+  /** Returns with no fault in force but a dead disk, though nodes may still be starting. */
   void rage(Duration length) throws IOException, InterruptedException {
     Canaries canaries = load.plantCanaries(load.shards().stream().map(Load::rowsOf).toList());
     long end = load.now() + length.toNanos();
@@ -85,7 +98,7 @@ final class Storm {
       end(endings.remove().fault());
     }
     demandService(canaries);
-    while (!endings.isEmpty()) {
+    while (!endings.isEmpty() && endings.element().fault().harm() != Harm.DEAD_DISK) {
       end(endings.remove().fault());
     }
   }

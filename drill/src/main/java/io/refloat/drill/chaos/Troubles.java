@@ -93,6 +93,12 @@ public final class Troubles {
         cluster.disk(victim).rollBack();
       }
     }
+    if (fault.harm() == Harm.DEAD_DISK) {
+      kill(fault.victims());
+      for (Node victim : fault.victims()) {
+        cluster.disk(victim).wipe();
+      }
+    }
     hardware.suffer(inForce);
     settleProcesses();
   }

@@ -70,7 +70,7 @@ final class CatalogMetrics {
         () ->
             (double)
                 state.nodes().all().stream()
-                    .filter(it -> NodeStates.of(Wire.of(it)).equals(label))
+                    .filter(it -> NodeStates.of(Wire.of(it)).startsWith(label))
                     .count(),
         "state",
         label);

@@ -57,13 +57,19 @@ final class Liveness {
         .filter(address -> !address.equals(node.address()));
   }
 
-  /** The future completes once the catalog has the node as it describes itself. */
+  /**
+   * The future completes once the catalog has the node as it describes itself. One whose disk is
+   * dead counts as dead, so that it is waited for and replaced like any other.
+   */
   CompletableFuture<?> heard(NodeRecord node) {
     silentTicks.remove(node.name());
-    NodeRecord alive = leadership.state().nodes().withKnownRetirement(node.withAlive(true));
-    return alive.equals(leadership.state().nodes().named(node.name()))
-        ? CompletableFuture.completedFuture(null)
-        : record(alive);
+    NodeRecord before = leadership.state().nodes().named(node.name());
+    NodeRecord now =
+        leadership.state().nodes().withKnownRetirement(node.withAlive(!node.diskDead()));
+    if (now.diskDead() && before != null && !before.diskDead()) {
+      log.warn("File node {} at {} says that its disk is dead", node.name(), node.address());
+    }
+    return now.equals(before) ? CompletableFuture.completedFuture(null) : record(now);
   }
 
   /**

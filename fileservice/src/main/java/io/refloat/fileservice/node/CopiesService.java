@@ -59,6 +59,7 @@ final class CopiesService implements AutoCloseable {
   private final CopyStore store;
   private final CopyFolder folder;
   private final Fetcher fetcher;
+  private final DiskProbe probe;
   private final ReadCalls reads;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
   private final DiskThreads writes;
@@ -73,12 +74,14 @@ final class CopiesService implements AutoCloseable {
       CopyStore store,
       CopyFolder folder,
       Fetcher fetcher,
-      Scrubber scrubber) {
+      Scrubber scrubber,
+      DiskProbe probe) {
     this.environment = environment;
     this.name = name;
     this.store = store;
     this.folder = folder;
     this.fetcher = fetcher;
+    this.probe = probe;
     this.reads = new ReadCalls(environment, name, folder, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
     this.urgentFetches = new DiskThreads(environment, "fetch", 16);
@@ -166,17 +169,22 @@ final class CopiesService implements AutoCloseable {
     return CompletableFuture.completedFuture(ConfirmReply.getDefaultInstance());
   }
 
-  /** A witness answers from memory, so a fence does not wait for its disk. */
+  /**
+   * A witness answers from memory, so a fence does not wait for its disk. But not once that is
+   * dead, or a sealer could for ever choose a length that nobody can supply.
+   */
   private CompletableFuture<RevokeReply> revoke(RevokeRequest request) {
     SegmentId segment = SegmentId.of(request.getSegment());
     Optional<LiveCopy> copy = store.live(segment);
     if (copy.isPresent()) {
       FrameRange synced = copy.get().revoke();
-      if (copy.get().token() == request.getToken()) {
+      if (copy.get().token() == request.getToken() && !probe.isDead()) {
         return CompletableFuture.completedFuture(revokeReply(Standing.WITNESS, synced));
       }
     }
-    return writes.answer(() -> survey(segment));
+    return probe.isDead()
+        ? CompletableFuture.failedFuture(Refusals.unavailable("the disk is dead"))
+        : writes.answer(() -> survey(segment));
   }
 
   private RevokeReply survey(SegmentId segment) throws IOException {
@@ -221,7 +229,7 @@ final class CopiesService implements AutoCloseable {
     return FetchReply.getDefaultInstance();
   }
 
-  private InventoryReply inventory(InventoryRequest request) throws IOException {
+  private InventoryReply inventory(InventoryRequest request) {
     int page = request.getPage();
     if (page < 0 || page >= CopyFolder.BUCKETS) {
       throw new IllegalArgumentException("no such page of the inventory: " + page);

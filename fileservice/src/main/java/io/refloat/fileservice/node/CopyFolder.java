@@ -142,6 +142,20 @@ final class CopyFolder implements AutoCloseable {
         .toList();
   }
 
+  /** Only to see whether it can be done. */
+  void listBuckets() throws IOException {
+    try (Stream<Path> buckets = Files.list(copies)) {
+      var _ = buckets.count();
+    } catch (NoSuchFileException e) {
+      makeBuckets(); // the disk was emptied under the running node
+    }
+  }
+
+  /** The file that belongs to the {@link DiskProbe}. */
+  FileChannel openProbe() throws IOException {
+    return disk.open(identity.resolveSibling("probe"), CREATE, READ, WRITE);
+  }
+
   RationedDisk disk() {
     return disk;
   }

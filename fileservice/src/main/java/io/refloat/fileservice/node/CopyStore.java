@@ -4,10 +4,12 @@ import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -150,15 +152,27 @@ final class CopyStore {
     damagedAt.remove(segment);
   }
 
-  /** The copies in one bucket, and the most that each can serve. */
-  Map<SegmentId, Long> lengths(int bucket) throws IOException {
+  /**
+   * The copies in one bucket, and the most that each can serve. If it cannot be listed there are
+   * none, so that repair has each of them verified.
+   */
+  Map<SegmentId, Long> lengths(int bucket) {
     var lengths = new HashMap<SegmentId, Long>();
-    for (SegmentId segment : folder.list(bucket)) {
+    for (SegmentId segment : listOrNone(bucket)) {
       lengths.put(
           segment,
           Math.min(unpaddedSize(segment), damagedAt.getOrDefault(segment, Long.MAX_VALUE)));
     }
     return lengths;
+  }
+
+  private List<SegmentId> listOrNone(int bucket) {
+    try {
+      return folder.list(bucket);
+    } catch (IOException | UncheckedIOException e) {
+      log.warn("Cannot list bucket {}: {}", bucket, e.toString());
+      return List.of();
+    }
   }
 
   /**

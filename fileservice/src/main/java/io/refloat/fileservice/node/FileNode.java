@@ -15,6 +15,7 @@ import java.util.List;
 public final class FileNode implements AutoCloseable {
   private final Network network;
   private final CopyFolder folder;
+  private final DiskProbe probe;
   private final Scrubber scrubber;
   private final CopiesService service;
   private final Network.Listener listener;
@@ -33,12 +34,14 @@ public final class FileNode implements AutoCloseable {
     network.bindTo(catalogId);
     var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId, timeouts);
     var pace = new RepairPace(environment, settings.repairBytesPerSecond());
-    var heartbeats = new Heartbeats(environment, timeouts, network, catalog, store, folder);
+    probe = new DiskProbe(environment, timeouts, folder);
+    var heartbeats = new Heartbeats(environment, timeouts, network, catalog, store, folder, probe);
     var fetcher = new Fetcher(environment, timeouts, network, store, folder, pace);
     this.folder = folder;
     scrubber =
         new Scrubber(environment, store, settings.scrubBytesPerSecond(), heartbeats::reportDamage);
-    service = new CopiesService(environment, settings.name(), store, folder, fetcher, scrubber);
+    service =
+        new CopiesService(environment, settings.name(), store, folder, fetcher, scrubber, probe);
     try {
       listener = network.listen(settings.listen(), service.routes(), List.of(service.bulkCalls()));
     } catch (RuntimeException e) {
@@ -103,6 +106,7 @@ public final class FileNode implements AutoCloseable {
     network.close();
     service.close();
     scrubber.close();
+    probe.close();
     try {
       folder.close();
     } catch (IOException e) {

@@ -36,6 +36,7 @@ final class Heartbeats {
   private final CatalogClient catalog;
   private final CopyStore store;
   private final CopyFolder folder;
+  private final DiskProbe probe;
   private final Map<SegmentId, Long> unreported = new ConcurrentHashMap<>();
   private boolean bound;
   private String namesake = "";
@@ -49,17 +50,23 @@ final class Heartbeats {
       Network network,
       CatalogClient catalog,
       CopyStore store,
-      CopyFolder folder) {
+      CopyFolder folder,
+      DiskProbe probe) {
     this.environment = environment;
     this.patience = timeouts.silence();
     this.network = network;
     this.catalog = catalog;
     this.store = store;
     this.folder = folder;
+    this.probe = probe;
     this.bound = folder.identity().isPresent();
     lastSpace = folder.disk().measure().space();
     Metrics metrics = environment.metrics();
-    metrics.readiness(() -> heard);
+    metrics.readiness(() -> heard && !probe.isDead());
+    metrics.gauge(
+        "refloat_disk_dead",
+        "1 if this file node's disk has failed or hung for so long that it counts as dead.",
+        () -> probe.isDead() ? 1 : 0);
     metrics.gauge(
         "refloat_disk_free_bytes",
         "Free space on this file node's disk.",
@@ -86,6 +93,7 @@ final class Heartbeats {
         folder.requireNotReplaced(); // ends the process, and with it the tokens of hidden copies
         beat(self, pace);
         environment.sleep(EVERY);
+        probe.count(EVERY);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -100,6 +108,7 @@ final class Heartbeats {
     heartbeat
         .getNodeBuilder()
         .setWritable(!store.hasFailedLately())
+        .setDiskDead(probe.isDead())
         .setTight(disk.room() != Room.AMPLE)
         .mergeFrom(NodeSpace.encode(disk.room().toSpace(disk.space().totalBytes())));
     reports.forEach((segment, length) -> heartbeat.addDamaged(heldCopy(segment, length)));

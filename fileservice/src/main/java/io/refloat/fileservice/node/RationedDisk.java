@@ -99,6 +99,21 @@ final class RationedDisk implements Disk, AutoCloseable {
     return measure().room == Room.EXHAUSTED;
   }
 
+  /** The system's words for an error can be in any language, and a quota does not show as space. */
+  boolean isForLackOfRoom(IOException failure) {
+    String words = String.valueOf(failure.getMessage());
+    return words.contains("No space left")
+        || words.contains("quota exceeded")
+        || (measure().room == Room.EXHAUSTED && !words.contains("Input/output error"));
+  }
+
+  /** For what is not worth any of the ballast. */
+  void writeUnrationed(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+    while (bytes.hasRemaining()) {
+      offset += disk.write(file, bytes, offset);
+    }
+  }
+
   @Override
   public int write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
     while (true) {

@@ -249,9 +249,11 @@ record Diagnosis(Sealed segment, Fleet fleet, Evidence evidence) {
     return inTurn;
   }
 
-  /** Copies that do not count, and yet may be all there is. */
+  /** Copies that do not count, and yet may be all there is. A dead disk may still be read. */
   private List<NodeRecord> lastResorts() {
-    return strays();
+    return Stream.concat(
+            strays().stream(), fleet.named(segment.nodes()).stream().filter(NodeRecord::diskDead))
+        .toList();
   }
 
   private List<NodeRecord> strays() {

@@ -3,6 +3,7 @@ package io.refloat.drill.simulated.files;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.Change;
 import io.refloat.fileservice.catalog.state.StoredSegment;
+import io.refloat.fileservice.catalog.state.StoredSegment.Open;
 import io.refloat.fileservice.catalog.state.StoredSegment.Sealed;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.group.Command;
@@ -30,8 +31,26 @@ final class CopyAudit {
   }
 
   /** Goes on until the simulation ends, which it does if the audit fails. */
-  static void start(SimulatedFileService service) {
-    service.simulation.driver().start("audit", new CopyAudit(service)::run);
+  static CopyAudit start(SimulatedFileService service) {
+    var audit = new CopyAudit(service);
+    service.simulation.driver().start("audit", audit::run);
+    return audit;
+  }
+
+  /** Whether some open segment may have been written to, and lies in fewer than three racks. */
+  boolean seesNarrowSegmentInUse() {
+    catchUp();
+    return committed.namespace().list("", "", Integer.MAX_VALUE).stream()
+        .flatMap(named -> named.getValue().segments().stream())
+        .anyMatch(it -> it instanceof Open open && !open.unused() && racksOf(open) < 3);
+  }
+
+  private long racksOf(Open segment) {
+    return service.fileNodes.stream()
+        .filter(node -> segment.nodes().contains(node.name))
+        .map(node -> node.rack)
+        .distinct()
+        .count();
   }
 
   private void run() {

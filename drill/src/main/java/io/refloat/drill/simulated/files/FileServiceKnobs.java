@@ -26,7 +26,7 @@ record FileServiceKnobs(
     int racks = random.nextInt(3, 6);
     return new FileServiceKnobs(
         racks,
-        oneOf(random, Math.max(racks, 4), 2 * racks),
+        oneOf(random, racks, Math.max(racks, 4), 2 * racks),
         oneOf(random, 3, 5),
         Duration.ofMillis(oneOf(random, 1, 1, 8)),
         Duration.ofSeconds(oneOf(random, 1, 5, 60)),

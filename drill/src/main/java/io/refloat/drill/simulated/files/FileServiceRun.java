@@ -6,6 +6,7 @@ import io.refloat.drill.Violations;
 import io.refloat.drill.WaitTimes;
 import io.refloat.drill.simulated.LoggedBugs;
 import io.refloat.drill.storage.workload.Workload;
+import io.refloat.fileservice.copysets.Copysets;
 import io.refloat.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ final class FileServiceRun {
   private final WaitTimes appends;
   private final WaitTimes fences;
   private @Nullable SimulatedFileService service;
+  private @Nullable CopyAudit audit;
   private long acknowledgedWrites;
   private int faults;
 
@@ -73,7 +75,7 @@ final class FileServiceRun {
     log.info("This seed has {}", knobs);
     service = new SimulatedFileService(simulation, knobs, scratch);
     service.start();
-    CopyAudit.start(service);
+    audit = CopyAudit.start(service);
     var violations = new Violations();
     var waits = new MaskedWaits(simulation.driver(), knobs.timeouts(), appends, fences);
     var injector = new StorageFaultInjector(service);
@@ -89,7 +91,9 @@ final class FileServiceRun {
     for (int i = 0; i < ROUNDS; i++) {
       round.play();
     }
-    retireAndReturn(service, injector, round);
+    if (knobs.fileNodes() > Copysets.SIZE) {
+      retireAndReturn(service, injector, round);
+    }
     workload.finish();
     injector.awaitRepair();
     strike(injector, waits, List.of(StorageFault.TOTAL_POWER_LOSS));
@@ -141,7 +145,8 @@ final class FileServiceRun {
     boolean isOutage = nested.size() > 1 || !nested.getFirst().isMasked();
     if (isOutage) {
       waits.outageBegins();
-    } else if (Objects.requireNonNull(service).isSurveying()) {
+    } else if (Objects.requireNonNull(service).isSurveying()
+        && Objects.requireNonNull(audit).seesNarrowSegmentInUse()) {
       waits.excuseFences();
     }
     inflict(injector, nested);

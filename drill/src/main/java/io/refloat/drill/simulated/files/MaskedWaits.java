@@ -43,7 +43,8 @@ final class MaskedWaits implements Stopwatch {
 
   /**
    * An open segment needs one copy whose node has not restarted, or else two. So until repair has
-   * sealed those of a restarted node, the loss of their other nodes must stop a fence.
+   * sealed those of a restarted node, the loss of a rack must stop the fence of one that was
+   * written in only two.
    */
   void excuseFences() {
     fencesJudgedFromNanos = OptionalLong.empty();

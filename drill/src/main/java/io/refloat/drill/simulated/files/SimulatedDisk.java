@@ -46,7 +46,11 @@ final class SimulatedDisk implements Disk {
     /** No call ends. */
     STALLED,
     /** Writes stop half way, and syncs fail. */
-    FAILING
+    FAILING,
+    /** Every read, write and sync fails. */
+    DEAD,
+    /** No write finds room, though the disk reports plenty, as under a quota. */
+    FULL
   }
 
   /** What outlasts a process, though not a loss of power. */
@@ -133,6 +137,9 @@ final class SimulatedDisk implements Disk {
   @Override
   public int write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
     takeTime(Duration.ZERO);
+    if (condition == Condition.FULL) {
+      throw new IOException("No space left on device");
+    }
     boolean fails = condition == Condition.FAILING;
     if (fails) {
       bytes.limit(bytes.limit() / 2);
@@ -168,7 +175,7 @@ final class SimulatedDisk implements Disk {
     durability.newNames.removeIf(name -> known.path.equals(name.getParent()));
   }
 
-  private void takeTime(Duration usual) throws InterruptedIOException {
+  private void takeTime(Duration usual) throws IOException {
     Duration mean = condition == Condition.SLOW ? usual.plusMillis(1).multipliedBy(100) : usual;
     try {
       if (mean.isPositive()) {
@@ -181,6 +188,9 @@ final class SimulatedDisk implements Disk {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
+    }
+    if (condition == Condition.DEAD) {
+      throw new IOException("Input/output error");
     }
   }
 

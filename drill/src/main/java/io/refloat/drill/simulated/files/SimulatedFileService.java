@@ -116,6 +116,16 @@ final class SimulatedFileService {
         });
   }
 
+  /** Waits until the catalog counts the node as dead, because of its disk. */
+  void awaitDeadDisk(FileNodeHost node) throws InterruptedException {
+    await(
+        "notice the dead disk of " + node,
+        status ->
+            status.getFileNodesList().stream()
+                .anyMatch(
+                    it -> it.getName().equals(node.name) && it.getDiskDead() && !it.getAlive()));
+  }
+
   /** Begins to retire one of the nodes that the catalog will let go. */
   FileNodeHost retireAny() {
     int first = simulation.random().nextInt(fileNodes.size());

@@ -18,11 +18,19 @@ enum StorageFault {
   TOTAL_POWER_LOSS,
 
   /**
-   * These empty a rack's disks or roll one back, and so wait until all that went before is
-   * repaired.
+   * These empty, lose or roll back some disks, and so wait until all that went before is repaired.
    */
   EMPTY_DISK,
   OLD_DISK,
+
+  /** A disk fails or hangs for good under a running node, and is replaced once that is noticed. */
+  DEAD_DISK,
+
+  /**
+   * All power is lost, and a log must be fenced while one rack stays down, for all one knows for
+   * good.
+   */
+  RACK_STAYS_DOWN,
 
   /** Every file node is killed, and one with an old disk is back before the others. */
   OLD_DISK_RETURNS_FIRST;
@@ -35,9 +43,9 @@ enum StorageFault {
   boolean isMasked() {
     return switch (this) {
       case KILL, POWER_LOSS, PAUSE, ISOLATION, EMPTY_DISK, OLD_DISK -> true;
-      case SLOW_DISK, STALLED_DISK, FAILING_DISK -> true;
+      case SLOW_DISK, STALLED_DISK, FAILING_DISK, DEAD_DISK -> true;
       case ONE_WAY_CUT, BAD_WEATHER, PAUSED_CLIENT -> false;
-      case TOTAL_POWER_LOSS, OLD_DISK_RETURNS_FIRST -> false;
+      case TOTAL_POWER_LOSS, RACK_STAYS_DOWN, OLD_DISK_RETURNS_FIRST -> false;
     };
   }
 }

@@ -1,9 +1,11 @@
 package io.refloat.drill.simulated.files;
 
 import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
+import io.refloat.fileservice.client.FileService;
 import io.refloat.localcluster.NodeDisk;
 import io.refloat.simulation.Links;
 import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +76,8 @@ final class StorageFaultInjector {
       case FAILING_DISK -> withDisks(victims, Condition.FAILING, meanwhile);
       case EMPTY_DISK -> spoil(fileNodesOf(victims), NodeDisk::wipe, meanwhile);
       case OLD_DISK -> spoil(saved(fileNodesOf(victims)), NodeDisk::rollBack, meanwhile);
+      case DEAD_DISK -> loseDisk(fileNodesOf(victims).getFirst(), meanwhile);
+      case RACK_STAYS_DOWN -> leaveARackDown(victims, meanwhile);
       case OLD_DISK_RETURNS_FIRST -> returnFirstAndOld(victims, meanwhile);
     }
     harmed.removeAll(victims);
@@ -91,9 +95,9 @@ final class StorageFaultInjector {
     return switch (fault) {
       case KILL, POWER_LOSS, PAUSE, ISOLATION, ONE_WAY_CUT ->
           any(List.of(List.of(fileNode), service.consensus.leader().stream().toList(), rack));
-      case SLOW_DISK, STALLED_DISK, FAILING_DISK, OLD_DISK -> List.of(fileNode);
+      case SLOW_DISK, STALLED_DISK, FAILING_DISK, OLD_DISK, DEAD_DISK -> List.of(fileNode);
       case EMPTY_DISK -> fileNodesOf(rack);
-      case TOTAL_POWER_LOSS, OLD_DISK_RETURNS_FIRST -> service.hosts();
+      case TOTAL_POWER_LOSS, RACK_STAYS_DOWN, OLD_DISK_RETURNS_FIRST -> service.hosts();
       case BAD_WEATHER, PAUSED_CLIENT -> List.of();
     };
   }
@@ -138,6 +142,40 @@ final class StorageFaultInjector {
           harm.apply(node.files());
         };
     during(nodes, killAndHarm, meanwhile, StorageHost::start);
+  }
+
+  private void loseDisk(FileNodeHost node, Meanwhile meanwhile)
+      throws IOException, InterruptedException {
+    node.disk().set(any(List.of(Condition.DEAD, Condition.STALLED, Condition.FAILING)));
+    meanwhile.pass();
+    service.awaitDeadDisk(node);
+    spoil(List.of(node), NodeDisk::wipe, () -> {});
+  }
+
+  /**
+   * The workload's logs may be waiting for any fault, so the one that is judged is written here.
+   */
+  private void leaveARackDown(List<StorageHost> all, Meanwhile meanwhile)
+      throws IOException, InterruptedException {
+    var path = new StoragePath("outside/" + service.clients.size());
+    service.connect().createLog(path).append(new byte[1]).join();
+    SimulatedNode writer = service.clients.getLast();
+    linger();
+    writer.kill();
+    List<StorageHost> late = service.inRack(any(service.fileNodes).rack);
+    List<StorageHost> prompt = all.stream().filter(host -> !late.contains(host)).toList();
+    Meanwhile fence =
+        () -> {
+          during(prompt, StorageHost::losePower, this::linger, this::powerOn);
+          try (FileService heir = service.connect()) {
+            if (heir.fenceLog(path).end() != 1) {
+              throw new AssertionError(path + " has lost its entry");
+            }
+            heir.delete(path);
+          }
+          meanwhile.pass();
+        };
+    during(late, StorageHost::losePower, fence, this::powerOn);
   }
 
   private void returnFirstAndOld(List<StorageHost> all, Meanwhile meanwhile)

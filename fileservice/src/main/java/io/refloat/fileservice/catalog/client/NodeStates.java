@@ -5,6 +5,9 @@ import io.refloat.protocol.files.Retirement;
 
 /** The word that an operator sees for the state of a file node. */
 public final class NodeStates {
+  /** A kind of "dead", in which the process was last heard to be running. */
+  public static final String DEAD_DISK = "dead-disk";
+
   private NodeStates() {}
 
   /** One that dies while it retires is "dead", since it may hold copies that are needed. */
@@ -13,7 +16,7 @@ public final class NodeStates {
       return "retired";
     }
     if (!node.getAlive()) {
-      return "dead";
+      return node.getDiskDead() ? DEAD_DISK : "dead";
     }
     return node.getRetirement() == Retirement.RETIRING ? "retiring" : "live";
   }

@@ -9,6 +9,7 @@ import io.refloat.storage.StorageSpace;
  *
  * @param boot differs from one start of the node to the next
  * @param tight whether its disk is filling up
+ * @param diskDead whether it last said that its disk had failed or hung for long
  */
 public record NodeRecord(
     String name,
@@ -20,7 +21,8 @@ public record NodeRecord(
     boolean alive,
     StorageSpace space,
     long diskBytes,
-    Retirement retirement) {
+    Retirement retirement,
+    boolean diskDead) {
 
   /** One that is in service and far from full, and does not say how large its disk is. */
   public NodeRecord(
@@ -41,7 +43,8 @@ public record NodeRecord(
         alive,
         StorageSpace.AMPLE,
         0,
-        Retirement.IN_SERVICE);
+        Retirement.IN_SERVICE,
+        false);
   }
 
   /** Whether repair can put new copies on it. */
@@ -61,11 +64,21 @@ public record NodeRecord(
 
   public NodeRecord withAlive(boolean nowAlive) {
     return new NodeRecord(
-        name, rack, address, boot, writable, tight, nowAlive, space, diskBytes, retirement);
+        name,
+        rack,
+        address,
+        boot,
+        writable,
+        tight,
+        nowAlive,
+        space,
+        diskBytes,
+        retirement,
+        diskDead);
   }
 
   public NodeRecord with(Retirement stage) {
     return new NodeRecord(
-        name, rack, address, boot, writable, tight, alive, space, diskBytes, stage);
+        name, rack, address, boot, writable, tight, alive, space, diskBytes, stage, diskDead);
   }
 }

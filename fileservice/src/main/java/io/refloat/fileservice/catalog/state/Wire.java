@@ -48,7 +48,8 @@ public final class Wire {
         node.getAlive(),
         NodeSpace.decode(node),
         node.getDiskBytes(),
-        node.getRetirement());
+        node.getRetirement(),
+        node.getDiskDead());
   }
 
   public static NodeInfo of(NodeRecord node) {
@@ -62,6 +63,7 @@ public final class Wire {
         .setAlive(node.alive())
         .setDiskBytes(node.diskBytes())
         .setRetirement(node.retirement())
+        .setDiskDead(node.diskDead())
         .mergeFrom(NodeSpace.encode(node.space()))
         .build();
   }

@@ -1,0 +1,133 @@
+package io.refloat.drill.simulated.files;
+
+import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
+import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
+import io.refloat.environment.Timeouts;
+import io.refloat.fileservice.catalog.client.NodeStates;
+import io.refloat.protocol.files.CatalogStatus;
+import io.refloat.protocol.files.NodeInfo;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A file node goes on running, whatever has become of its disk. */
+class DeadDiskTest {
+  private static final Duration LIMIT = Timeouts.DEFAULT.deadDisk();
+
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "STALLED", "FAILING"})
+  void filesThatNobodyReadsOutliveThreeDisksThatDieOneAfterAnother(Condition death) {
+    RepairScenario.run(
+        scratch,
+        3,
+        6,
+        it -> {
+          it.write(5, 1_000);
+          for (String name : it.holdersOf(it.files.getFirst())) {
+            it.node(name).disk().set(death);
+            it.await(25, status -> stateOf(name, status).equals(NodeStates.DEAD_DISK));
+            assertThat(it.node(name).process().metrics().value("refloat_disk_dead")).isOne();
+            it.await(30, RepairScenario::isWhole);
+            assertThat(it.files).noneMatch(file -> it.holdersOf(file).contains(name));
+          }
+        });
+  }
+
+  @Test
+  void fullDisksASlowDiskAndAPausedProcessAreNotDead() {
+    RepairScenario.run(
+        scratch,
+        5,
+        5,
+        it -> {
+          it.write(5, 1_000);
+          it.service.fileNodes.subList(0, 3).forEach(node -> node.disk().set(Condition.FULL));
+          it.node("file-node-4").disk().setLatency(LIMIT.dividedBy(2));
+          it.node("file-node-5").process().pause();
+          it.driver.sleep(LIMIT.multipliedBy(2));
+          it.node("file-node-5").process().resume();
+
+          for (int i = 0; i < 300; i++) {
+            it.driver.sleep(SECOND.dividedBy(10));
+            assertThat(it.status().getFileNodesList()).noneMatch(NodeInfo::getDiskDead);
+          }
+        });
+  }
+
+  @Test
+  void disksThatAllHangForAWhileComeBackWithNothingLost() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(5, 1_000);
+          it.service.fileNodes.forEach(node -> node.disk().set(Condition.STALLED));
+          it.await(25, status -> status.getFileNodesList().stream().noneMatch(NodeInfo::getAlive));
+
+          it.service.fileNodes.forEach(node -> node.disk().set(Condition.SOUND));
+          it.await(5, RepairScenario::isWhole);
+          it.write(1, 1_000);
+        });
+  }
+
+  @Test
+  void disksThatAllStopWritingAreStillCopiedFrom() {
+    RepairScenario.run(
+        scratch,
+        3,
+        6,
+        it -> {
+          it.write(1, 1_000);
+          List<String> holders = it.holdersOf(it.files.getFirst());
+          holders.forEach(name -> it.node(name).disk().set(Condition.FAILING));
+
+          it.assertNothingLostFor(LIMIT.plus(WAIT).multipliedBy(2));
+          assertThat(it.holdersOf(it.files.getFirst())).doesNotContainAnyElementsOf(holders);
+        });
+  }
+
+  @Test
+  void aWitnessWhoseDiskHangsDoesNotHoldAFenceToEntriesThatOnlyItHas() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          var log = new StoragePath("log");
+          LogWriter writer = it.startLog(log, 5);
+          List<FileNodeHost> others = it.service.fileNodes.subList(1, 3);
+          others.forEach(node -> node.process().pause());
+          var _ = writer.append(new byte[1]);
+          it.driver.sleep(Duration.ofMillis(20));
+          it.service.clients.getLast().kill();
+          it.node("file-node-1").disk().set(Condition.STALLED);
+          for (FileNodeHost node : others) {
+            node.kill();
+            node.start();
+          }
+          it.driver.sleep(LIMIT);
+
+          assertThat(it.entriesIn(log, it.client.fenceLog(log))).isEqualTo(5);
+        });
+  }
+
+  private static String stateOf(String node, CatalogStatus status) {
+    return status.getFileNodesList().stream()
+        .filter(it -> it.getName().equals(node))
+        .map(NodeStates::of)
+        .findAny()
+        .orElseThrow();
+  }
+}
