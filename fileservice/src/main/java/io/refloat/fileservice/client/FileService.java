@@ -319,6 +319,7 @@ public final class FileService implements SharedStorage {
         .orElseThrow(
             () ->
                 new StorageException(
-                    Reason.UNAVAILABLE, marked.ref() + " was deleted in mid-fence"));
+                    Reason.UNAVAILABLE,
+                    marked.ref() + " was deleted in mid-fence, or a node has retired"));
   }
 }

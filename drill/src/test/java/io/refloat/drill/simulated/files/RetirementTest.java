@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CommitFileRequest;
+import io.refloat.protocol.files.Log;
+import io.refloat.protocol.files.LookupRequest;
 import io.refloat.protocol.files.NodeUsage;
 import io.refloat.protocol.files.NodesRequest;
 import io.refloat.protocol.files.Outcome;
 import io.refloat.protocol.files.RepairSettings;
 import io.refloat.protocol.files.Retirement;
+import io.refloat.protocol.files.SealRequest;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
@@ -108,6 +111,31 @@ class RetirementTest {
                       .call(CatalogGrpc.getCommitFileMethod(), late.build(), WAIT)
                       .getOutcome())
               .isEqualTo(Outcome.EXPIRED);
+        });
+  }
+
+  @Test
+  void norCanASealerThatIsLate() {
+    RepairScenario.run(
+        scratch,
+        4,
+        4,
+        it -> {
+          FileNodeHost retired = it.service.retireAny();
+          it.service.awaitRetired(retired);
+          var path = new StoragePath("log");
+          it.startLog(path, 1);
+          var lookup = LookupRequest.newBuilder().setPath(path.name()).build();
+          Log log = it.service.catalog.call(CatalogGrpc.getLookupMethod(), lookup, WAIT).getLog();
+          var late = SealRequest.newBuilder().setPath(path.name()).setLog(log.getId());
+          var segment = late.addSegmentsBuilder().setId(log.getSegments(0).getId());
+          segment.getSealedBuilder().setLength(1).setEnd(1);
+          segment.addCopiesBuilder().setNode(log.getSegments(0).getCopies(0).getNode());
+          segment.addCopiesBuilder().setNode(retired.name);
+
+          it.service.catalog.call(CatalogGrpc.getSealMethod(), late.build(), WAIT);
+
+          assertThat(it.segmentsOf(path)).contains(log.getSegments(0));
         });
   }
 

@@ -113,6 +113,8 @@ public interface Change {
       List<Sealed> valid =
           seals.stream()
               .filter(seal -> !takenForUnused.contains(seal.id()) || isUnused(state, seal.id()))
+              // A slow sealer may have made its copy on a node that has since been switched off.
+              .filter(seal -> !new Retirements(state).anyIsRetired(seal.nodes()))
               .toList();
       Outcome outcome = state.namespace().seal(path, log, valid);
       return request.getOmitLog() ? replyWithoutLog(outcome) : replyWithLog(outcome, state, path);
