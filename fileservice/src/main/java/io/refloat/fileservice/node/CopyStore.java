@@ -31,6 +31,10 @@ final class CopyStore {
   private final Map<SegmentId, LiveCopy> live = new ConcurrentHashMap<>();
   private final Map<SegmentId, Long> damagedAt = new ConcurrentHashMap<>();
   private final Set<SegmentId> syncFailed = ConcurrentHashMap.newKeySet();
+
+  /** The copies that this process has written again. An earlier one's syncs may have failed. */
+  private final Set<SegmentId> rewritten = ConcurrentHashMap.newKeySet();
+
   private volatile long shunnedUntilNanos;
 
   CopyStore(Environment environment, CopyFolder folder) {
@@ -98,16 +102,35 @@ final class CopyStore {
 
   /**
    * Makes durable all that can be read of a copy. A failed sync leaves pages that read well, are
-   * not on the disk, and are skipped by every later sync unless they are written again.
+   * not on the disk, and are skipped by every later sync unless they are written again. They
+   * outlast a restart, and a failing disk is no place to note them, so every such copy is suspect.
    */
   void makeDurable(SegmentId segment, CopyFile file) throws IOException {
     sync(segment, file);
     if (syncFailed.contains(segment)) {
-      file.rewrite();
-      file.sync();
-      syncFailed.remove(segment);
+      rewrite(segment, file);
+    } else if (!live.containsKey(segment) && !rewritten.contains(segment)) {
+      rewriteIfThereIsRoom(segment, file);
     }
     folder.syncName(segment);
+  }
+
+  private void rewrite(SegmentId segment, CopyFile file) throws IOException {
+    file.rewrite();
+    sync(segment, file);
+    syncFailed.remove(segment);
+    rewritten.add(segment);
+  }
+
+  /** Some file systems need room even to overwrite, and a mere suspicion must not stop a fence. */
+  private void rewriteIfThereIsRoom(SegmentId segment, CopyFile file) throws IOException {
+    try {
+      rewrite(segment, file);
+    } catch (IOException e) {
+      if (syncFailed.contains(segment) || !folder.disk().isForLackOfRoom(e)) {
+        throw e;
+      }
+    }
   }
 
   /**
@@ -149,6 +172,7 @@ final class CopyStore {
     forget(segment);
     folder.delete(segment);
     syncFailed.remove(segment);
+    rewritten.remove(segment);
     damagedAt.remove(segment);
   }
 

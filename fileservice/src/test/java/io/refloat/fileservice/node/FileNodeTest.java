@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One file node, called by hand, with no catalog. */
 class FileNodeTest {
@@ -125,8 +127,10 @@ class FileNodeTest {
   /**
    * Linux marks pages clean when their sync fails, so a second sync succeeds and stores nothing.
    */
-  @Test
-  void bytesWhoseSyncFailedAreWrittenAgainBeforeAnyoneCountsOnThem() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bytesWhoseSyncFailedAreWrittenAgainBeforeAnyoneCountsOnThem(boolean restarts)
+      throws Throwable {
     for (ThrowingCallable countOn :
         List.<ThrowingCallable>of(() -> calls.fetch(2), () -> calls.revoke(0))) {
       NodeCalls.Stream stream = calls.open(calls.create());
@@ -134,6 +138,9 @@ class FileNodeTest {
       node.disk().failSyncs();
       assertRefused(Code.UNAVAILABLE, () -> stream.append(calls.frames(1, 2)));
       node.disk().heal();
+      if (restarts) {
+        node.start();
+      }
       long before = node.disk().bytesWritten();
 
       countOn.call();
@@ -266,7 +273,7 @@ class FileNodeTest {
       b.flipBit(SEGMENT, 2 * FRAME_BYTES);
       c.flipBit(SEGMENT, 4 * FRAME_BYTES);
       calls.fill(1);
-      assertRefused(Code.UNAVAILABLE, () -> calls.fetch(6, b));
+      assertRefused(Code.DATA_LOSS, () -> calls.fetch(6, b));
       assertThat(node.copies())
           .singleElement()
           .satisfies(copy -> assertThat(copy).hasSize(FRAME_BYTES));
