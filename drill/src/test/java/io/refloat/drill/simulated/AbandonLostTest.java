@@ -9,6 +9,7 @@ import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
@@ -107,6 +108,25 @@ class AbandonLostTest {
           abandonAll(cluster, LostFile.Kind.RUNS);
 
           assertSurvivors(cluster, "1-old-file", "2-new-file");
+        });
+  }
+
+  @Test
+  @KnownBug("K36")
+  void lostRunsDoNotCostTheWritesThatTheLogStillHas() {
+    PlainCluster.run(
+        cluster -> {
+          ServerLocation owner = fill(cluster);
+          cluster.kill(owner.getName());
+          cluster
+              .storage
+              .list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
+              .forEach(cluster.storage::delete);
+          cluster.sleep(Duration.ofSeconds(10));
+
+          abandonAll(cluster, LostFile.Kind.RUNS);
+
+          assertThat(cluster.client.table("t").get("4-tail")).isPresent();
         });
   }
 

@@ -1,0 +1,70 @@
+package io.refloat.drill.simulated.files;
+
+import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.knownbug.KnownBug;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Losses that take two bad disks among one segment's copies, and that nothing can prevent. */
+class BeyondTheModelTest {
+  private static final StoragePath LOG = new StoragePath("log");
+
+  @TempDir Path scratch;
+
+  @Test
+  @KnownBug("K34")
+  void twoOldDisksDoNotPassForAShorterLog() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          List<FileNodeHost> old = it.service.fileNodes.subList(0, 2);
+          for (FileNodeHost node : old) {
+            node.files().save();
+          }
+          writer.append(new byte[1]).join();
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          for (FileNodeHost node : old) {
+            node.files().rollBack();
+            node.start();
+          }
+
+          assertThatThrownBy(() -> it.client.fenceLog(LOG)).isInstanceOf(StorageException.class);
+        });
+  }
+
+  @Test
+  @KnownBug("K38")
+  void whatAClusterOfTwoRacksAcknowledgesOutlivesEitherOfThem() {
+    RepairScenario.run(
+        scratch,
+        2,
+        4,
+        it -> {
+          List<FileNodeHost> first = List.of(it.node("file-node-1"), it.node("file-node-3"));
+          List<FileNodeHost> second = List.of(it.node("file-node-2"), it.node("file-node-4"));
+          second.forEach(node -> node.process().pause());
+          it.driver.sleep(SECOND.multipliedBy(3));
+          it.write(1, 1_000);
+          for (FileNodeHost node : first) {
+            node.kill();
+          }
+          second.forEach(node -> node.process().resume());
+
+          assertThat(it.client.openFile(it.files.getFirst()).read(0, 1).remaining()).isOne();
+        });
+  }
+}
