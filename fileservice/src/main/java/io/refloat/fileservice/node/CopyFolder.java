@@ -10,6 +10,7 @@ import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.fileservice.folder.FolderLock;
 import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -142,12 +143,10 @@ final class CopyFolder implements AutoCloseable {
         .toList();
   }
 
-  /** Only to see whether it can be done. */
+  /** Only to see whether it can be done. It cannot on a disk that has been unmounted. */
   void listBuckets() throws IOException {
     try (Stream<Path> buckets = Files.list(copies)) {
       var _ = buckets.count();
-    } catch (NoSuchFileException e) {
-      makeBuckets(); // the disk was emptied under the running node
     }
   }
 
