@@ -7,6 +7,8 @@ import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +16,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A server is judged against its median peer, and one that is briefly late loses nothing. */
 class SlowServersTest {
   private static final long CREEPING = 100 << 10;
+
+  /** Enough split keys for every heir to get some orphans. */
+  private static final String WIDE =
+      IntStream.range(0x100, 0x180).mapToObj(Character::toString).collect(Collectors.joining());
 
   @Test
   void aSlowRecoveryInWhichAllGetOnIsNotBegunAgain() {
@@ -82,6 +88,46 @@ class SlowServersTest {
               .forEach(heir -> holdOpens(cluster, heir, Duration.ofMinutes(10), CREEPING));
           cluster.servers.get(0).node.kill();
           assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(7));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 7", "9, 6", "6, 4"})
+  void ifMostHeirsCreepThoseThatHaveFinishedTakeOverInTime(int servers, int creeping) {
+    SimulatedCluster.run(
+        1,
+        1,
+        servers,
+        cluster -> {
+          cluster.complete(Ask.create("u", WIDE));
+          cluster
+              .servers
+              .subList(1, 1 + creeping)
+              .forEach(heir -> holdOpens(cluster, heir, Duration.ofMinutes(10), CREEPING));
+          cluster.servers.get(0).node.kill();
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(30));
+        });
+  }
+
+  @Test
+  void ifThoseThatHaveFinishedDoNoBetterOnlyOneShardIsBegunAgain() {
+    SimulatedCluster.run(
+        1,
+        1,
+        9,
+        cluster -> {
+          cluster.complete(Ask.create("u", WIDE));
+          cluster
+              .servers
+              .subList(1, 8)
+              .forEach(heir -> holdOpens(cluster, heir, Duration.ofSeconds(40), CREEPING));
+          cluster.servers.get(0).node.kill();
+          cluster.sleep(Duration.ofSeconds(10));
+          holdOpens(cluster, cluster.servers.get(8), Duration.ofSeconds(30), CREEPING);
+          long lastEpoch = cluster.image().counters().epoch();
+
+          cluster.awaitRecovered(1);
+          assertThat(cluster.image().counters().epoch()).isEqualTo(lastEpoch + 1);
         });
   }
 

@@ -14,10 +14,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says when to take a shard from a server that is opening it: when that server is a {@link
  * Stragglers straggler}, stands still, or keeps failing.
+ *
+ * <p>If most heirs creep, none is a straggler. Either the work is slow everywhere, and must not be
+ * begun again, or the few that have finished could do it. One shard, the <em>scout</em>, is moved
+ * to find out which.
  */
 final class Patience {
   private static final int OPEN_FAILURES = 3;
@@ -34,6 +39,10 @@ final class Patience {
   private final Map<ShardId, Integer> abandonedOpens = new HashMap<>();
   private final Set<Incarnation> gaveUpOn = new HashSet<>();
   private final Map<Incarnation, Effort> efforts = new HashMap<>();
+
+  private @Nullable ShardId scout;
+  private long scoutLeftNanos;
+  private boolean scoutWasQuick;
 
   /** A server's longest open of late, ended or not, and all that the server did meanwhile. */
   private record Effort(long nanos, long bytes, long atNanos) {
@@ -59,9 +68,17 @@ final class Patience {
     return abandonedOpens.getOrDefault(shard, 0);
   }
 
-  /** Whether a shard has been taken from this server, and some such shard has yet to open. */
+  /**
+   * Whether a shard has been taken from this server, and some such shard has yet to open; or it has
+   * lately been creeping for a long time.
+   */
   boolean hasGivenUpOn(Incarnation server) {
-    return gaveUpOn.contains(server);
+    Effort effort = efforts.get(server);
+    return gaveUpOn.contains(server)
+        || (effort != null
+            && effort.reaches(environment.nanos())
+            && effort.nanos() > timeouts.giveUp().toNanos()
+            && effort.bytesPerSecond() < LEAST_USUAL_BYTES_PER_SECOND);
   }
 
   void abandon(Order open) {
@@ -71,11 +88,18 @@ final class Patience {
 
   void forget(ShardId shard) {
     abandonedOpens.remove(shard);
+    if (shard.equals(scout)) {
+      scout = null;
+      scoutWasQuick = environment.since(scoutLeftNanos).compareTo(timeouts.openGrace()) < 0;
+    }
     if (abandonedOpens.isEmpty()) {
       gaveUpOn.clear();
     }
     if (book.serversOpening() == 0) {
-      efforts.clear();
+      scoutWasQuick = false;
+      if (abandonedOpens.isEmpty()) {
+        efforts.clear();
+      }
     }
   }
 
@@ -103,12 +127,34 @@ final class Patience {
       return false;
     }
     return order.need.kind() == Order.Kind.OPEN
-        && (order.failures >= OPEN_FAILURES || isOverdue(order));
+        && (order.failures >= OPEN_FAILURES || isOverdue(order) || leavesCreepingHeir(order));
+  }
+
+  /** Says yes for the scout, and for all the rest once that has opened quickly. */
+  private boolean leavesCreepingHeir(Order open) {
+    long now = environment.nanos();
+    long taken = (now - open.sinceNanos) >> doublings(open);
+    long needed = (long) (open.bytesDone() * 1e9 / LEAST_USUAL_BYTES_PER_SECOND);
+    Duration patience = timeouts.giveUp().multipliedBy(2);
+    if (scout != null
+        || !new Stragglers(patience).isLate(taken, needed)
+        || (!scoutWasQuick && book.serversOpening() >= detector.liveServers())) {
+      return false;
+    }
+    if (!scoutWasQuick) {
+      scout = open.need.shard();
+      scoutLeftNanos = now;
+    }
+    return true;
+  }
+
+  private int doublings(Order open) {
+    return Math.min(abandonedOpens(open.need.shard()), MOST_DOUBLINGS);
   }
 
   /** Each server gets twice as long as the last, in case the shard simply takes that long. */
   private boolean isOverdue(Order open) {
-    int doublings = Math.min(abandonedOpens(open.need.shard()), MOST_DOUBLINGS);
+    int doublings = doublings(open);
     long now = environment.nanos();
     long taken = (now - open.sinceNanos) >> doublings;
     long still = (now - open.advancedNanos) >> doublings;
