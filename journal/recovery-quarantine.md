@@ -32,6 +32,8 @@ heirs were killed one after another, which the fault model allows, and that shar
 
 ## What is done about it
 
+The limits in this section kept harmless shards offline, and [have since been changed](bug-quarantine-kept-harmless-shards-offline.md).
+
 Waiting longer between tries is not enough, since each try still takes a server with all of its shards. So the coordinator sets a server aside as a
 *host*, and tries suspects only there. A victim that has been restarted is empty, and is the natural host. If no server is empty, the one with the
 fewest shards is emptied, 16 shards at a time. Those are plain closes and not move procedures, because a recovery must never wait for a table's lock.

@@ -35,6 +35,12 @@ final class Ask {
     return request;
   }
 
+  static SubmitRequest.Builder compact(String table) {
+    var request = on(table);
+    request.getCompactTableBuilder();
+    return request;
+  }
+
   static SubmitRequest.Builder hold(String table) {
     var request = on(table);
     request.getHoldTableBuilder();

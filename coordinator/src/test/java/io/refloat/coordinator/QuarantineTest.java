@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Image;
 import io.refloat.coordinator.state.Shard;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.FlushTable;
+import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.protocol.admin.SubmitRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,18 +52,21 @@ class QuarantineTest {
   }
 
   @Test
-  void ifNothingRestartsServersItStopsUsingThemUpAndWaitsForANewOne() {
+  void ifNothingRestartsServersItSparesTheLastAndWaitsForANewOne() {
     SimulatedCluster.run(
         1,
         1,
         10,
         cluster -> {
           long poison = poison(cluster);
+          var othersLost = new ArrayList<Long>();
           int victim = 0;
-          for (int deaths = 0; deaths < 5; deaths++) {
+          while (othersLost.size() < 9) {
             victim = awaitHeir(cluster, poison);
+            othersLost.add(cluster.servers.get(victim).standIn().shardsServed());
             cluster.servers.get(victim).node.kill();
           }
+          assertThat(othersLost.subList(Shard.DEATHS_FOR_QUARANTINE, 9)).containsOnly(0L);
           cluster.sleep(Duration.ofMinutes(2));
           assertThat(shard(cluster.image(), poison).phase()).isEqualTo(Phase.CLOSED);
           assertThat(cluster.status().getOfflineShards()).isEqualTo(1);
@@ -69,6 +74,112 @@ class QuarantineTest {
           cluster.world.stalling = _ -> false;
           cluster.restartServer(victim);
           assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(2));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 3, false", "5, 3, true", "8, 5, false", "8, 7, false", "14, 11, false"})
+  void aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(
+      int servers, int deaths, boolean oneIsDrained) {
+    SimulatedCluster.run(
+        1,
+        1,
+        servers,
+        cluster -> {
+          if (oneIsDrained) {
+            cluster.complete(Ask.drain(cluster.otherThan(cluster.ownerOf("m")).name));
+          }
+          long id = poison(cluster);
+          for (int death = 0; death < deaths; death++) {
+            cluster.servers.get(awaitHeir(cluster, id)).node.kill();
+          }
+
+          cluster.world.stalling = _ -> false;
+          assertThat(cluster.awaitRecovered(deaths + 1)).isLessThan(Duration.ofSeconds(25));
+        });
+  }
+
+  /** As with a bad release, or too small a heap, under a supervisor that restarts what dies. */
+  @Test
+  void whenALoopOfCrashesHasBeenCuredAllShardsAreBackInTime() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          cluster.world.stalling = _ -> true;
+          IntStream.range(0, 4).forEach(cluster::restartServer);
+          for (int seconds = 0; seconds < 300; seconds += 2) {
+            cluster.sleep(Duration.ofSeconds(2));
+            if (cluster.image().shards().stream().anyMatch(it -> it.phase() == Phase.OPENING)) {
+              IntStream.range(0, 4).forEach(cluster::restartServer);
+            }
+          }
+
+          cluster.world.stalling = _ -> false;
+          IntStream.range(0, 4).forEach(cluster::restartServer);
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(25));
+        });
+  }
+
+  @Test
+  void twoSuspectsOnTheLastServerCloseNeitherEachOtherNorItsOtherShards() {
+    SimulatedCluster.run(
+        1,
+        1,
+        12,
+        cluster -> {
+          int deaths = 0;
+          for (String key : List.of("m", "m", "m", "c", "c")) {
+            cluster.ownerOf(key).node.kill();
+            cluster.awaitRecovered(++deaths);
+          }
+          var first = cluster.ownerOf("c");
+          var second = cluster.ownerOf("m");
+          List<String> others =
+              cluster.status().getServersList().stream()
+                  .filter(server -> server.getState() == ServerStatus.State.LIVE)
+                  .map(ServerStatus::getName)
+                  .filter(name -> !name.equals(first.name) && !name.equals(second.name))
+                  .toList();
+          for (String key : "abdefghijklnopqrstuvwx".split("", 0)) {
+            cluster.complete(Ask.move("t", key, others.getFirst()));
+          }
+          for (String name : others.subList(1, others.size())) {
+            cluster.complete(Ask.drain(name));
+          }
+          long epoch = cluster.shardAt("a").getEpoch();
+          // The second is late, and so no host, when the first dies; and is evicted after that.
+          cluster.silence(second.node);
+          cluster.sleep(Duration.ofMillis(1_200));
+          first.node.kill();
+
+          cluster.sleep(Duration.ofSeconds(15));
+          assertThat(cluster.status().getQuarantinedShards()).isEqualTo(2);
+          assertThat(cluster.ownerOf("a").standIn().shardsServed()).isEqualTo(24);
+          cluster.sleep(Duration.ofSeconds(30));
+          assertThat(cluster.shardAt("a").getEpoch()).isEqualTo(epoch);
+        });
+  }
+
+  /** With two servers a dead one's shards are never scattered, so none stands out. */
+  @Test
+  @KnownBug("K27")
+  void evenWithTwoServersAShardThatKillsThemAfterItHasOpenedSoonKillsThemAlone() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          for (int deaths = 1; deaths <= 10; deaths++) {
+            var victim = cluster.ownerOf("m");
+            victim.node.kill();
+            cluster.awaitRecovered(deaths);
+            cluster.restartServer(cluster.servers.indexOf(victim));
+            cluster.sleep(Duration.ofSeconds(5));
+          }
+
+          assertThat(cluster.ownerOf("m").standIn().shardsServed()).isOne();
         });
   }
 

@@ -41,6 +41,7 @@ public final class Assignments {
   private final OperationAdmission admission;
   private final Quarantine quarantine;
   private final Probation probation;
+  private final StalledFlushes flushes;
   private final PlacementQueue unplaced;
   private final Set<ShardId> resting = new HashSet<>();
   private Set<ShardId> changed = new LinkedHashSet<>();
@@ -62,6 +63,7 @@ public final class Assignments {
     this.quarantine = new Quarantine(term);
     this.probation = new Probation(term);
     this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine);
+    this.flushes = new StalledFlushes(term);
   }
 
   /** Takes note of a shard, for the next {@link #settle}. */
@@ -103,6 +105,7 @@ public final class Assignments {
   /** Does what was waiting for a server, or for time to pass. */
   public void tick(Transaction<ClusterState, Change, Effect> transaction) {
     probation.clearDue(transaction);
+    flushes.rollBackDue(transaction);
     unplaced.place(transaction);
     settle(transaction);
   }
@@ -123,6 +126,7 @@ public final class Assignments {
     }
     quarantine.follow(shard);
     probation.follow(shard);
+    flushes.follow(shard);
     unplaced.remove(shard.id());
     if (shard.phase() == Phase.OPEN) {
       patience.forget(shard.id());
@@ -145,10 +149,12 @@ public final class Assignments {
     int abandoned = patience.abandonedOpens(shard.id());
     if (abandoned > 0 && resting.add(shard.id())) {
       lookAgain(transaction, shard.id(), ELSEWHERE.after(abandoned));
+      outwaitLease(transaction, shard);
       return false;
     }
     if (shard.isQuarantined()) {
-      quarantine.enqueue(shard);
+      quarantine.enqueue(transaction.state(), shard);
+      outwaitLease(transaction, shard);
       return false;
     }
     if (shard.goal() instanceof Goal.OpenOn(var server) && isFit(transaction.state(), server)) {
@@ -169,7 +175,8 @@ public final class Assignments {
 
   /**
    * A shard that reopens leaves its new server to wait for the lease, while it replays. One that
-   * stays closed waits here; so no split, merge or drop ever has a lease to pass on.
+   * stays closed waits here; so no split, merge or drop ever has a lease to pass on, and an
+   * alteration can pass it over.
    */
   private void outwaitLease(Transaction<ClusterState, Change, Effect> transaction, Shard shard) {
     if (shard.isAtRest()) {
@@ -199,6 +206,7 @@ public final class Assignments {
     admission.forget(shard);
     quarantine.forget(shard);
     probation.forget(shard);
+    flushes.forget(shard);
     patience.forget(shard);
     leases.forget(shard);
     resting.remove(shard);

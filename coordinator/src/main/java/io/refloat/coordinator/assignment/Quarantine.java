@@ -16,7 +16,6 @@ import io.refloat.environment.Environment;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,10 +35,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Most suspects are innocent, and were only being opened beside the culprit, or through three
  * power cuts. So they get their share of the servers and are tried many at a time. Each further
- * death makes the groups smaller, until the culprit is alone, and then its tries ever rarer.
+ * death makes the groups smaller, until the culprit is alone, and each success makes them larger.
  *
- * <p>A suspect that does open, and whose servers crash later, looks just like a shard whose heirs
- * were unlucky. So it is kept apart where that is possible, but never offline for long.
+ * <p>A culprit looks just like a shard whose heirs were unlucky, and that one is owed its 60 s. So
+ * a suspect that has waited too long for a host is tried beside other shards.
  */
 final class Quarantine {
   private static final Logger log = LoggerFactory.getLogger(Quarantine.class);
@@ -47,9 +46,12 @@ final class Quarantine {
   /** How many are tried together, by their deaths in quarantine. After these, one at a time. */
   private static final List<Integer> GROUP_SIZES = List.of(64, 8);
 
-  /** Each try leaves a dead log, which is kept until the shard has opened. */
+  /** Each try leaves a dead log. But once the crashes have been cured, all must soon be back. */
   private static final Backoff BETWEEN_TRIES =
-      new Backoff(Duration.ofMillis(50), Duration.ofMinutes(10));
+      new Backoff(Duration.ofMillis(50), Duration.ofSeconds(20));
+
+  /** After so many crashes in a row, the last live server's other shards matter more. */
+  private static final int CRASHES_TO_SPARE_THE_LAST = 8;
 
   private final Environment environment;
   private final long patienceNanos;
@@ -62,7 +64,12 @@ final class Quarantine {
   /** The hosts that have been empty. Suspects that have opened there since then stay. */
   private final Set<Incarnation> emptied = new HashSet<>();
 
+  /** How many suspects each living server has been given. */
+  private final Map<Incarnation, Integer> given = new HashMap<>();
+
   private final List<Suspect> unannounced = new ArrayList<>();
+  private Incarnation lastResort = Incarnation.NONE;
+  private long lastDeathNanos;
   private volatile int count;
 
   /** {@code deaths} are those while opening it, since it was quarantined for such. */
@@ -71,6 +78,7 @@ final class Quarantine {
   Quarantine(Term term) {
     this.environment = term.environment();
     this.patienceNanos = term.timeouts().giveUp().toNanos();
+    this.lastDeathNanos = environment.nanos();
     term.metrics()
         .gauge(
             "refloat_shards_quarantined",
@@ -94,7 +102,7 @@ final class Quarantine {
   }
 
   /** A quarantined shard is closed, and wants a server. */
-  void enqueue(Shard shard) {
+  void enqueue(ClusterState state, Shard shard) {
     CrashCount crashes = shard.assignment().crashes();
     int deaths = Math.max(crashes.whileOpening() - Shard.DEATHS_FOR_QUARANTINE, 0);
     long due = environment.nanos() + BETWEEN_TRIES.after(deaths).toNanos();
@@ -102,6 +110,9 @@ final class Quarantine {
     if (waiting.putIfAbsent(shard.id(), suspect) == null) {
       inTurn.add(suspect);
       unannounced.add(suspect);
+      if (!state.servers().isLiving(shard.server())) {
+        lastDeathNanos = environment.nanos();
+      }
     }
   }
 
@@ -126,6 +137,7 @@ final class Quarantine {
         release(host);
       }
     }
+    given.keySet().removeIf(server -> count == 0 || !state.servers().isLiving(server));
     if (count == 0) {
       return servers;
     }
@@ -140,12 +152,12 @@ final class Quarantine {
     return others.isEmpty() ? servers : others;
   }
 
-  /** If nothing restarts the dead, a culprit must not use up the servers one after another. */
+  /** A likely culprit's last victim is given some time to come back, empty. */
   private boolean mayHost(ClusterState state, Server server) {
     return state.shardsOn(server.incarnation()).isEmpty()
         || (!inTurn.isEmpty()
             && (inTurn.getFirst().deaths() < GROUP_SIZES.size()
-                || state.servers().latest().stream().noneMatch(Server::isDead)));
+                || environment.nanos() - lastDeathNanos >= patienceNanos));
   }
 
   /** Takes the next step on each host among {@code servers}. */
@@ -157,29 +169,55 @@ final class Quarantine {
     Set<Incarnation> trying = new HashSet<>(onTrial.values());
     // A cluster of one server has no other place, ever.
     boolean isAlone = transaction.state().servers().latest().size() == 1;
+    long now = environment.nanos();
     for (Server server : servers) {
       Incarnation id = server.incarnation();
-      if (!trying.contains(id) && (isAlone || (isHost(id) && empty(transaction, id)))) {
-        tryNextGroup(transaction, server);
+      if (!trying.contains(id)
+          && (isAlone || (isHost(id) && empty(transaction, id, servers.size() > 1)))) {
+        tryNextGroup(transaction, server, suspect -> now - suspect.dueNanos() >= 0);
       }
     }
     placeOverdue(transaction, servers);
   }
 
-  /** Those that do open, and have waited long enough for a host, go where they can harm fewest. */
+  /**
+   * Those that have waited long enough for a host go where they can harm fewest. One server is
+   * risked at a time, so that many culprits cannot bring down all of them together.
+   */
   private void placeOverdue(
       Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {
-    long now = environment.nanos();
-    List<ShardId> overdue =
-        inTurn.stream()
-            .takeWhile(suspect -> suspect.deaths() == 0)
-            .filter(suspect -> suspect.opens() && now - suspect.dueNanos() >= patienceNanos)
-            .map(Suspect::shard)
-            .toList();
-    if (!overdue.isEmpty() && !servers.isEmpty()) {
-      Server emptiest = Collections.min(servers, emptiestFirst(transaction.state()));
-      tryOn(transaction, emptiest, overdue);
+    ClusterState state = transaction.state();
+    Set<Incarnation> trying = new HashSet<>(onTrial.values());
+    if (waiting.isEmpty() || trying.contains(lastResort)) {
+      return;
     }
+    Optional<Server> emptiest =
+        servers.stream().filter(it -> !trying.contains(it.incarnation())).min(emptiestFirst(state));
+    boolean isLast =
+        state.servers().latest().stream().filter(server -> !server.isDead()).count() == 1;
+    long now = environment.nanos();
+    Predicate<Suspect> mayGo =
+        suspect -> isOverdue(suspect, now) && !(isLast && usesUpServers(state, suspect));
+    if (emptiest.isPresent() && tryNextGroup(transaction, emptiest.get(), mayGo)) {
+      lastResort = emptiest.get().incarnation();
+    }
+  }
+
+  /** While suspects go on killing hosts, it is not for want of a host that the others wait. */
+  private boolean isOverdue(Suspect suspect, long now) {
+    return suspect.opens()
+        ? now - suspect.dueNanos() >= patienceNanos
+        : now - suspect.dueNanos() >= 0 && now - lastDeathNanos >= 2 * patienceNanos;
+  }
+
+  /** Whether far too many servers have crashed under it, and the last has not been restarted. */
+  private static boolean usesUpServers(ClusterState state, Suspect suspect) {
+    Shard shard = state.shard(suspect.shard());
+    CrashCount crashes = shard.assignment().crashes();
+    return (suspect.opens() ? crashes.inARow() : crashes.whileOpening())
+            >= CRASHES_TO_SPARE_THE_LAST
+        && state.servers().latest().stream()
+            .anyMatch(server -> server.isDead() && server.incarnation().equals(shard.server()));
   }
 
   /**
@@ -192,15 +230,27 @@ final class Quarantine {
 
   /**
    * Closes a few more of a host's shards, which then open elsewhere, and says whether none is left.
-   * These are no procedures, since a recovery must not wait for a lock.
+   * These are no procedures, since a recovery must not wait for a lock. Other suspects stay, or two
+   * would close each other in turn.
    */
-  private boolean empty(Transaction<ClusterState, Change, Effect> transaction, Incarnation host) {
+  private boolean empty(
+      Transaction<ClusterState, Change, Effect> transaction,
+      Incarnation host,
+      boolean thereIsAnother) {
+    if (emptied.contains(host)) {
+      return true;
+    }
     ClusterState state = transaction.state();
-    if (emptied.contains(host) || state.shardsOn(host).isEmpty()) {
+    List<Shard> shards =
+        state.shardsOn(host).stream()
+            .sorted()
+            .map(state::shard)
+            .filter(shard -> !shard.isQuarantined())
+            .toList();
+    if (shards.isEmpty()) {
       emptied.add(host);
       return true;
     }
-    List<Shard> shards = state.shardsOn(host).stream().sorted().map(state::shard).toList();
     long closing = shards.stream().filter(shard -> shard.phase() == Phase.CLOSING).count();
     List<ShardId> next =
         shards.stream()
@@ -208,37 +258,38 @@ final class Quarantine {
             .limit(Math.max(OperationAdmission.MOST_PER_SERVER - closing, 0))
             .map(Shard::id)
             .toList();
-    if (!next.isEmpty()) {
+    if (thereIsAnother && !next.isEmpty()) {
       transaction.change(new Change.ShardsAdvanced(Advance.CLOSING, next));
     }
     return false;
   }
 
-  private void tryNextGroup(Transaction<ClusterState, Change, Effect> transaction, Server host) {
-    long now = environment.nanos();
-    Predicate<Suspect> isDue = suspect -> now - suspect.dueNanos() >= 0;
-    Optional<Integer> fewest = inTurn.stream().filter(isDue).findFirst().map(Suspect::deaths);
+  /** Returns whether any suspect was ready. */
+  private boolean tryNextGroup(
+      Transaction<ClusterState, Change, Effect> transaction,
+      Server host,
+      Predicate<Suspect> ready) {
+    Optional<Integer> fewest = inTurn.stream().filter(ready).findFirst().map(Suspect::deaths);
     if (fewest.isEmpty()) {
-      return;
+      return false;
     }
     int deaths = fewest.get();
-    int size = deaths < GROUP_SIZES.size() ? GROUP_SIZES.get(deaths) : 1;
+    int survived = given.getOrDefault(host.incarnation(), 0);
+    int size = Math.max(deaths < GROUP_SIZES.size() ? GROUP_SIZES.get(deaths) : 1, survived);
     List<ShardId> group =
         inTurn.stream()
-            .filter(isDue)
+            .filter(ready)
             .takeWhile(suspect -> suspect.deaths() == deaths)
             .limit(Math.min(size, Math.ceilDiv(count, Math.max(hosts.size(), 1))))
             .map(Suspect::shard)
             .toList();
-    tryOn(transaction, host, group);
-  }
-
-  private void tryOn(
-      Transaction<ClusterState, Change, Effect> transaction, Server host, List<ShardId> group) {
     group.forEach(this::forget);
+    group.forEach(shard -> onTrial.put(shard, host.incarnation()));
+    given.put(host.incarnation(), survived + group.size());
     transaction.change(new Change.ShardsAssigned(host.incarnation(), group));
     transaction.send(
         new Effect.Start(() -> log.warn("Trying the quarantined {} on {}", group, host)));
+    return true;
   }
 
   /** One line for all, since after a few power cuts every shard may be a suspect. */

@@ -7,6 +7,7 @@ import io.refloat.coordinator.core.Wire;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Incarnation;
+import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Table;
 import io.refloat.coordinator.state.TableId;
 import io.refloat.environment.Backoff;
@@ -20,7 +21,8 @@ import java.util.List;
 
 /**
  * Hands an altered table's schema to its servers. A round counts only if every shard stayed open in
- * its place throughout: then no other server, even a dead one, answers with the old schema.
+ * its place throughout, or at rest: then no other server, even a dead one, answers with the old
+ * schema. Each open brings the latest.
  */
 public final class SchemaSpreader {
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
@@ -47,14 +49,13 @@ public final class SchemaSpreader {
   public void spread(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
     Table altered = state.table(table);
-    List<Incarnation> servers =
-        altered.servers().stream().filter(state.servers()::isLiving).sorted().toList();
+    List<Incarnation> servers = serversToAsk(state, altered);
     rounds++;
     steps = state.time().steps().count();
     latestMicros = 0;
     unanswered = servers.size();
     mapVersion = altered.mapVersion();
-    counts = altered.offlineShards() == 0;
+    counts = altered.isOpenOrAtRest();
     if (servers.isEmpty()) {
       transaction.after(RETRY.after(rounds), this::spread);
     }
@@ -69,6 +70,19 @@ public final class SchemaSpreader {
           term.timeouts().call(),
           this::answered);
     }
+  }
+
+  /** If none has a shard of the table, one is still needed to say what time it is. */
+  private List<Incarnation> serversToAsk(ClusterState state, Table altered) {
+    if (!altered.isAtRest()) {
+      return altered.servers().stream().filter(state.servers()::isLiving).sorted().toList();
+    }
+    List<Incarnation> live =
+        state.servers().latest().stream()
+            .filter(server -> server.stage() == Server.Stage.LIVE)
+            .map(Server::incarnation)
+            .toList();
+    return live.isEmpty() ? live : List.of(live.get(rounds % live.size()));
   }
 
   private void answered(

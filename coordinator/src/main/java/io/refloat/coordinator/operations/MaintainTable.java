@@ -63,7 +63,9 @@ public record MaintainTable(String table, boolean compact, RowKey from) implemen
       return step.done();
     }
     var wanted = new Goal.Maintain(maintained.request(), compact);
-    window.stream().filter(Shard::isSettled).forEach(it -> ShardSteps.want(step, it, wanted));
+    window.stream()
+        .filter(it -> it.goal() instanceof Goal.Open)
+        .forEach(it -> ShardSteps.want(step, it, wanted));
     RowKey reached = window.getFirst().range().start();
     if (!reached.equals(from)) {
       step.remember(new MaintainTable(table, compact, reached));

@@ -1,7 +1,6 @@
 package io.refloat.coordinator.operations;
 
 import io.refloat.coordinator.core.Effect;
-import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Goal;
@@ -36,21 +35,36 @@ final class ShardSteps {
     return until(step, shards, shard -> shard.goal() instanceof Goal.Closed && shard.isAtRest());
   }
 
-  /** Done when the shards serve. One that is closed goes back to its last server, if it can. */
+  /**
+   * Done when the shards serve, or cannot for now. One that is closed goes back to its last server,
+   * if it can.
+   */
   static Next open(Step<ClusterState, Change, Effect> step, List<Shard> shards) {
     shards.forEach(shard -> wantOpen(step, shard, shard.server()));
-    return until(step, shards, ShardSteps::serves);
+    return until(step, shards, ShardSteps::hasHadItsTry);
   }
 
-  /** Done when the shard serves: on {@code server}, if it is closed and that one can take it. */
+  /**
+   * The same for one shard, which opens on {@code server}, if it is closed and that one can take
+   * it.
+   */
   static Next openOn(Step<ClusterState, Change, Effect> step, Shard shard, Incarnation server) {
     wantOpen(step, shard, server);
-    return step.until(serves(shard), shard.id());
+    return step.until(hasHadItsTry(shard), shard.id());
   }
 
-  /** Maintenance may have taken it up before the procedure looks, and is left to go on. */
-  private static boolean serves(Shard shard) {
-    return shard.isSettled() || (shard.phase() == Phase.OPEN && shard.goal().isMaintenance());
+  /**
+   * Whether it serves, or is closed though nothing but its assignment is in the way. That goes on
+   * trying by itself, perhaps for ever, and the procedure must not keep its locks meanwhile.
+   * Maintenance may have taken the shard up before the procedure looks, and is left to go on.
+   */
+  private static boolean hasHadItsTry(Shard shard) {
+    boolean isLeftToOpen = shard.goal() instanceof Goal.Open || shard.goal().isMaintenance();
+    return switch (shard.phase()) {
+      case OPEN -> isLeftToOpen;
+      case CLOSED -> isLeftToOpen || (shard.goal() instanceof Goal.OpenOn && shard.isQuarantined());
+      case OPENING, CLOSING, RECOVERING -> false;
+    };
   }
 
   private static void wantOpen(

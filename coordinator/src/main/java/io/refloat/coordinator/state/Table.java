@@ -112,6 +112,11 @@ public final class Table {
     return byStart.size() - openShards;
   }
 
+  /** Whether each shard either serves, or is closed with no server that may answer for it. */
+  public boolean isOpenOrAtRest() {
+    return openShards + shardsAtRest == byStart.size();
+  }
+
   public boolean isAtRest() {
     return shardsAtRest == byStart.size();
   }

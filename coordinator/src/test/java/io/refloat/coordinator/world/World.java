@@ -8,6 +8,7 @@ import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.RecordFilesReply;
 import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.ShardCommand;
+import io.refloat.storage.StorageSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +26,9 @@ import java.util.random.RandomGenerator;
 public final class World {
   /** Commands at which every server says that it is working, and does nothing. */
   public Predicate<ShardCommand> stalling = _ -> false;
+
+  /** What storage says of its room. Nothing is refused for it. */
+  public StorageSpace space = StorageSpace.AMPLE;
 
   /** One acknowledged write. */
   record Edit(long table, RowKey row, long epoch, long counter) {

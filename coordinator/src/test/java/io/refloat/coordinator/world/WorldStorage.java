@@ -9,6 +9,7 @@ import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import io.refloat.storage.StorageSpace;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,6 +28,11 @@ public final class WorldStorage implements SharedStorage {
   }
 
   /** Each edit counts as large, so that a log of a few is a long one. */
+  @Override
+  public StorageSpace space() {
+    return world.space;
+  }
+
   @Override
   public FencedLog fenceLog(StoragePath path) {
     FencedLog real = own.fenceLog(path);
