@@ -20,4 +20,4 @@ No other command sends back what it has read, except `lost abandon --all`, whose
 restart and the refusals. The hunt's reproduction `AlterUndoesAlter` now holds.
 
 **Cost.** The protocol has a new field, `AlterTable.change_families`, which an older coordinator would ignore: upgrade coordinators first.
-An alteration is stored under a new tag, and the old one is still read. A gateway's request that loses such a race ends `ABORTED`.
+An alteration is stored under a new tag, and the old one is not read. A gateway's request that loses such a race ends `ABORTED`.

@@ -12,4 +12,4 @@ the error names the operation that has the token. The deadline and the submitter
 
 **Test.** `OperationsTest.aTokenThatWasUsedForAnotherRequestIsRefused`, which failed on the code before the fix. The hunt had no program for it.
 
-**Cost.** A submission is stored under a new tag, with eight more bytes. Tokens that an older version recorded have no fingerprint, and match any request until they expire.
+**Cost.** A submission is stored under a new tag, with eight more bytes. The old tag is not read.

@@ -22,11 +22,10 @@ operation ended too long ago. A lock of a shard whose key is over 64 bytes is na
 
 **Tests.** `TransactionsTest.aTokenIsRememberedHoweverManyProceduresEndAfterIt` and
 `OperationsTest.theLocksOfShardsWithLongKeysHaveShortNamesThatStillTellThemApart` failed on the code before the fix. The three tests of `MemoryTest` failed with
-the shares made endless. `OlderFormatTest` reads an old snapshot. The hunt's reproductions `QueuedLocks` and `ManyOperations` now hold.
+the shares made endless. The hunt's reproductions `QueuedLocks` and `ManyOperations` now hold.
 
 **Cost.**
 - A coordinator takes about 1,400 operations a day from clients for each MB of its heap. After a flood of that many, it refuses more until the oldest tokens are a day old, or until it is restarted with a larger heap.
 - In a heap under 1 GB, outcomes are listed for fewer than 100,000 operations.
-- The snapshot has a new format. The old one is still read, but an older coordinator cannot read the new one.
-- An operation that an older version started on a shard with a long key holds its lock under the old name. Let such operations end before upgrading.
+- The snapshot has a new format, and the old one is not read.
 - The benchmark of procedures now keeps tokens for a second, since no heap holds a day of its rate.

@@ -101,9 +101,6 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
     return switch (tag) {
       case 1 -> new RecoverServer(in.server(), in.text());
       case 2 -> new CreateTable(in.text(), in.list(Decoder::family), in.list(Decoder::key));
-      case 3 ->
-          new AlterTable(
-              in.text(), in.list(_ -> FamilyChange.to(in.family())), in.list(Decoder::text));
       case 4 -> new DropTable(in.text());
       case 5 -> new HoldTable(in.text());
       case 6 -> new SplitShard(in.text(), in.key());

@@ -63,9 +63,8 @@ final class Decoder {
     return flag() ? text() : null;
   }
 
-  /** Older formats have only the name. */
-  Token token(boolean fingerprinted) {
-    return new Token(text(), fingerprinted ? int64() : 0);
+  Token token() {
+    return new Token(text(), int64());
   }
 
   ProcedureId id() {

@@ -31,8 +31,4 @@ public record Outcome(
             + (abortReason == null ? 0 : abortReason.length());
     return BYTES_BESIDE_TEXT + (long) Character.BYTES * characters;
   }
-
-  Outcome by(String who) {
-    return new Outcome(ended, parent, token, who, abortReason, submittedMicros, endedAt);
-  }
 }

@@ -1,7 +1,6 @@
 package io.refloat.procedure.ledger;
 
 import io.refloat.procedure.Domain;
-import io.refloat.procedure.ProcedureId;
 import io.refloat.procedure.Token;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -9,9 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -22,9 +19,6 @@ import java.util.function.Consumer;
  * it, so that an old one keeps no old log from being dropped.
  */
 public final class SnapshotFormat {
-  /** Where the older format has the length of the engine's part, which is then one buffer. */
-  private static final int IN_CHUNKS = -1;
-
   /** The engine's part is never in memory whole, beside the ledger that it is made from. */
   private static final int CHUNK_BYTES = 64 << 10;
 
@@ -32,7 +26,6 @@ public final class SnapshotFormat {
 
   public static <S> void write(Ledger<S, ?, ?> ledger, OutputStream stream) throws IOException {
     var data = new DataOutputStream(stream);
-    data.writeInt(IN_CHUNKS);
     data.writeLong(ledger.lastId);
     data.writeLong(ledger.clock);
     writeAll(ledger.live(), SnapshotFormat::writeProgress, data);
@@ -45,16 +38,11 @@ public final class SnapshotFormat {
       Domain<S, C, E> domain, Retention retention, InputStream stream) throws IOException {
     var data = new DataInputStream(stream);
     var ledger = new Ledger<>(domain, retention);
-    int first = data.readInt();
-    if (first == IN_CHUNKS) {
-      ledger.lastId = data.readLong();
-      ledger.clock = data.readLong();
-      readAll(data, in -> ledger.add(readProgress(in, true)));
-      readAll(data, in -> readRetired(in, ledger.tokens));
-      readAll(data, in -> ledger.add(readOutcome(in, true)));
-    } else {
-      readOlder(new Decoder(ByteBuffer.wrap(data.readNBytes(first))), ledger);
-    }
+    ledger.lastId = data.readLong();
+    ledger.clock = data.readLong();
+    readAll(data, in -> ledger.add(readProgress(in)));
+    readAll(data, in -> readRetired(in, ledger.tokens));
+    readAll(data, in -> ledger.add(readOutcome(in)));
     ledger.state = domain.readSnapshot(stream);
     return ledger;
   }
@@ -83,25 +71,6 @@ public final class SnapshotFormat {
     }
   }
 
-  /** It has no fingerprints and no retired tokens, and ends with the submitters. */
-  private static void readOlder(Decoder in, Ledger<?, ?, ?> ledger) {
-    ledger.lastId = in.int64();
-    ledger.clock = in.int64();
-    for (int left = in.int32(); left > 0; left--) {
-      ledger.add(readProgress(in, false));
-    }
-    var outcomes = new ArrayList<Outcome>();
-    for (int left = in.int32(); left > 0; left--) {
-      outcomes.add(readOutcome(in, false));
-    }
-    var submitters = new HashMap<ProcedureId, String>();
-    while (in.hasMore()) {
-      submitters.put(in.id(), in.text());
-    }
-    ledger.live().forEach(it -> it.submitter = submitters.getOrDefault(it.submitted.id(), ""));
-    outcomes.forEach(it -> ledger.add(it.by(submitters.getOrDefault(it.ended().id(), ""))));
-  }
-
   private static void writeRetired(Map.Entry<Token.Digest, Tokens.Use> token, Encoder out) {
     Tokens.Use use = token.getValue();
     out.int64(token.getKey().high()).int64(token.getKey().low());
@@ -125,8 +94,8 @@ public final class SnapshotFormat {
     out.optionalText(progress.fault).text(progress.submitter);
   }
 
-  private static Progress readProgress(Decoder in, boolean current) {
-    var progress = new Progress(TransitionFormat.readSubmitted(in, current));
+  private static Progress readProgress(Decoder in) {
+    var progress = new Progress(TransitionFormat.readSubmitted(in));
     progress.locks = in.flag() ? in.locks() : null;
     progress.position = in.int32();
     progress.acted = in.flag();
@@ -134,7 +103,7 @@ public final class SnapshotFormat {
     progress.childFailure = in.optionalText();
     progress.abortReason = in.optionalText();
     progress.fault = in.optionalText();
-    progress.submitter = current ? in.text() : "";
+    progress.submitter = in.text();
     return progress;
   }
 
@@ -145,12 +114,12 @@ public final class SnapshotFormat {
     out.int64(outcome.submittedMicros()).int64(outcome.endedAt());
   }
 
-  private static Outcome readOutcome(Decoder in, boolean current) {
+  private static Outcome readOutcome(Decoder in) {
     return new Outcome(
         TransitionFormat.readEnded(in),
         in.optionalId(),
-        in.token(current),
-        current ? in.text() : "",
+        in.token(),
+        in.text(),
         in.optionalText(),
         in.int64(),
         in.int64());

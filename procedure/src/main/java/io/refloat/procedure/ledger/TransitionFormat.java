@@ -15,7 +15,6 @@ final class TransitionFormat {
   /** Not a transition, but one of the application's changes. */
   static final int CHANGE = 1;
 
-  private static final int SUBMITTED_WITHOUT_FINGERPRINT = 2;
   private static final int STARTED = 3;
   private static final int REMEMBERED = 4;
   private static final int ACTED = 5;
@@ -44,8 +43,7 @@ final class TransitionFormat {
 
   static Transition read(int tag, Decoder in) {
     return switch (tag) {
-      case SUBMITTED_WITHOUT_FINGERPRINT -> readSubmitted(in, false);
-      case SUBMITTED -> readSubmitted(in, true);
+      case SUBMITTED -> readSubmitted(in);
       case ATTRIBUTED -> new Attributed(in.id(), in.text());
       case STARTED -> new Started(in.id(), in.locks());
       case REMEMBERED -> new Remembered(in.id(), in.bytes());
@@ -63,15 +61,9 @@ final class TransitionFormat {
     out.flag(submitted.urgent()).int64(submitted.deadline()).int64(submitted.wallMicros());
   }
 
-  static Submitted readSubmitted(Decoder in, boolean fingerprinted) {
+  static Submitted readSubmitted(Decoder in) {
     return new Submitted(
-        in.id(),
-        in.optionalId(),
-        in.token(fingerprinted),
-        in.bytes(),
-        in.flag(),
-        in.int64(),
-        in.int64());
+        in.id(), in.optionalId(), in.token(), in.bytes(), in.flag(), in.int64(), in.int64());
   }
 
   static void writeEnded(Ended ended, Encoder out) {

@@ -28,7 +28,7 @@ public record Archive<S, C, E>(
     Domain<S, C, E> domain,
     Retention retention) {
   private static final Logger log = LoggerFactory.getLogger(Archive.class);
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   /** The highest generation that has been claimed. */
   public long latestGeneration() {
