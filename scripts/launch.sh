@@ -4,15 +4,17 @@
 # Takes the folder with the start-up cache, the class path, and the command's arguments.
 # $add_on_builder may name a program that makes the folder's lib-hdfs, or the like, when that is needed.
 launch() {
-  local folder=$1 class_path=$2 terminal=false
+  local folder=$1 class_path=$2 terminal=false buffers=
   # In the C locale Java would turn every byte of a non-ASCII key or value into the same character.
   # It also falls back to that if any part of the locale is not installed, of which `locale` complains in words.
   case $(locale charmap 2>&1) in '' | *' '* | ANSI_X3.4* | *ASCII) export LC_ALL=C.UTF-8 ;; esac
   [[ -t 2 ]] && terminal=true
+  # Such a process is no node. It plays thousands of clients at once, some of them hostile.
+  case ${3:-} in drill | bench) buffers=-XX:MaxDirectMemorySize=4g ;; esac
   # shellcheck disable=SC2086 # the options are a list of words
   exec "$JAVA_HOME/bin/java" "@$root/scripts/jvm.options" -XX:AOTCache="$folder/refloat.aot" \
     -Drefloat.addons="$folder" ${add_on_builder:+"-Drefloat.addons.builder=$add_on_builder"} \
-    -Drefloat.terminal=$terminal ${REFLOAT_JAVA_OPTS:-} -cp "$class_path" io.refloat.cli.Main "${@:3}"
+    -Drefloat.terminal=$terminal $buffers ${REFLOAT_JAVA_OPTS:-} -cp "$class_path" io.refloat.cli.Main "${@:3}"
 }
 
 # Takes the folder for the cache, and the class path if that is not all of its lib.

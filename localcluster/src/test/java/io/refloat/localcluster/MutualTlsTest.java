@@ -12,6 +12,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Metrics;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -136,6 +137,17 @@ class MutualTlsTest {
       assertThat(locate(port.address(), next.folderOf(ADMIN))).isEqualTo(Status.Code.OK);
       assertThat(locate(port.address(), authority.folderOf(ADMIN))).isNotEqualTo(Status.Code.OK);
     }
+  }
+
+  @Test
+  @KnownBug("K28")
+  void aCertificateThatHasBeenReplacedIsShutOutBeforeItExpires() throws IOException {
+    var alice = new CertificateHolder("alice", ADMIN);
+    Path stolen = Files.move(authority.issue(alice, List.of(), DAY), folder.resolve("stolen"));
+
+    authority.issue(alice, List.of(), DAY);
+
+    assertThat(locate(read(authority.folderOf(NODE)), stolen)).isNotEqualTo(Status.Code.OK);
   }
 
   @Test

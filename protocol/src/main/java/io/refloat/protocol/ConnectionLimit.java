@@ -1,6 +1,7 @@
 package io.refloat.protocol;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.grpc.ServerCredentials;
@@ -8,6 +9,8 @@ import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalNettyServerCredentials;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -23,6 +26,9 @@ import java.util.Set;
  * <p>Refusing whoever comes last would let one caller keep all others out. So one connection too
  * many closes the one that has been idle for longest, and one stream too many closes the connection
  * that has the most. To its caller that is a broken connection like any other.
+ *
+ * <p>It also bounds the bytes that lie unread. A caller may send a whole window on a stream that is
+ * not being read, and gRPC keeps them where no {@link StreamGuard} sees them.
  */
 final class ConnectionLimit {
   /** Several times what a connection or a stream holds, so that they take a part of the heap. */
@@ -35,6 +41,7 @@ final class ConnectionLimit {
 
   private final long mostConnections;
   private final long mostStreams;
+  private final long mostUnreadBytes;
 
   // Guarded by this, as are the connections' counts. All have the least recently used first.
   private final Set<Connection> open = new LinkedHashSet<>();
@@ -44,8 +51,14 @@ final class ConnectionLimit {
   private final Set<Connection> unused = new LinkedHashSet<>();
 
   private long streams;
+  private long unreadBytes;
 
   ConnectionLimit(long mostConnections, long mostStreams) {
+    this(mostConnections, mostStreams, BufferShares.UNREAD);
+  }
+
+  ConnectionLimit(long mostConnections, long mostStreams, long mostUnreadBytes) {
+    this.mostUnreadBytes = mostUnreadBytes;
     this.mostConnections = mostConnections;
     this.mostStreams = mostStreams;
   }
@@ -62,8 +75,19 @@ final class ConnectionLimit {
   }
 
   private void watch(ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2) {
-    var connection = new Connection(pipeline.channel());
+    var connection = new Connection(pipeline.channel(), InboundFrames.of(http2));
     http2.connection().addListener(connection);
+    pipeline.addFirst(
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelReadComplete(ChannelHandlerContext context) {
+            context.fireChannelReadComplete();
+            long unread = connection.frames.unreadBytes();
+            if (unread != connection.unreadBytes) {
+              countUnread(connection, unread);
+            }
+          }
+        });
     admit(connection);
     pipeline.channel().closeFuture().addListener(closed -> forget(connection));
   }
@@ -101,6 +125,31 @@ final class ConnectionLimit {
     }
   }
 
+  private synchronized void countUnread(Connection connection, long bytes) {
+    if (!open.contains(connection)) {
+      return;
+    }
+    unreadBytes += bytes - connection.unreadBytes;
+    connection.unreadBytes = bytes;
+    if (unreadBytes > mostUnreadBytes) {
+      Connection most = Collections.max(open, comparingLong(it -> it.unreadBytes));
+      long counted = most.unreadBytes;
+      unreadBytes -= counted;
+      most.unreadBytes = 0;
+      most.channel.eventLoop().execute(() -> evictIfStillUnread(most, counted));
+    }
+  }
+
+  /** They are counted as they come, and may have been read since. */
+  private synchronized void evictIfStillUnread(Connection connection, long counted) {
+    long now = connection.frames.unreadBytes();
+    if (now >= counted) {
+      evict(connection);
+    } else {
+      countUnread(connection, now);
+    }
+  }
+
   /** The closing is a task of its own, since the connection may be in the middle of a frame. */
   private void evict(Connection connection) {
     forget(connection);
@@ -114,15 +163,19 @@ final class ConnectionLimit {
       idle.remove(connection);
       unused.remove(connection);
       streams -= connection.streams;
+      unreadBytes -= connection.unreadBytes;
     }
   }
 
   private final class Connection extends Http2ConnectionAdapter {
     final Channel channel;
+    final InboundFrames frames;
     int streams;
+    volatile long unreadBytes;
 
-    Connection(Channel channel) {
+    Connection(Channel channel, InboundFrames frames) {
       this.channel = channel;
+      this.frames = frames;
     }
 
     @Override

@@ -3,8 +3,9 @@ package io.refloat.protocol;
 import io.grpc.MethodDescriptor;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.data.DataGrpc;
-import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.relay.RelayGrpc;
+import io.refloat.protocol.security.AccessPolicy;
+import io.refloat.protocol.security.AccessRole;
 
 /**
  * The most that one request to a method may have, as a {@link RequestShape} counts.
@@ -50,11 +51,13 @@ record RequestLimit(int bytes, int parts, int items, int heapPerItem) {
       return OPERATION;
     }
     return switch (String.valueOf(method.getServiceName())) {
-      case AdminGrpc.SERVICE_NAME, CatalogAdminGrpc.SERVICE_NAME -> QUESTION;
       case DataGrpc.SERVICE_NAME ->
           method.getType() == MethodDescriptor.MethodType.UNARY ? DATA : ENVELOPE;
       case RelayGrpc.SERVICE_NAME -> RELAYED;
-      default -> NONE;
+      default ->
+          AccessPolicy.leastRoleFor(method.getFullMethodName()) == AccessRole.NODE
+              ? NONE
+              : QUESTION;
     };
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Routes {
   private static final Logger log = LoggerFactory.getLogger(Routes.class);
+
+  /** For each method: several for each node of the largest cluster. */
+  static final int MOST_BLOCKED = 8_192;
 
   private final Map<String, Route<?, ?>> byName = new LinkedHashMap<>();
 
@@ -64,12 +68,21 @@ public final class Routes {
     return this;
   }
 
-  /** Adds a handler that gets a thread of its own for each call. */
+  /**
+   * Adds a handler that gets a thread of its own for each call. Such a thread outlives a caller who
+   * leaves, so beyond {@link #MOST_BLOCKED} of them a call is refused with {@code UNAVAILABLE}.
+   */
   public <Q, R> Routes addBlocking(
       MethodDescriptor<Q, R> method, Environment environment, BlockingHandler<Q, R> handler) {
+    var room = new Semaphore(MOST_BLOCKED);
     return add(
         method,
         request -> {
+          if (!room.tryAcquire()) {
+            throw Status.UNAVAILABLE
+                .withDescription("too many such calls are waiting")
+                .asRuntimeException();
+          }
           var reply = new CompletableFuture<R>();
           environment.start(
               method.getFullMethodName(),
@@ -78,6 +91,8 @@ public final class Routes {
                   reply.complete(handler.handle(request));
                 } catch (Exception | Error e) {
                   reply.completeExceptionally(e);
+                } finally {
+                  room.release();
                 }
               });
           return reply;

@@ -5,7 +5,10 @@ import io.grpc.Metadata;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.refloat.environment.Environment;
 import io.refloat.protocol.relay.RelayGrpc;
+import io.refloat.protocol.security.AccessPolicy;
+import io.refloat.protocol.security.AccessRole;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -14,13 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resets a stream whose caller makes this process hold too much: replies that it does not read, or
- * large requests that it did not announce to the {@link Intake}. Closing the call would only queue
- * a status behind what is unsent, so the guard has the call's deadline pass, which gRPC resets it
- * for.
+ * requests that it does not finish. Closing the call would only queue a status behind what is
+ * unsent, so the guard has the call's deadline pass, which gRPC resets it for.
  */
 final class StreamGuard extends ServerStreamTracer {
   private static final Context.Key<StreamGuard> CURRENT = Context.key("refloat-stream-guard");
@@ -28,68 +31,72 @@ final class StreamGuard extends ServerStreamTracer {
   /** No more than a stream costs anyway. */
   private static final int TINY_BYTES = 1 << 10;
 
+  /** The bytes of replies lie outside the heap, and the objects around them in it. */
   private static final long UNSENT_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 8, 512 << 20);
+      Math.min(Runtime.getRuntime().maxMemory() / 4, BufferShares.UNSENT);
 
-  /** These bytes lie outside the heap, in the room that an operator leaves beside it. */
-  private static final long NODES_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
-  /** What one port's streams have received of messages that are not yet whole. */
-  private record Arriving(AtomicLong bytes, long limit) {}
-
-  private final Arriving arriving;
+  private final HeldBytes arriving;
   private final boolean unary;
   private final UnsentReplies unsent;
-  private final AtomicLong ownBytes = new AtomicLong();
   private volatile Context.@Nullable CancellableContext call;
-  private volatile boolean closed;
+  private volatile boolean over;
 
-  private StreamGuard(Arriving arriving, boolean unary, UnsentReplies unsent) {
+  /** Of the message that is arriving. */
+  private final AtomicLong ownBytes = new AtomicLong();
+
+  private StreamGuard(HeldBytes arriving, boolean unary, UnsentReplies unsent) {
     this.unsent = unsent;
     this.unary = unary;
     this.arriving = arriving;
   }
 
-  /** Nodes send each other far more than clients may, so theirs is counted apart. */
+  /** What clients may call is counted apart, so that none can use up what nodes need. */
   static ServerStreamTracer.Factory factoryFor(
       Routes routes, List<ServerServiceDefinition> streaming) {
     return factoryFor(routes, streaming, new UnsentReplies(UNSENT_BYTES));
   }
 
   static ServerStreamTracer.Factory factoryFor(
-      Routes routes, List<ServerServiceDefinition> streaming, UnsentReplies unsent) {
+      Routes routes, List<ServerServiceDefinition> streaming, UnsentReplies toClients) {
     Set<String> unary = new HashSet<>();
-    Set<String> ofClients = new HashSet<>();
-    long intakeBytes = 0;
-    for (Routes.Route<?, ?> route : routes.all()) {
-      boolean hasIntake = route.arrivingBytes() < Long.MAX_VALUE;
-      intakeBytes = Math.max(intakeBytes, hasIntake ? route.arrivingBytes() : 0);
-      unary.add(route.method().getFullMethodName());
-      if (hasIntake || !RequestLimit.of(route.method()).equals(RequestLimit.NONE)) {
-        ofClients.add(route.method().getFullMethodName());
-        ofClients.add(CallStreams.twinOf(route.method()).getFullMethodName());
-      }
-    }
+    routes.all().forEach(route -> unary.add(route.method().getFullMethodName()));
+    unary.add(RelayGrpc.getPingMethod().getFullMethodName());
     streaming.stream()
         .flatMap(service -> service.getServiceDescriptor().getMethods().stream())
         .filter(method -> method.getType().clientSendsOneMessage())
         .forEach(method -> unary.add(method.getFullMethodName()));
-    // Twice what an intake lets in, so that callers who announce their requests seldom meet it.
-    var fromClients = new Arriving(new AtomicLong(), 2 * (intakeBytes + Limits.MAX_REQUEST_BYTES));
-    // A relay's messages are all small, so no honest stream is ever reset for this.
-    var relayed = new Arriving(new AtomicLong(), 0);
-    var fromNodes = new Arriving(new AtomicLong(), NODES_BYTES);
-    var toNodes = new UnsentReplies(NODES_BYTES);
+    String complaint = "too many requests are unfinished";
+    var fromClients = new HeldBytes(roomForClients(routes), complaint, Environment.system());
+    var fromNodes = new HeldBytes(2 * BufferShares.ARRIVING, complaint, Environment.system());
+    var toNodes = new UnsentReplies(UNSENT_BYTES);
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-        if (ofClients.contains(method)) {
-          return new StreamGuard(fromClients, unary.contains(method), unsent);
-        }
-        Arriving arriving = method.startsWith(RelayGrpc.SERVICE_NAME) ? relayed : fromNodes;
-        return new StreamGuard(arriving, unary.contains(method), toNodes);
+        return AccessPolicy.leastRoleFor(method) == AccessRole.NODE
+            ? new StreamGuard(fromNodes, unary.contains(method), toNodes)
+            : new StreamGuard(fromClients, unary.contains(method), toClients);
       }
     };
+  }
+
+  /** Twice what an intake lets in, so that callers who announce their requests seldom meet it. */
+  private static long roomForClients(Routes routes) {
+    long intakeBytes =
+        routes.all().stream()
+            .mapToLong(Routes.Route::arrivingBytes)
+            .filter(bytes -> bytes < Long.MAX_VALUE)
+            .max()
+            .orElse(0);
+    long least = 2L * Limits.MAX_REQUEST_BYTES;
+    return Math.max(Math.min(least + 2 * intakeBytes, BufferShares.ARRIVING), least);
+  }
+
+  /**
+   * Called in one of a guarded call's callbacks. The result tells how much of its request is here.
+   */
+  static LongSupplier arrivalOfCurrent() {
+    StreamGuard guard = Objects.requireNonNull(CURRENT.get());
+    return guard.ownBytes::get;
   }
 
   /**
@@ -102,7 +109,9 @@ final class StreamGuard extends ServerStreamTracer {
     if (guard != null && guard.unary) {
       guard.release();
     }
-    if (guard != null && !(reply instanceof TrackedReply)) {
+    if (guard != null && reply instanceof TrackedReply) {
+      reply.thenAccept(message -> guard.countIfLarge(sent, message));
+    } else if (guard != null) {
       unlessGone(reply, sent).whenComplete((message, failure) -> guard.countUntil(sent, message));
     }
     sent.thenAccept(
@@ -150,13 +159,10 @@ final class StreamGuard extends ServerStreamTracer {
   @Override
   public void inboundWireSize(long bytes) {
     long own = ownBytes.addAndGet(bytes);
-    long excess = arriving.bytes().addAndGet(bytes) - arriving.limit();
-    // Smaller requests are spared for longer, but enough of them are as bad as a large one.
-    if (excess > 0
-        && own >= (excess > Limits.MAX_REQUEST_BYTES ? TINY_BYTES : Intake.LARGE_BYTES)) {
-      reset("too many large requests are arriving");
+    if (own > TINY_BYTES && !over) {
+      arriving.add(this, own - bytes > TINY_BYTES ? bytes : own);
     }
-    if (closed) {
+    if (over) {
       release();
     }
   }
@@ -171,7 +177,7 @@ final class StreamGuard extends ServerStreamTracer {
 
   @Override
   public void streamClosed(Status status) {
-    closed = true;
+    over = true;
     release();
   }
 
@@ -180,16 +186,26 @@ final class StreamGuard extends ServerStreamTracer {
     long bytes = UnsentReplies.bytesHeldBy(reply);
     // A shared stream may have any number of tiny ones.
     if (bytes > TINY_BYTES || !unary) {
-      unsent.add(this, bytes).forEach(oldest -> oldest.reset("too many replies are not read"));
+      unsent.add(this, bytes);
       sent.thenRun(() -> unsent.remove(this));
     }
   }
 
-  private void release() {
-    arriving.bytes().addAndGet(-ownBytes.getAndSet(0));
+  /** Its handler counts it against the heap, which says nothing of the room outside it. */
+  private void countIfLarge(CompletableFuture<Boolean> sent, @Nullable Object reply) {
+    if (UnsentReplies.bytesHeldBy(reply) > 4 * TINY_BYTES) {
+      countUntil(sent, reply);
+    }
   }
 
-  private void reset(String why) {
+  private void release() {
+    if (ownBytes.getAndSet(0) > TINY_BYTES) {
+      arriving.remove(this);
+    }
+  }
+
+  void reset(String why) {
+    over = true;
     Context.CancellableContext cancellable = call;
     if (cancellable != null) {
       cancellable.cancel(new TimeoutException(why));

@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Grpc;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,14 +29,18 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The port has room for two connections and three streams, and holds every call for ever. */
+/**
+ * The port has room for two connections, three streams and 100 KB unread, and holds every call for
+ * ever.
+ */
 class ConnectionLimitTest {
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final Semaphore begun = new Semaphore(0);
   private final Server server =
       NettyServerBuilder.forAddress(
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              new ConnectionLimit(2, 3).around(InternalProtocolNegotiators.serverPlaintext()))
+              new ConnectionLimit(2, 3, 100 << 10)
+                  .around(InternalProtocolNegotiators.serverPlaintext()))
           .addService(
               ServerServiceDefinition.builder(RelayGrpc.SERVICE_NAME)
                   .addMethod(RelayGrpc.getTunnelMethod(), (call, headers) -> hold())
@@ -93,6 +99,17 @@ class ConnectionLimitTest {
     assertThat(modest).isNotDone();
   }
 
+  @Test
+  void tooManyUnreadBytesCloseTheConnectionThatHasTheMost() throws InterruptedException {
+    CompletableFuture<Status> modest = call(connect(), 10 << 10);
+    begun.acquire();
+
+    CompletableFuture<Status> greedy = call(connect(), 200 << 10);
+
+    assertThat(greedy).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(modest).isNotDone();
+  }
+
   private ServerCall.Listener<TunnelChunk> hold() {
     begun.release();
     return new ServerCall.Listener<>() {};
@@ -108,17 +125,22 @@ class ConnectionLimitTest {
   }
 
   private static CompletableFuture<Status> call(ManagedChannel channel) {
+    return call(channel, 0);
+  }
+
+  private static CompletableFuture<Status> call(ManagedChannel channel, int bytes) {
     var ended = new CompletableFuture<Status>();
-    channel
-        .newCall(RelayGrpc.getTunnelMethod(), CallOptions.DEFAULT)
-        .start(
-            new ClientCall.Listener<>() {
-              @Override
-              public void onClose(Status status, Metadata trailers) {
-                ended.complete(status);
-              }
-            },
-            new Metadata());
+    var call = channel.newCall(RelayGrpc.getTunnelMethod(), CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            ended.complete(status);
+          }
+        },
+        new Metadata());
+    call.sendMessage(
+        TunnelChunk.newBuilder().setData(ByteString.copyFrom(new byte[bytes])).build());
     return ended;
   }
 }

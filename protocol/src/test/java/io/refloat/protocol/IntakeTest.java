@@ -2,10 +2,12 @@ package io.refloat.protocol;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
@@ -54,9 +56,40 @@ class IntakeTest {
     assertThat(send(LARGE)).isEqualTo(Status.Code.OK);
   }
 
+  @Test
+  void anAnnouncementThatNoBytesFollowKeepsNoOtherConnectionOut() {
+    assertThat(send(SMALL)).as("connecting").isEqualTo(Status.Code.OK);
+    network
+        .channel(server.address())
+        .newCall(DataGrpc.getWriteMethod(), CallOptions.DEFAULT)
+        .start(new ClientCall.Listener<>() {}, Intake.announce(LARGE));
+    assertThat(send(LARGE)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+
+    try (var other = new GrpcNetwork()) {
+      assertThat(send(other, LARGE)).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void aRequestThatHasStalledKeepsNoOtherConnectionOutForLong() {
+    var endless =
+        DataGrpc.getWriteMethod().toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING);
+    var stalled = network.channel(server.address()).newCall(endless.build(), CallOptions.DEFAULT);
+    stalled.start(new ClientCall.Listener<>() {}, Intake.announce(LARGE));
+    stalled.sendMessage(LARGE);
+    await().until(() -> send(LARGE) == Status.Code.RESOURCE_EXHAUSTED);
+
+    try (var other = new GrpcNetwork()) {
+      await().until(() -> send(other, LARGE) == Status.Code.OK);
+    }
+  }
+
   private Status.Code send(WriteRequest request) {
-    return network
-        .call(server.address(), DataGrpc.getWriteMethod(), request, Duration.ofMinutes(1))
+    return send(network, request);
+  }
+
+  private Status.Code send(GrpcNetwork from, WriteRequest request) {
+    return from.call(server.address(), DataGrpc.getWriteMethod(), request, Duration.ofMinutes(1))
         .handle((reply, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure))
         .join()
         .getCode();

@@ -11,13 +11,16 @@ import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateRequest;
 import io.refloat.protocol.calls.Asked;
+import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
 import java.lang.ref.Reference;
@@ -143,6 +146,42 @@ class StreamGuardTest {
   }
 
   @Test
+  void unreadRepliesThatTheirHandlerCountsAreDroppedToo() {
+    var guards = StreamGuard.factoryFor(new Routes(), List.of(), new UnsentReplies(50 << 20));
+    var calls = new ArrayList<Context>();
+
+    for (int i = 0; i < 3; i++) {
+      calls.add(arrive(guards, SCAN, 0));
+      calls.get(i).run(() -> StreamGuard.track(answer(ScanRequest.getDefaultInstance())));
+    }
+
+    assertThat(calls).map(Context::isCancelled).containsExactly(true, false, false);
+  }
+
+  @Test
+  void unfinishedRequestsMakeWayOldestFirstAndAMonitorsTakeNoRoomFromNodes() {
+    var guards = StreamGuard.factoryFor(new Routes(), List.of());
+    Context report = arrive(guards, MembershipGrpc.getRecordFilesMethod(), 2_000);
+    Context first = arrive(guards, InspectionGrpc.getGetOverviewMethod(), 60_000);
+
+    for (long held = 0; held < 3 * BufferShares.ARRIVING; held += 1 << 20) {
+      arrive(guards, InspectionGrpc.getGetOverviewMethod(), 1 << 20);
+    }
+
+    assertThat(arrive(guards, DataGrpc.getWriteMethod(), 2_000).isCancelled()).isFalse();
+    assertThat(arrive(guards, MembershipGrpc.getRecordFilesMethod(), 2_000).isCancelled())
+        .isFalse();
+    assertThat(report.isCancelled()).isFalse();
+    assertThat(first.isCancelled()).isTrue();
+  }
+
+  @Test
+  void everyMethodThatAClientMayCallHasALimitOnItsRequests() {
+    assertThat(InspectionGrpc.getServiceDescriptor().getMethods())
+        .allMatch(method -> RequestLimit.of(method).equals(RequestLimit.QUESTION));
+  }
+
+  @Test
   void tinyUnreadRefusalsOnSharedStreamsAreCountedToo() throws Exception {
     var routes = new Routes().add(SCAN, 1 << 20, this::answer);
     var guards = StreamGuard.factoryFor(routes, List.of(), new UnsentReplies(50 << 10));
@@ -198,6 +237,14 @@ class StreamGuardTest {
 
     await().until(() -> isCollected(caller));
     assertThat(held).isNotDone();
+  }
+
+  private static Context arrive(
+      ServerStreamTracer.Factory guards, MethodDescriptor<?, ?> method, int bytes) {
+    var guard = guards.newServerStreamTracer(method.getFullMethodName(), new Metadata());
+    Context call = guard.filterContext(Context.ROOT);
+    guard.inboundWireSize(bytes);
+    return call;
   }
 
   private static boolean isCollected(Reference<?> reference) {

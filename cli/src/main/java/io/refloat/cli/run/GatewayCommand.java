@@ -1,6 +1,7 @@
 package io.refloat.cli.run;
 
 import io.refloat.cli.frame.CommandFailure;
+import io.refloat.protocol.BufferShares;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.gateway.GatewayPlugin;
 import java.util.Optional;
@@ -33,7 +34,10 @@ final class GatewayCommand extends NodeCommand {
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) {
-    long memory = Runtime.getRuntime().maxMemory() / HEAP_PER_BYTE_FOR_CALLS;
+    // Requests that are arriving, and replies that have not left, lie outside the heap.
+    long memory =
+        Math.min(
+            Runtime.getRuntime().maxMemory() / HEAP_PER_BYTE_FOR_CALLS, 2 * BufferShares.UNSENT);
     var settings =
         new GatewayPlugin.Settings(
             name, rack, listen, coordinators.all, Optional.ofNullable(instance), memory);

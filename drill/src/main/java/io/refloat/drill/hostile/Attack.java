@@ -24,6 +24,9 @@ public enum Attack {
   COMPRESSION_BOMBS(TransportAbuse::sendCompressed),
   UNFINISHED_REQUESTS(TransportAbuse::leaveUnfinished),
   UNREAD_REPLIES(TransportAbuse::leaveUnread),
+  UNREAD_STREAMS(TransportAbuse::fillUnreadStreams),
+  IDLE_ANNOUNCEMENTS(TransportAbuse::announceAndIdle),
+  HANDSHAKES(TransportAbuse::beginHandshakes),
   IDLE_CONNECTIONS(TransportAbuse::connectAndIdle),
   GARBAGE(TransportAbuse::sendGarbage),
   MIXED_EXTREMES(ExtremeRequests::sendAnyExtreme);

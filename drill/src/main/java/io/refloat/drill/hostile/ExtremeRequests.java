@@ -72,12 +72,11 @@ final class ExtremeRequests {
     attacker.await(List.of(send(attacker, largestWrite(attacker))));
   }
 
-  /** Of the largest value, or of the largest size. */
+  /** Of the largest size that a change may have. */
   static WriteRequest largestWrite(Attacker attacker) {
     ByteString value = attacker.victim.largestValue();
     Change.Builder change = change(attacker, numbered(attacker.random.nextInt(2)));
-    int bytes = attacker.oneOf(List.of(value.size(), Limits.MAX_CHANGE_BYTES - (64 << 10)));
-    for (int left = bytes; left > 0; left -= value.size()) {
+    for (int left = Limits.MAX_CHANGE_BYTES - (64 << 10); left > 0; left -= value.size()) {
       ByteString qualifier = attacker.victim.largestValue().substring(0, 1 + left % 1_000);
       change.addMutations(put(qualifier, value.substring(0, Math.min(left, value.size()))));
     }

@@ -15,10 +15,12 @@ import io.refloat.localcluster.ClusterShape;
 import io.refloat.localcluster.LocalCluster;
 import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Tuning;
+import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.admin.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,7 +70,14 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
         List<ServerStatus> servers = stage.liveServers();
         Map<String, Long> answers = launch(attack, victim, random);
         restartTheDead(run, cluster, "after " + attack);
-        results.add(new Result(attack.toString(), answers, stage.countGone(servers)));
+        long evicted = stage.countGone(servers);
+        if (evicted > 0) {
+          run.violations()
+              .add(
+                  "%d servers were evicted during %s: %s"
+                      .formatted(evicted, attack, lastEviction(stage)));
+        }
+        results.add(new Result(attack.toString(), answers, evicted));
         victim.cleanUp(stage.admin());
       }
       long writes = stage.verify().acknowledgedWrites();
@@ -109,6 +118,13 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
       count.accept(Status.UNAVAILABLE);
       Thread.sleep(Duration.ofMillis(10));
     }
+  }
+
+  private static String lastEviction(Stage stage) {
+    return stage.admin().status().getRecoveriesList().stream()
+        .max(Comparator.comparingLong(Recovery::getDetectedMicros))
+        .map(it -> it.getServer() + ", " + it.getCause())
+        .orElse("no recovery is recorded");
   }
 
   /** So that one run shows every attack that kills. */

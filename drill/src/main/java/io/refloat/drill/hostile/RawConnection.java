@@ -2,6 +2,7 @@ package io.refloat.drill.hostile;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Iterables;
 import io.grpc.MethodDescriptor;
 import io.refloat.protocol.Address;
 import java.io.BufferedOutputStream;
@@ -25,7 +26,7 @@ final class RawConnection implements AutoCloseable {
   private static final int END_HEADERS = 4;
 
   /** Before each message: whether it is compressed, and its length. */
-  private static final int PREFIX_BYTES = 5;
+  static final int PREFIX_BYTES = 5;
 
   private final Socket socket;
   private final DataOutputStream out;
@@ -46,15 +47,21 @@ final class RawConnection implements AutoCloseable {
 
   /** Opens a stream, says how long its first message is, and returns the stream's number. */
   int begin(String method, int messageBytes) throws IOException {
+    return begin(method, messageBytes, List.of());
+  }
+
+  /** The same with more headers, each a name and a value. */
+  int begin(String method, int messageBytes, List<List<String>> more) throws IOException {
     var headers = new ByteArrayOutputStream();
-    for (List<String> header :
+    List<List<String>> usual =
         List.of(
             List.of(":method", "POST"),
             List.of(":scheme", "http"),
             List.of(":path", "/" + method),
             List.of(":authority", "node"),
             List.of("content-type", "application/grpc"),
-            List.of("te", "trailers"))) {
+            List.of("te", "trailers"));
+    for (List<String> header : Iterables.concat(usual, more)) {
       headers.write(0); // a literal, with its name spelled out
       for (String text : header) {
         headers.write(text.length());

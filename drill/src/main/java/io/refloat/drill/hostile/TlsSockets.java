@@ -9,10 +9,15 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -20,6 +25,7 @@ import javax.net.ssl.SSLSocketFactory;
 
 /** Lets raw frames past a node's TLS, which would otherwise stop every attack at its first byte. */
 final class TlsSockets {
+  private static final int RECORD_BYTES = 16 << 10;
   private static final Map<Path, SSLSocketFactory> BY_FOLDER = new ConcurrentHashMap<>();
 
   private TlsSockets() {}
@@ -36,6 +42,29 @@ final class TlsSockets {
     parameters.setApplicationProtocols(new String[] {"h2"});
     tls.setSSLParameters(parameters);
     return tls.getOutputStream();
+  }
+
+  /** A caller's first message, which asks for the costliest curve. */
+  static byte[] hello() throws IOException {
+    try {
+      SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+      engine.setUseClientMode(true);
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {"h2"});
+      parameters.setNamedGroups(new String[] {"secp521r1"});
+      engine.setSSLParameters(parameters);
+      var hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+      engine.wrap(ByteBuffer.allocate(0), hello);
+      return Arrays.copyOf(hello.array(), hello.position());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** One full record of a first message that claims to have 100,000 bytes. */
+  static byte[] endlessHello() {
+    var record = ByteBuffer.allocate(5 + RECORD_BYTES).put(new byte[] {22, 3, 1});
+    return record.putShort((short) RECORD_BYTES).putInt(1 << 24 | 100_000).array();
   }
 
   private static SSLSocketFactory factoryFor(Path folder) {

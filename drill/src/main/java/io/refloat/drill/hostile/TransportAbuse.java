@@ -1,5 +1,6 @@
 package io.refloat.drill.hostile;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,11 +10,15 @@ import io.refloat.localcluster.Node;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.ReadRequest;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 
@@ -23,6 +28,7 @@ import java.util.concurrent.Future;
 final class TransportAbuse {
   private static final Duration HOLD = Duration.ofMillis(500);
   private static final int UNFINISHED_BYTES = 32 << 20;
+  private static final int UNREAD_BYTES = 7 << 20;
   private static final int UNREAD_CALLS = 200;
   private static final int CONNECTIONS = 40;
   private static final int FRAME_TYPES = 10;
@@ -79,6 +85,47 @@ final class TransportAbuse {
         connection.call(DataGrpc.getScanMethod(), scan);
       }
       Thread.sleep(attacker.timeout);
+    }
+  }
+
+  /** Most of a window of small reads on one shared stream, whose answers it never takes. */
+  static void fillUnreadStreams(Attacker attacker) throws IOException, InterruptedException {
+    ByteString read = ReadRequest.newBuilder().setTicket(-1).build().toByteString();
+    byte[] asked = Asked.newBuilder().setNumber(1).setRequest(read).build().toByteArray();
+    var messages = ByteBuffer.allocate(UNREAD_BYTES).put(asked);
+    while (messages.remaining() >= RawConnection.PREFIX_BYTES + asked.length) {
+      messages.put((byte) 0).putInt(asked.length).put(asked);
+    }
+    try (var connection = new RawConnection(attacker.victim.owner())) {
+      int stream =
+          connection.begin(DataGrpc.getReadMethod().getFullMethodName() + "Stream", asked.length);
+      Thread.sleep(HOLD.dividedBy(5)); // until the node has granted its window
+      connection.send(stream, Arrays.copyOf(messages.array(), messages.position()));
+      Thread.sleep(HOLD.multipliedBy(2));
+    }
+  }
+
+  /** Says that a large write is coming, and sends none of it. */
+  static void announceAndIdle(Attacker attacker) throws IOException, InterruptedException {
+    int bytes = attacker.oneOf(List.of(Limits.MAX_REQUEST_BYTES, Integer.MAX_VALUE));
+    try (var connection = new RawConnection(attacker.victim.owner())) {
+      connection.begin(
+          DataGrpc.getWriteMethod().getFullMethodName(),
+          Limits.MAX_REQUEST_BYTES,
+          List.of(List.of("refloat-request-bytes", Integer.toString(bytes))));
+      Thread.sleep(HOLD.multipliedBy(2));
+    }
+  }
+
+  /** As a stranger: first messages of TLS, whole or endless, and then nothing. */
+  static void beginHandshakes(Attacker attacker) throws IOException, InterruptedException {
+    Address address = anyPort(attacker);
+    byte[] hello = attacker.random.nextBoolean() ? TlsSockets.hello() : TlsSockets.endlessHello();
+    try (var open = Closer.create()) {
+      for (int connection = 0; connection < CONNECTIONS; connection++) {
+        open.register(new Socket(address.host(), address.port())).getOutputStream().write(hello);
+      }
+      Thread.sleep(HOLD);
     }
   }
 

@@ -9,6 +9,7 @@ import io.grpc.stub.StreamObserver;
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.segment.Frames;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.BufferShares;
 import io.refloat.protocol.files.ReadManyReply;
 import io.refloat.protocol.files.ReadManyRequest;
 import io.refloat.protocol.files.ReadReply;
@@ -25,8 +26,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ReadCalls implements AutoCloseable {
   private static final int MAX_REPLY_BYTES = 4 << 20;
 
-  /** They wait in native memory, which the JVM limits to the size of the heap. */
-  private static final long MAX_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  /** They wait outside the heap, but are made in it. */
+  private static final long MAX_UNSENT_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 3, BufferShares.UNSENT);
 
   private final String name;
   private final CopyFolder folder;

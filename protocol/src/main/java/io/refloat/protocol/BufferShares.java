@@ -1,0 +1,23 @@
+package io.refloat.protocol;
+
+import io.netty.util.internal.PlatformDependent;
+
+/**
+ * How the memory outside the heap is shared out. The network's buffers lie there, and its limit,
+ * {@code -XX:MaxDirectMemorySize}, does not grow with the heap. What callers can make a port hold
+ * leaves a third of it for what the node itself sends, such as three copies of each append.
+ */
+public final class BufferShares {
+  private static final long LIMIT = PlatformDependent.maxDirectMemory();
+
+  /** Requests that are not yet whole, from clients. Nodes have twice as much of their own. */
+  public static final long ARRIVING = LIMIT / 6;
+
+  /** What callers have sent on streams that are not being read. */
+  static final long UNREAD = LIMIT / 6;
+
+  /** Replies that their callers have not taken: clients', and apart from those, nodes'. */
+  public static final long UNSENT = LIMIT / 3;
+
+  private BufferShares() {}
+}

@@ -1,0 +1,90 @@
+package io.refloat.protocol;
+
+import io.refloat.environment.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Bounds one kind of bytes that a port holds for its streams, in size and in time. The streams that
+ * have held theirs for longest are reset, since an honest caller's are gone in a moment.
+ */
+class HeldBytes {
+  /** Far longer than any caller of ours waits for a message. */
+  static final Duration DEADLINE = Duration.ofSeconds(30);
+
+  private static final class Holding {
+    final long sinceNanos;
+    long bytes;
+
+    Holding(long sinceNanos) {
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  private final long limitBytes;
+  private final String complaint;
+  private final Environment environment;
+
+  // Guarded by this.
+  private final Map<StreamGuard, Holding> oldestFirst = new LinkedHashMap<>();
+  private long bytes;
+  private boolean watching;
+
+  HeldBytes(long limitBytes, String complaint, Environment environment) {
+    this.limitBytes = limitBytes;
+    this.complaint = complaint;
+    this.environment = environment;
+  }
+
+  /** A stream that is alone is not reset, however much it holds. */
+  void add(StreamGuard stream, long more) {
+    synchronized (this) {
+      oldestFirst.computeIfAbsent(stream, it -> new Holding(environment.nanos())).bytes += more;
+      bytes += more;
+      if (!watching) {
+        watching = true;
+        environment.after(DEADLINE.dividedBy(4), this::watch);
+      }
+      if (bytes <= limitBytes) {
+        return;
+      }
+    }
+    resetWhatIsDue();
+  }
+
+  synchronized void remove(StreamGuard stream) {
+    Holding held = oldestFirst.remove(stream);
+    bytes -= held == null ? 0 : held.bytes;
+  }
+
+  private void watch() {
+    resetWhatIsDue();
+    synchronized (this) {
+      watching = !oldestFirst.isEmpty();
+      if (watching) {
+        environment.after(DEADLINE.dividedBy(4), this::watch);
+      }
+    }
+  }
+
+  private void resetWhatIsDue() {
+    takeDue().forEach(stream -> stream.reset(complaint));
+  }
+
+  private synchronized List<StreamGuard> takeDue() {
+    List<StreamGuard> due = new ArrayList<>();
+    while (!oldestFirst.isEmpty()) {
+      Map.Entry<StreamGuard, Holding> oldest = oldestFirst.entrySet().iterator().next();
+      boolean late = environment.since(oldest.getValue().sinceNanos).compareTo(DEADLINE) > 0;
+      if (!late && (bytes <= limitBytes || oldestFirst.size() == 1)) {
+        break;
+      }
+      due.add(oldest.getKey());
+      remove(oldest.getKey());
+    }
+    return due;
+  }
+}

@@ -1,0 +1,73 @@
+package io.refloat.protocol;
+
+import io.grpc.netty.GrpcHttp2ConnectionHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Sees the data that one connection hands to gRPC, to know how much of it is kept. Used only on the
+ * connection's thread.
+ *
+ * <p>A frame keeps the whole buffer that it was read into, so a caller who padded its frames could
+ * make a node hold many times what is counted. A small frame in a large buffer is therefore copied.
+ */
+final class InboundFrames extends Http2FrameListenerDecorator {
+  /** A full frame is a quarter of the largest read, so large messages are not copied. */
+  private static final int MOST_HELD_PER_BYTE = 8;
+
+  private static final int SMALL_BUFFER_BYTES = 4 << 10;
+
+  private final Http2Connection connection;
+  private final Set<Integer> mayHaveUnread = new LinkedHashSet<>();
+
+  private InboundFrames(GrpcHttp2ConnectionHandler http2) {
+    super(http2.decoder().frameListener());
+    connection = http2.connection();
+  }
+
+  static InboundFrames of(GrpcHttp2ConnectionHandler http2) {
+    var frames = new InboundFrames(http2);
+    http2.decoder().frameListener(frames);
+    return frames;
+  }
+
+  /** Each stream has a window of its own, and gRPC puts no limit on them together. */
+  long unreadBytes() {
+    long bytes = 0;
+    for (Iterator<Integer> ids = mayHaveUnread.iterator(); ids.hasNext(); ) {
+      Http2Stream stream = connection.stream(ids.next());
+      int unread = stream == null ? 0 : connection.local().flowController().unconsumedBytes(stream);
+      if (unread == 0) {
+        ids.remove();
+      }
+      bytes += unread;
+    }
+    return bytes;
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext context, int stream, ByteBuf data, int padding, boolean last)
+      throws Http2Exception {
+    mayHaveUnread.add(stream);
+    ByteBuf whole = data.unwrap();
+    int bytes = data.readableBytes();
+    if (whole == null
+        || whole.capacity() <= Math.max(MOST_HELD_PER_BYTE * bytes, SMALL_BUFFER_BYTES)) {
+      return super.onDataRead(context, stream, data, padding, last);
+    }
+    ByteBuf copy = context.alloc().buffer(bytes).writeBytes(data);
+    try {
+      return super.onDataRead(context, stream, copy, padding, last);
+    } finally {
+      copy.release();
+    }
+  }
+}
