@@ -43,7 +43,11 @@ final class InboundFrames extends Http2FrameListenerDecorator {
     long bytes = 0;
     for (Iterator<Integer> ids = mayHaveUnread.iterator(); ids.hasNext(); ) {
       Http2Stream stream = connection.stream(ids.next());
-      int unread = stream == null ? 0 : connection.local().flowController().unconsumedBytes(stream);
+      // What comes for a call that has been answered, or refused, is dropped.
+      int unread =
+          stream != null && stream.state().localSideOpen()
+              ? connection.local().flowController().unconsumedBytes(stream)
+              : 0;
       if (unread == 0) {
         ids.remove();
       }
