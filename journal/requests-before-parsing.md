@@ -36,7 +36,7 @@ With the limit in place, the old attack is simply refused, and proves little. So
   An honest client would have met the same. The caller now resets such a call, and 43 got through.
 - **A server ran out of memory outside its heap, and gave up its shards.** That happened in four of ten runs. The network keeps a copy of each append for each of three file nodes, and again when the log hops to others,
   beside what is arriving and what flushes are sending. Each of these has a bound, and none depends on the heap, but the JVM by default allows only as much as the heap. The limit is now set apart from it.
-  That is no cure, and `drill hostile` should not have been given more after it failed. It again allows only as much as the heap, 256 MB, so **long attacks with large writes may fail it** until these buffers are counted against a budget.
+  That is no cure, and `drill hostile` should not have been given more after it failed. It again allows only as much as the heap, 256 MB, and these buffers were later [given a budget](bug-buffers-had-no-budget.md).
 
 ## Evictions
 
