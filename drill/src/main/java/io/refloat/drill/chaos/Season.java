@@ -80,8 +80,10 @@ final class Season {
             .toList();
     dice = new Dice(layout, lookout, possible, random.split());
     troubles = new Troubles(run, stage.cluster(), hardware, corrupt, random.split());
+    var clocks = new ClockWatch(layout, model.timeOff());
+    troubles.onChange(faults -> clocks.update(faults, load.now()));
     extras = new Extras(run, stage, hardware, troubles, chosen);
-    parts = new Storm.Parts(run, load, lookout, dice, troubles, tally, model.timeOff());
+    parts = new Storm.Parts(run, load, lookout, dice, troubles, tally);
   }
 
   /** Stops early at a violation, so that the logs end near its cause. */
@@ -209,7 +211,6 @@ final class Season {
   private void restartEverything() throws IOException, InterruptedException {
     run.step("restarting everything");
     strikeBriefly(Harm.CLUSTER_LOSS, layout.nodes());
-    model.timeOff().noteColdStart();
     awaitWhole();
   }
 

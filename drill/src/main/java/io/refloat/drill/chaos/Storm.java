@@ -7,7 +7,6 @@ import io.refloat.drill.history.Outage;
 import io.refloat.drill.history.Window;
 import io.refloat.drill.load.Canaries;
 import io.refloat.drill.load.Load;
-import io.refloat.drill.model.TimeOff;
 import io.refloat.localcluster.Layout;
 import io.refloat.localcluster.Node;
 import java.io.IOException;
@@ -39,13 +38,7 @@ final class Storm {
 
   /** What all the storms of a drill work with. */
   record Parts(
-      DrillRun run,
-      Load load,
-      Lookout lookout,
-      Dice dice,
-      Troubles troubles,
-      Tally tally,
-      TimeOff timeOff) {}
+      DrillRun run, Load load, Lookout lookout, Dice dice, Troubles troubles, Tally tally) {}
 
   private record Ending(long dueNanos, Fault fault) {}
 
@@ -54,7 +47,6 @@ final class Storm {
   private final Parts parts;
   private final List<Node> weakDisks;
   private final Damage damage;
-  private final ClockWatch clocks;
   private final Queue<Ending> endings =
       new PriorityQueue<>(Comparator.comparingLong(Ending::dueNanos));
   private long accountedUntil;
@@ -66,7 +58,6 @@ final class Storm {
     this.load = parts.load();
     this.weakDisks = weakDisks;
     this.damage = new Damage(layout);
-    this.clocks = new ClockWatch(layout, parts.timeOff());
   }
 
   /** The weak file node's disk dies now, and stays dead through the storm. */
@@ -179,7 +170,6 @@ final class Storm {
     }
     accountedUntil = sinceLast.to();
     damage.update(parts.troubles().inForce());
-    clocks.update(parts.troubles().inForce(), load.now());
   }
 
   /** Lets time pass until {@code enough} or for {@code longest}, ending faults as they fall due. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ public final class Troubles {
   private final List<Fault> inForce = new ArrayList<>();
   private final Set<Node> down = new HashSet<>();
   private long unsyncedWritesLost;
+  private Consumer<List<Fault>> listener = _ -> {};
 
   public Troubles(
       DrillRun run,
@@ -48,12 +50,18 @@ public final class Troubles {
     return List.copyOf(inForce);
   }
 
+  /** Shows {@code next} the faults that are in force, whenever one begins or ends. */
+  void onChange(Consumer<List<Fault>> next) {
+    listener = next;
+  }
+
   long unsyncedWritesLost() {
     return unsyncedWritesLost;
   }
 
   public void begin(Fault fault) throws IOException, InterruptedException {
     inForce.add(fault);
+    listener.accept(inForce());
     hardware.suffer(inForce);
     List<Node> victims = fault.victims();
     if (fault.harm().kills()) {
@@ -87,6 +95,7 @@ public final class Troubles {
 
   public void end(Fault fault) throws IOException, InterruptedException {
     inForce.remove(fault);
+    listener.accept(inForce());
     if (fault.harm() == Harm.ROLLED_BACK_DISK) {
       kill(fault.victims());
       for (Node victim : fault.victims()) {
