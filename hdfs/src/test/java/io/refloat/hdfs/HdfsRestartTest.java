@@ -161,6 +161,14 @@ class HdfsRestartTest {
     }
   }
 
+  /** As when a DataNode's thread is interrupted between a write and its own record of that. */
+  @Test
+  void copiesThatAreLongerThanTheirRunningDataNodesThinkCanBeFenced() throws IOException {
+    Crashed crashed = Crashed.after(new TestLog(hdfs, "interrupted").write(ENTRIES));
+    inflict(Harm.ALL_END_IN_ZEROS, crashed.block());
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
   private static Crashed logOf(Harm harm) {
     return Objects.requireNonNull(logs.get(harm));
   }

@@ -5,12 +5,14 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.net.Peer;
 import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.datatransfer.BlockConstructionStage;
 import org.apache.hadoop.hdfs.protocol.datatransfer.DataTransferProtoUtil;
 import org.apache.hadoop.hdfs.protocol.datatransfer.PacketReceiver;
 import org.apache.hadoop.hdfs.protocol.datatransfer.Sender;
@@ -26,10 +28,11 @@ import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.util.DataChecksum;
 
 /**
  * What one DataNode has of a segment. It is asked with the calls that DataNodes make of each other
- * in a lease recovery, except that no copy is ever cut or dropped.
+ * in a lease recovery, except that nothing acknowledged is ever cut off.
  */
 record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
   private static final String RIVAL_RECOVERY =
@@ -51,6 +54,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
    *     reported any other could keep a restarted NameNode in safe mode
    */
   Found stopAndUnlock(long stamp) throws IOException {
+    disconnectWriter();
     try (var dataNode = connectAsDataNode()) {
       ReplicaRecoveryInfo copy = dataNode.initReplicaRecovery(recovering(stamp));
       if (copy == null) {
@@ -63,7 +67,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
       }
       return copy.getOriginalReplicaState() == ReplicaState.RBW ? Found.CURRENT : Found.DOUBTFUL;
     } catch (RemoteException e) {
-      if (RIVAL_RECOVERY.equals(e.getClassName())) {
+      if (isStoppedAllTheSame(e)) {
         return Found.DOUBTFUL;
       }
       throw e;
@@ -72,13 +76,53 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
 
   /** Only makes sure that it acknowledges nothing more. The stamp given here is never stored. */
   void stop() throws IOException {
+    disconnectWriter();
     try (var dataNode = connectAsDataNode()) {
       dataNode.initReplicaRecovery(recovering(Long.MAX_VALUE));
     } catch (RemoteException e) {
-      if (!RIVAL_RECOVERY.equals(e.getClassName())) {
+      if (!isStoppedAllTheSame(e)) {
         throw e;
       }
     }
+  }
+
+  /**
+   * Takes the writer's place for a moment, which cuts off what this DataNode has not acknowledged.
+   * A recovery that interrupts a write finds the file longer than recorded, fails, and leaves the
+   * copy locked until the DataNode restarts. This mends such a length, but bars nobody.
+   */
+  private void disconnectWriter() throws IOException {
+    try (Peer peer = connectForBytes()) {
+      senderTo(peer)
+          .writeBlock(
+              block(),
+              StorageType.DEFAULT,
+              located.getBlockToken(),
+              tree.client().getClientName(),
+              /* targets= */ new DatanodeInfo[0],
+              new StorageType[0],
+              /* source= */ null,
+              BlockConstructionStage.PIPELINE_SETUP_STREAMING_RECOVERY,
+              /* pipelineSize= */ 1,
+              /* minBytesRcvd= */ 0,
+              /* maxBytesRcvd= */ Long.MAX_VALUE,
+              located.getBlock().getGenerationStamp(),
+              DataChecksum.newDataChecksum(DataChecksum.Type.CRC32C, HdfsTree.CHUNK_BYTES),
+              CachingStrategy.newDefaultStrategy(),
+              /* allowLazyPersist= */ false,
+              /* pinning= */ false,
+              new boolean[0],
+              /* storageId= */ null,
+              new String[0]);
+      // It answers when it is done, and hangs up if the copy is not being written.
+      peer.getInputStream().read();
+    }
+  }
+
+  /** Another recovery has the copy, or the writer came back just in time to be interrupted. */
+  private static boolean isStoppedAllTheSame(RemoteException refusal) {
+    return RIVAL_RECOVERY.equals(refusal.getClassName())
+        || String.valueOf(refusal.getMessage()).startsWith("Block length mismatch");
   }
 
   /** Says whether every chunk was sound. Hadoop's own readers give up at the first that is not. */
@@ -88,8 +132,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
       throw new IOException("another recovery is at work on it");
     }
     chunks.makeRoomFor(length);
-    var address = NetUtils.createSocketAddr(node.getXferAddr(viaHostName()));
-    try (Peer peer = tree.client().newConnectedPeer(address, located.getBlockToken(), node);
+    try (Peer peer = connectForBytes();
         var packets = new PacketReceiver(false)) {
       DataInputStream in = requestBytes(peer, length);
       boolean allSound = true;
@@ -106,7 +149,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
   }
 
   private DataInputStream requestBytes(Peer peer, int length) throws IOException {
-    new Sender(new DataOutputStream(new BufferedOutputStream(peer.getOutputStream())))
+    senderTo(peer)
         .readBlock(
             block(),
             located.getBlockToken(),
@@ -144,6 +187,15 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
     } finally {
       RPC.stopProxy(dataNode);
     }
+  }
+
+  private Peer connectForBytes() throws IOException {
+    var address = NetUtils.createSocketAddr(node.getXferAddr(viaHostName()));
+    return tree.client().newConnectedPeer(address, located.getBlockToken(), node);
+  }
+
+  private static Sender senderTo(Peer peer) throws IOException {
+    return new Sender(new DataOutputStream(new BufferedOutputStream(peer.getOutputStream())));
   }
 
   private InterDatanodeProtocolTranslatorPB connectAsDataNode() throws IOException {
