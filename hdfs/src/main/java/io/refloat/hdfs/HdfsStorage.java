@@ -72,9 +72,9 @@ public final class HdfsStorage implements SharedStorage {
     ClientConfiguration.refuseObservers(configuration, address.getHost());
     this.address = address;
     this.environment = environment;
-    var tree =
-        new HdfsTree(
-            HdfsCall.about(address, () -> new DFSClient(address, configuration)), configuration);
+    HdfsTree tree =
+        HdfsCall.about(
+            address, () -> new HdfsTree(new DFSClient(address, configuration), configuration));
     this.root = new StoreRoot(tree, environment, folder);
     this.counters = new GenerationCounters(root);
     this.space = new HdfsSpace(tree.client(), environment);
@@ -194,8 +194,7 @@ public final class HdfsStorage implements SharedStorage {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    // Hadoop's client waits for the DataNodes of every file that is still open.
-    THREADS.execute(() -> IOUtils.closeStream(root.tree().client()));
+    THREADS.execute(() -> IOUtils.closeStream(root.tree()));
   }
 
   private HdfsFence fenceOf(LogDirectory directory) {

@@ -82,7 +82,7 @@ class HdfsFaultTest {
     testIsOver.complete(null);
     storage.close();
     other.close();
-    tree.client().close();
+    tree.close();
   }
 
   @Test
@@ -104,6 +104,35 @@ class HdfsFaultTest {
     hdfs.restartDataNodeAfter(victim, () -> append(0).join());
     assertThat(segments().getLast()).isNotEqualTo(last);
     assertHoldsAllThatWasAppended();
+  }
+
+  /** If it did, it could come back to a DataNode at which a fence had cut it off. */
+  @Test
+  void aWriterNeverRebuildsABrokenPipeline() throws IOException {
+    String segment = HdfsTree.pathOf(tree.stat(segments().getLast()).orElseThrow().getFileId());
+    long stamp = stampOf(segment);
+    var once = new AtomicBoolean();
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void stopSendingPacketDownstream(String mirror) throws IOException {
+            if (!once.getAndSet(true)) {
+              throw new IOException("the connection has broken");
+            }
+          }
+        });
+    append(0).join();
+    assertThat(once).isTrue();
+    assertThat(stampOf(segment)).isEqualTo(stamp);
+    assertHoldsAllThatWasAppended();
+  }
+
+  private long stampOf(String file) throws IOException {
+    return tree.client()
+        .getLocatedBlocks(file, 0)
+        .getLastLocatedBlock()
+        .getBlock()
+        .getGenerationStamp();
   }
 
   /** The last DataNode shows bytes that those before it may never write. */

@@ -68,8 +68,8 @@ final class TestLog {
 
   /** Leaves its segment open. */
   void crash() throws IOException {
-    tree.client().closeAllFilesBeingWritten(true);
-    tree.client().close();
+    tree.segmentClient().closeAllFilesBeingWritten(true);
+    tree.close();
     writer.close();
   }
 

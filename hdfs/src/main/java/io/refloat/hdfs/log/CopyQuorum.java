@@ -23,9 +23,8 @@ final class CopyQuorum {
   }
 
   /**
-   * A DataNode outside the pipeline has a copy that Hadoop's client made, and never synced. One
-   * without a copy need not be the bad disk, since HDFS deletes the copies that a pipeline has
-   * left.
+   * Only the pipeline's copies were synced. A DataNode that has none may just lack one of its disks
+   * for now, so it does not vouch for another's.
    */
   synchronized boolean isReached() {
     long copies =

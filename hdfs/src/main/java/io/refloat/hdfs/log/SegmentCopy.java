@@ -17,6 +17,7 @@ import org.apache.hadoop.hdfs.protocol.datatransfer.DataTransferProtoUtil;
 import org.apache.hadoop.hdfs.protocol.datatransfer.PacketReceiver;
 import org.apache.hadoop.hdfs.protocol.datatransfer.Sender;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.protocolPB.PBHelperClient;
 import org.apache.hadoop.hdfs.server.common.HdfsServerConstants.ReplicaState;
@@ -54,7 +55,9 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
    *     reported any other could keep a restarted NameNode in safe mode
    */
   Found stopAndUnlock(long stamp) throws IOException {
-    disconnectWriter();
+    if (disconnectWriter()) {
+      return Found.CURRENT;
+    }
     try (var dataNode = connectAsDataNode()) {
       ReplicaRecoveryInfo copy = dataNode.initReplicaRecovery(recovering(stamp));
       if (copy == null) {
@@ -67,7 +70,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
       }
       return copy.getOriginalReplicaState() == ReplicaState.RBW ? Found.CURRENT : Found.DOUBTFUL;
     } catch (RemoteException e) {
-      if (isStoppedAllTheSame(e)) {
+      if (RIVAL_RECOVERY.equals(e.getClassName())) {
         return Found.DOUBTFUL;
       }
       throw e;
@@ -76,22 +79,24 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
 
   /** Only makes sure that it acknowledges nothing more. The stamp given here is never stored. */
   void stop() throws IOException {
-    disconnectWriter();
+    if (disconnectWriter()) {
+      return;
+    }
     try (var dataNode = connectAsDataNode()) {
       dataNode.initReplicaRecovery(recovering(Long.MAX_VALUE));
     } catch (RemoteException e) {
-      if (!isStoppedAllTheSame(e)) {
+      if (!RIVAL_RECOVERY.equals(e.getClassName())) {
         throw e;
       }
     }
   }
 
   /**
-   * Takes the writer's place for a moment, which cuts off what this DataNode has not acknowledged.
-   * A recovery that interrupts a write finds the file longer than recorded, fails, and leaves the
-   * copy locked until the DataNode restarts. This mends such a length, but bars nobody.
+   * Takes the writer's place for a moment, if the copy is being written, and says whether it did. A
+   * DataNode's own way of stopping a writer will not do: if that interrupts a sync, it fails, and
+   * leaves the copy locked until the DataNode restarts.
    */
-  private void disconnectWriter() throws IOException {
+  private boolean disconnectWriter() throws IOException {
     try (Peer peer = connectForBytes()) {
       senderTo(peer)
           .writeBlock(
@@ -114,15 +119,10 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
               new boolean[0],
               /* storageId= */ null,
               new String[0]);
-      // It answers when it is done, and hangs up if the copy is not being written.
-      peer.getInputStream().read();
+      var answer = BlockOpResponseProto.parseDelimitedFrom(peer.getInputStream());
+      // It hangs up if the copy is in any other state.
+      return answer != null && answer.getStatus() == Status.SUCCESS;
     }
-  }
-
-  /** Another recovery has the copy, or the writer came back just in time to be interrupted. */
-  private static boolean isStoppedAllTheSame(RemoteException refusal) {
-    return RIVAL_RECOVERY.equals(refusal.getClassName())
-        || String.valueOf(refusal.getMessage()).startsWith("Block length mismatch");
   }
 
   /** Says whether every chunk was sound. Hadoop's own readers give up at the first that is not. */
@@ -211,7 +211,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
     return new RecoveringBlock(block(), new DatanodeInfo[] {node}, stamp);
   }
 
-  /** Of any generation: nothing was acknowledged after the pipeline first changed. */
+  /** Of any generation, since a recovery gives a copy a stamp of its own. */
   private ExtendedBlock block() {
     return new ExtendedBlock(located.getBlock().getBlockPoolId(), located.getBlock().getBlockId());
   }

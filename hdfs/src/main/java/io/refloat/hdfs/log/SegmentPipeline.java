@@ -58,7 +58,7 @@ final class SegmentPipeline {
   /** A spare in the staging directory, which all its DataNodes have just synced. */
   static SegmentPipeline open(StoreRoot root) throws IOException {
     String path = root.stagingPath();
-    DFSOutputStream out = root.tree().create(path, BLOCK_BYTES);
+    DFSOutputStream out = root.tree().createSegment(path, BLOCK_BYTES);
     try {
       return new SegmentPipeline(root, path, out);
     } catch (IOException e) {
@@ -134,8 +134,7 @@ final class SegmentPipeline {
   private void writeAndSync(byte[] batches, int offset, int length) throws IOException {
     out.write(batches, offset, length);
     out.hsync();
-    // Hadoop's client drops and replaces DataNodes without a word, and does not sync what it copies
-    // to a new one. Its sync also returns as if all were well when the stream is closed under it.
+    // Hadoop's sync returns as if all were well when the stream is closed under it.
     if (hasChanged()) {
       throw new IOException("the pipeline " + this + " has changed");
     }

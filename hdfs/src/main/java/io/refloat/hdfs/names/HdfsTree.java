@@ -1,5 +1,6 @@
 package io.refloat.hdfs.names;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -20,8 +21,13 @@ import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.DataChecksum;
 
-/** The NameNode's calls, with the outcomes that callers expect as results. Thread-safe. */
-public record HdfsTree(DFSClient client, Configuration configuration) {
+/**
+ * The NameNode's calls, with the outcomes that callers expect as results. Thread-safe.
+ *
+ * @param segmentClient writes the segments of logs, with {@link FixedPipelines}
+ */
+public record HdfsTree(DFSClient client, DFSClient segmentClient, Configuration configuration)
+    implements Closeable {
   /** The bytes under one of HDFS's checksums. */
   public static final int CHUNK_BYTES = 512;
 
@@ -33,6 +39,10 @@ public record HdfsTree(DFSClient client, Configuration configuration) {
     /** The source does not exist, or the target's directory. */
     MISSING,
     TAKEN
+  }
+
+  public HdfsTree(DFSClient client, Configuration configuration) throws IOException {
+    this(client, FixedPipelines.clientBeside(client, configuration), configuration);
   }
 
   /** A path that follows a file or directory through renames, and never leads to another. */
@@ -97,8 +107,19 @@ public record HdfsTree(DFSClient client, Configuration configuration) {
     return succeeds(() -> client.setTimes(path, System.currentTimeMillis(), -1));
   }
 
-  /** A new file that is replicated, as erasure coding ignores syncs, and synced at its close. */
+  /** A new file that goes on with other DataNodes when one fails. */
   public DFSOutputStream create(String path, long blockBytes) throws IOException {
+    return create(client, path, blockBytes);
+  }
+
+  /** A new file that fails for good when one of its DataNodes does. */
+  public DFSOutputStream createSegment(String path, long blockBytes) throws IOException {
+    return create(segmentClient, path, blockBytes);
+  }
+
+  /** It is replicated, as erasure coding ignores syncs, and synced at its close. */
+  private static DFSOutputStream create(DFSClient client, String path, long blockBytes)
+      throws IOException {
     return client.create(
         path,
         null,
@@ -132,6 +153,14 @@ public record HdfsTree(DFSClient client, Configuration configuration) {
   public static List<DatanodeInfo> pipelineOf(DFSOutputStream out) {
     DatanodeInfo[] nodes = out.getPipeline();
     return nodes == null ? List.of() : List.of(nodes);
+  }
+
+  /** Waits for the DataNodes of every file that is still open. */
+  @Override
+  public void close() throws IOException {
+    try (client) {
+      segmentClient.close();
+    }
   }
 
   private interface Query<T> {
