@@ -15,10 +15,12 @@ It does not look at the bytes either, so it keeps zeros, and Hadoop's reader the
 
 ## Fix
 
-Refloat never asks for lease recovery any more, neither in a fence nor when a writer leaves a broken pipeline. `SegmentRecovery` does the work, and destroys nothing.
+Refloat never asks for lease recovery any more, neither in a fence nor when a writer leaves a broken pipeline. `SegmentRecovery` does the work, and cuts off nothing that was acknowledged.
 
-1. It calls `initReplicaRecovery` on each DataNode of the segment, as DataNodes do among themselves. That stops the writer there, and a pipeline acknowledges only what all its nodes have.
-2. A DataNode that has restarted shows none of an open block. So that copy is finalized *at its own length*, which makes it readable.
+1. On each DataNode of the segment it takes the writer's place for a moment, which ends the writer's connection. A pipeline acknowledges only what all its nodes have,
+   and a segment's writer is kept from ever rebuilding one (`FixedPipelines`), so one DataNode is enough.
+2. A DataNode that has restarted has no writer, and shows none of an open block. So that copy is finalized *at its own length*, which makes it readable,
+   with the calls that DataNodes make of each other in a lease recovery.
 3. It reads each copy directly, and keeps every chunk of 512 bytes that matches its checksum. The log ends at the first batch that is not whole.
    If a later batch begins beyond that, the broken one was acknowledged, and the fence fails with an error.
 4. It goes on only if it has read one sound copy whose DataNode has not restarted, or else two copies, or has an answer from every DataNode of the pipeline (`CopyQuorum`).
@@ -34,7 +36,7 @@ Recovered files can be added only under `fenced`, and every fence takes its answ
 
 `HdfsRestartTest` restarts a real HDFS with copies that are old, cut, empty, missing, damaged or end in zeros, and runs three fences at once on each log.
 Without the fix seven of its cases failed: the old and the cut copy (4 and 8 entries of 20), a single old copy in reach, zeros (twice) and bad chunks (twice).
-`ObservabilityTest.aCheckNamesALogForAsLongAsItCannotBeFenced` is for `check`.
+`ObservabilityTest.aCheckNamesALogForAsLongAsItCannotBeFenced` is for `check`, and failed without its fix.
 The hunt's reproductions `HdfsOneBadDisk old`, `HdfsOneBadDisk cut` and `HdfsPowerCut` hold. [The drills](bug-power-loss-drill-cannot-start-on-hdfs.md) have their own page.
 
 ## What it cost
@@ -42,8 +44,15 @@ The hunt's reproductions `HdfsOneBadDisk old`, `HdfsOneBadDisk cut` and `HdfsPow
 - **Format.** Segments' names and the directory's names changed. The store now records its format, 2, and each version refuses the other's store. There is no upgrade.
 - A fence copies the last segment, which is usually under 8 MB, so it needs HDFS to take a new file. It no longer waits for a heartbeat or for a silent DataNode.
 - Where the only copy in reach has restarted, a fence now waits for a second. If the others are lost for good, an operator must decide, and the error says how.
-- It uses calls that Hadoop means for DataNodes only, and that may change between its versions. A secured HDFS must allow them, and we have tried none.
+- It leans on calls inside Hadoop, which may change between its versions. A secured HDFS must allow them, and we have tried none.
 - The NameNode [must not let leases expire](bug-hdfs-closes-an-abandoned-log-by-itself.md).
+
+## Two attempts that failed
+
+At first we stopped the writer with `initReplicaRecovery`, as HDFS does. All tests passed, but `drill storage --storage hdfs --seed 1554769956` found busy logs that could not be fenced for two minutes.
+If that call interrupts a DataNode in a sync, it finds the file longer than recorded and fails, and every later call on that copy hangs. We asked all three at once, and hit all three.
+Disconnecting the writer first mends the length (`copiesThatAreLongerThanTheirRunningDataNodesThinkCanBeFenced` failed without it), but the drill failed again, most likely because Hadoop's client came back in time to be interrupted.
+Now it cannot come back (`HdfsFaultTest.aWriterNeverRebuildsABrokenPipeline`), that call is left for copies that have no writer, and the seed passes.
 
 ## What we did not build
 

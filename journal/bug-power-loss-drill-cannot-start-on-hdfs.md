@@ -14,6 +14,7 @@ And `--like-chaos` gave the NameNode an option of our catalog.
 | `drill ... --storage hdfs`, on four cores of a busy machine | seed | result |
 |---|---|---|
 | `power-loss --like-chaos --bad-disk old --losses 2 --calm 5s --outage 2s` | 1833081747 | no violation; serving after 21 and 23 s |
+| `storage` | 1554769956 | failed twice, [on our own new fence](bug-hdfs-cuts-a-log-to-its-shortest-copy.md#two-attempts-that-failed); then no violation in 767 fences, which took 3.0 s at the median and 45 s at most, with a load average over 100 |
 | `zombie` | 1758390692 | no violation; 7,238 requests sent straight to it |
 | `rack-loss --shape small --log-mb 16` | 1664546247 | no violation; 7.3 s from detection, of which the fence took 2.2 |
 
