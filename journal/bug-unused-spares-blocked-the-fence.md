@@ -26,7 +26,7 @@ and three new mistakes that Spin finds. The hunt's reproduction `PowerCut` holds
 - **On three racks a writer needs the catalog in order to leave a rack.** That adds one commit to the move, or an election if the leader was in that rack. With the catalog down as well, appends wait for one of the two.
   The same holds with only three file nodes on fewer racks, and for each new segment while racks are down and fewer than three are left. On four sound racks or more nothing changes.
   `LogWriterFaultsTest` used to have a writer leave one rack of three with the catalog stopped. It now does that on four racks, and on three with the catalog running.
-- The protocol and the catalog's log and snapshot have a new field, `Segment.unused`. Old data has no mark, and is sealed as before. Upgrade the catalog's members before the other nodes.
+- The protocol and the catalog's log and snapshot have a new field, `Segment.unused`.
 
 ## What cannot be cured
 

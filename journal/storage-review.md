@@ -56,7 +56,7 @@ no logs, so we do not know whether the machine or a hang was to blame.
 
 ## What remains
 
-- A failed sync is remembered in memory. If the process restarts and the machine does not, those bytes are trusted,
+- ([Since cured](bug-failed-sync-forgotten-at-a-restart.md).) A failed sync is remembered in memory. If the process restarts and the machine does not, those bytes are trusted,
   and that disk is the model's one bad disk.
 - Ratis only logs a sync that fails as it closes a log file. That member, too, is then the one bad disk.
 - An open segment with just two copies, one of them unreadable or gone for good and the other on a restarted node,
