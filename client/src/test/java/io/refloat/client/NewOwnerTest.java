@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
+import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -160,6 +162,34 @@ class NewOwnerTest {
               };
           scene.heir.node.resume();
           scene.simulation.driver().await(scout, ofMillis(20));
+        });
+  }
+
+  /** As on a starved machine: the shard opens just in time, and every call then takes a second. */
+  @Test
+  @KnownBug("T1")
+  void theBacklogOfAShardThatOpensJustInTimeIsAnsweredWithinAMinute() {
+    run(
+        scene -> {
+          SimulatedNode driver = scene.simulation.driver();
+          var waits = new ArrayList<CompletableFuture<Duration>>();
+          for (int tenth = 0; tenth < 50; tenth++) {
+            long sent = driver.nanos();
+            waits.add(scene.saveUp(100).getLast().thenApply(_ -> driver.since(sent)));
+            scene.pass(ofMillis(100));
+          }
+          scene.pass(ofSeconds(53));
+
+          scene.heir.onChange =
+              _ -> {
+                var answers = new CompletableFuture<Boolean>();
+                scene.heir.answers = answers;
+                scene.heir.node.after(ofSeconds(1), () -> answers.complete(true));
+                return Outcome.getDefaultInstance();
+              };
+          scene.cluster.opened();
+
+          assertThat(waits).map(CompletableFuture::join).allMatch(it -> it.toSeconds() < 60);
         });
   }
 
