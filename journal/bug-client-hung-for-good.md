@@ -1,0 +1,20 @@
+# The client hung for good after a send that threw, or with an endless timeout
+
+Id: L1, L3. Status: fixed.
+
+**How it showed.** L1: an application with little memory for buffers wrote several large values at once. The shortage passed, but that client could never again write to those tables.
+L3: with a timeout of `Long.MAX_VALUE` milliseconds, a write neither succeeded nor failed.
+
+**Cause.** Both were exceptions in the middle of the router's work, which nothing expected.
+- L1: the router counts a call against its server's credit, and then sends it. gRPC threw an `OutOfMemoryError`, so no reply was ever awaited, and the credit never came back.
+  The exception also dropped the other callers' sends of the same turn, could stop a table's map from being followed, and was thrown at whichever thread ran the turn.
+- L3: beyond 292 years, a duration's nanoseconds overflow.
+
+**Fix.** A send that throws is now a call that has failed, as over a broken connection: it may have arrived, and is tried again (`Network.withoutThrowing`). That goes for calls to servers and to coordinators.
+Each event and effect of a turn runs by itself. If one throws, the thread's handler for uncaught exceptions is told, and the rest go on.
+A map whose update throws is asked for again. `ClientOptions` cuts a timeout down to ten years.
+
+**Tests.** `NoHangTest.sendsThatThrowAreTriedAgain`, `NoHangTest.aTimeoutMayBeEndless`, and `TurnsTest.whatThrowsIsReportedAndKeepsNothingElseOfItsTurnFromRunning`. All failed without the fix.
+The map's update that throws has no test. The hunt's reproductions `OneFailedSend` and `EndlessTimeout` now hold.
+
+**Cost.** None in speed. In a node, such as a gateway, the handler for uncaught exceptions ends the process. So a bug in a turn now restarts a gateway, where it would have left it half alive.

@@ -1,0 +1,14 @@
+# Copying a table with its versions kept only the oldest
+
+Id: E10. Status: fixed.
+
+**How it showed.** `refloat scan t --tsv --versions 3 | refloat import copy` exited 0, and the copy had only the oldest version of each cell.
+
+**Cause.** The lines had no timestamps and came newest first, and of two lines for one cell the later wins.
+
+**Fix.** With `--versions` above 1, `--tsv` prints a fourth field: `@` and the timestamp in microseconds. `import` writes such a line as that version.
+The sign keeps a number after a stray tab from passing for a timestamp, so any other fourth field is still refused.
+
+**Test.** `StoreCommandsTest.aCopyOfSeveralVersionsHasThemAllWithTheirTimestamps`, which failed without the fix. The hunt's reproduction `CliWrongBytes versions` now holds.
+
+**Cost.** A change of format for `scan` and `get` with both options. A plain `--tsv` has its three fields as before.

@@ -1,0 +1,20 @@
+# A full gateway ended prompt calls, and even finished ones, as unknown
+
+Id: E7, K17. Status: fixed.
+
+**How it showed.** `drill chaos --minutes 8 --gateway` failed, because some calls ended with an unknown outcome just as the shards came back, though no gateway had failed.
+
+**Cause.** An outage fills a gateway's memory with waiting calls. To make room it then evicted any call that was waiting for its caller, however briefly. Every healthy call does that twice:
+while its request arrives, and while its answer leaves. The first kind had not begun, and was not told so. The second had succeeded, and its answer was thrown away.
+
+**Fix.** There are two parts.
+- A call can be evicted only once it has waited for 10 s in all, for its caller or for a processor. One that holds more than 32 KB and has written nothing gets less time, in proportion:
+  a scan that holds 2 MB gets 0.16 s. So callers who never read still cannot keep others out with a few large calls. If no call is overdue, the one that asks for memory is refused.
+- A call notes when it first does something with an effect. One that is evicted or finds no memory before that, and has answered nothing, is told that it "has not begun", so it is safe to send again.
+
+**Tests.** The three of `FullGatewayTest`, in virtual time. All failed without the fix.
+`HostileCallerTest` passes unchanged. The hunt's reproduction `GatewayDropsAnswers` now holds.
+`drill chaos --minutes 8 --gateway --seed 927198385` passed its one run, on four cores, with 315,497 writes and a longest wait of 16 s. We did not run seed 280174317.
+
+**Cost.** Callers who do not read keep their memory for up to 10 s, during which new calls may be refused.
+A scan that has begun to answer and then finds no memory still ends with a plain `UNAVAILABLE`, after which Bigtable's clients resume it.

@@ -1,0 +1,20 @@
+# One caller's stamps left other clients unable to write to any table
+
+Id: R3. Status: fixed.
+
+Each change carries a *stamp*, which is roughly its client's time. A shard's *horizon* is the highest stamp whose outcome it has forgotten, and it takes only changes above that as new.
+
+**How it showed.** A hostile writer sent one table five valid changes, with the highest stamp that a shard accepts: 2^62 ms ahead of the cluster's time. An ordinary client wrote there once.
+Later the cluster's time fell back by some seconds. From then on every write of that client, to any table, was `INVALID`.
+
+**Cause.** The five changes filled the shard's memory of outcomes, so their stamp became its horizon. A client that is told of a horizon raised all its later stamps above it.
+They then ran just under the limit, and just over it once the time had fallen back.
+
+**Fix.** A client still raises all its stamps for a horizon of up to 2^61, which covers any clock and leaves as much room again. A higher one is heeded only for the shard that told of it.
+And a shard always accepts the stamp just above its horizon, whatever the time.
+
+**Tests.** The client's `WriteTest.aHorizonAtTheLimitOfAllStampsIsHeededOnlyByItsOwnShard`, and `RetryTest.aStampJustAboveTheHorizonIsAcceptedAlsoAfterTheTimeHasFallenBack`. Both failed without the fix.
+The hunt's reproduction `PoisonedStamps` now holds.
+
+**Cost.** No format or message changed. On a shard that was attacked in this way, a client learns the horizon anew after each move, for one more round trip.
+If the reply to that one write is lost too, it ends as unknown.
