@@ -34,6 +34,7 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
     implements Drill {
   private static final ClusterShape SHAPE = new ClusterShape(3, 2, 3, 2);
   private static final Duration SHORTEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final int SHIPPED_BUFFERS_MB = 600;
   private static final int SHARDS = 8;
   private static final int WRITES_PER_SECOND = 200;
 
@@ -53,7 +54,7 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
         Tuning.DEFAULTS.withJvmOptions(
             _ -> true,
             "-Xmx" + heapMb + "m",
-            "-XX:MaxDirectMemorySize=" + heapMb + "m",
+            "-XX:MaxDirectMemorySize=" + Math.min(heapMb, SHIPPED_BUFFERS_MB) + "m",
             "-XX:ActiveProcessorCount=2");
     LocalCluster cluster = run.startCluster(run.shapeOr(() -> SHAPE), tuning);
     LoadPlan plan = LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND).withWritesPerRead(3);
