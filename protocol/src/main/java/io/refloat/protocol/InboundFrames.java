@@ -2,6 +2,8 @@ package io.refloat.protocol;
 
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -22,7 +24,8 @@ final class InboundFrames extends Http2FrameListenerDecorator {
   /** A full frame is a quarter of the largest read, so large messages are not copied. */
   private static final int MOST_HELD_PER_BYTE = 8;
 
-  private static final int SMALL_BUFFER_BYTES = 4 << 10;
+  /** A request of this size is not counted, so it goes to the heap, where its stream is. */
+  private static final int TINY_BYTES = 1 << 10;
 
   private final Http2Connection connection;
   private final Set<Integer> mayHaveUnread = new LinkedHashSet<>();
@@ -63,11 +66,13 @@ final class InboundFrames extends Http2FrameListenerDecorator {
     mayHaveUnread.add(stream);
     ByteBuf whole = data.unwrap();
     int bytes = data.readableBytes();
-    if (whole == null
-        || whole.capacity() <= Math.max(MOST_HELD_PER_BYTE * bytes, SMALL_BUFFER_BYTES)) {
+    if (bytes > TINY_BYTES && (whole == null || whole.capacity() <= MOST_HELD_PER_BYTE * bytes)) {
       return super.onDataRead(context, stream, data, padding, last);
     }
-    ByteBuf copy = context.alloc().buffer(bytes).writeBytes(data);
+    ByteBuf copy =
+        bytes <= TINY_BYTES
+            ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(data))
+            : context.alloc().buffer(bytes).writeBytes(data);
     try {
       return super.onDataRead(context, stream, copy, padding, last);
     } finally {

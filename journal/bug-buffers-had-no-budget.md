@@ -1,0 +1,37 @@
+# Memory outside the heap had no budget
+
+Id: X7, K14. Status: fixed.
+
+**How it showed.** In the hunt's reproduction `UnreadStreams`, a reader that took no answers made a server with a heap of 1 GB hold over 3 GB. Earlier, `drill hostile` had run a server out of buffers in about three runs of ten,
+and the shipped limit had been raised to 4 GB, though the guide asks operators for 600 MB.
+
+**Cause.** gRPC keeps up to 8 MB for each stream that is not being read, and nothing counted that. The other allowances grew with the heap, and the replies that a server counts against its heap were not counted outside it.
+
+**Fix.** The limit is 600 MB again, and `BufferShares` divides it.
+
+| what callers make a port hold | share | when it is full |
+|---|---|---|
+| clients' unfinished requests | a sixth, and at least 48 MB | the oldest is reset |
+| bytes on streams that are not being read | a sixth | the connection with the most is closed (`ConnectionLimit`) |
+| unsent replies to clients | a third | the oldest is reset |
+
+Nodes' calls to each other have allowances of their own, a gateway's calls get at most two thirds, and a file node's unsent reads a third. What a node itself sends was bounded already.
+`InboundFrames` copies a small frame out of the large buffer that it would otherwise keep.
+
+**Tests.** `ConnectionLimitTest.tooManyUnreadBytesCloseTheConnectionThatHasTheMost` and `StreamGuardTest.unreadRepliesThatTheirHandlerCountsAreDroppedToo` were seen to fail without those rules. `UnreadStreams` now holds, at 399 MB resident.
+`drill hostile` has the attack `unread-streams`. All its largest changes have 16 MB again, and any eviction fails it. On four cores it passed:
+
+| run | seed | a server's most buffers, sampled |
+|---|---|---|
+| every attack for 3 s | 1891497159 | 182 of 256 MB |
+| every attack for 2 s, with TLS | 968847983 | not measured |
+| `large-writes,mixed-extremes` for 20 s each, which used to fail | 53418611 | 218 of 256 MB |
+| the seven heaviest attacks for 6 s, with heaps of 2 GB | 1895306122 | 339 of 600 MB |
+
+**A failed attempt.** We first read the unread bytes off the connection's window. gRPC refills that at once, so they must be summed over the streams.
+
+**Cost.** A large heap no longer buys more room for these. Beyond 200 MB of unsent replies a server resets the oldest, even if its caller is only slow, and a gateway's calls get at most 400 MB. Raising `-XX:MaxDirectMemorySize` raises every share.
+Each small frame is copied once. We did not measure speed. The process of a drill or benchmark, which is no node, keeps the limit of 4 GB.
+
+**Where it is weakest.** The shares count the bytes of messages, and not the allocator's waste. A caller who pads its frames with care can still make each counted byte keep up to eight; we did not stage that.
+Replies on their way to a node, such as an heir's reads, are bounded only by what that node asks for.
