@@ -143,7 +143,11 @@ class StoreCommandsTest {
   void aBadRequestGetsOneClearLineAndChangesNothing() throws IOException {
     succeed("table create strict --family m --shards 2");
     succeed("put strict row m:text hello");
+    // The coordinator hears of the put's bytes only with a later heartbeat.
     JsonNode before = shards("strict");
+    while (before.get(1).get("unflushed_bytes").asLong() == 0) {
+      before = shards("strict");
+    }
 
     fail("put nowhere row m:q v", "no table 'nowhere'");
     fail("put strict row x:q v", "family");
