@@ -34,11 +34,18 @@ Writing it down showed three more ways to go wrong, which are closed as well.
 ## Tests
 
 `RunningTimeTest` has each fault above, in virtual time. Its seven tests of them were seen to fail on the code before the fix, as were the one for the unheard step and 10 of the 16 seeds of `ColdStartRunTest`.
-It also raises limits across two cold starts, and lets cells expire with no coordinator. The old code passed those two, which guard against what the fix could break. `TimeStepsTest` checks the argument itself on 400 random steps.
+It also raises limits across two cold starts, and lets cells expire with no coordinator. The old code passed those two, which guard against what the fix could break. The test of the unheard step, the one with no coordinator and `SchemasTest` were each seen to fail with their guard taken out of the new code. `TimeStepsTest` checks the argument itself on 400 random steps.
 
 `drill simulation` no longer mends clocks. Its restart of everything draws a minority of wrong clocks, and each plain seed also has a `ColdStartRun`: three cold starts of one to five machines, with any number wrong or away.
 
-All eight runs of the hunt's reproductions then printed HOLDS.
+`ClocksSetBack` now waits until the time has really gone back, since a restart no longer makes it. The four planted bugs about time and raised limits are still caught.
+
+| run after the fix | result |
+|---|---|
+| The eight cases of the hunt's reproductions, twice | all printed HOLDS |
+| `drill simulation`: 580 wide seeds (1767654323 among them), and 140 plain ones with their cold starts | all passed |
+| An independent check with real processes: wrong clocks on one host, and on five | every promise held, in one run each |
+| The same with few machines or few right clocks at a cold start, twice | nothing was lost, early or offline for too long. Timestamps were behind by the outage, only while two right clocks of five were up |
 
 ## What it cost
 
