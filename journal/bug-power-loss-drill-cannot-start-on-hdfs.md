@@ -13,9 +13,17 @@ And `--like-chaos` gave the NameNode an option of our catalog.
 
 | `drill ... --storage hdfs`, on four cores of a busy machine | seed | result |
 |---|---|---|
-| `power-loss --like-chaos --bad-disk old --losses 2 --calm 5s --outage 2s` | 1833081747 | no violation; serving after 21 and 23 s |
-| `storage` | 1554769956 | failed twice, [on our own new fence](bug-hdfs-cuts-a-log-to-its-shortest-copy.md#two-attempts-that-failed); then no violation in 767 fences, which took 3.0 s at the median and 45 s at most, with a load average over 100 |
-| `zombie` | 1758390692 | no violation; 7,238 requests sent straight to it |
-| `rack-loss --shape small --log-mb 16` | 1664546247 | no violation; 7.3 s from detection, of which the fence took 2.2 |
+| `power-loss --like-chaos --losses 2 --calm 5s --outage 2s --bad-disk old` | 537097407, 1833081747† | no violation; serving after 21 to 25 s |
+| the same with `--bad-disk cut` | 2071711043† | no violation |
+| the same with `--bad-disk empty` | 1373575487 | no violation; serving after 22 s |
+| `storage` | 1554769956 | failed twice, [on our own new fence](bug-hdfs-cuts-a-log-to-its-shortest-copy.md#two-attempts-that-failed), and passed twice since |
+| `zombie` | 1758390692† | no violation; 7,238 requests sent straight to it |
+| `zombie --pause 0s` | 2051514506 | no violation |
+| `rack-loss --shape small --log-mb 16` | 1199125094, 1664546247† | no violation; 6.4 and 7.3 s from detection, of which the fence took 2.8 and 2.2 |
+
+† Before the fence's way of stopping a writer was changed.
+
+In the last run of `storage`, 760 fences took 2.6 s at the median and 43 s at most, with a load average near 100. An earlier run on eight idle cores, with the old fence, had 1.15 and 15 s.
+We have not found out how much of that is the machine. We have not run `--bad-disk` against the old fence, or on the file service.
 
 **Cost.** Drills still cannot lose packets on HDFS.
