@@ -61,6 +61,20 @@ class CostlyReadTest {
   }
 
   @Test
+  void aLargeReadThatWaitsHoldsNoneOfTheMemoryOfSmallOnes() throws Exception {
+    shard.write("r", put("g:a", MEGABYTE));
+    shard = cluster.open(shard.close());
+    Background<Row> read;
+    try (var _ = budget.reserve(Use.LARGE_READ, 16 << 20)) {
+      read = new Background<>(() -> get(waiting()));
+      read.awaitBlocked();
+
+      assertThat(budget.used(Use.READ)).isZero();
+    }
+    assertThat(read.result().cells()).hasSize(1);
+  }
+
+  @Test
   void aChangeThatReadsTwiceWaitsForTheMemoryOfBoth() throws Exception {
     shard.write("r", put("g:a", MEGABYTE));
     var any = new Condition.OnCells(only("g:a"), cells -> !cells.isEmpty());

@@ -94,12 +94,20 @@ public final class MemoryMeter implements AutoCloseable {
   /**
    * Waits until {@code bytes} more are reserved, and half as much again as it holds. So work that
    * begins again whenever it is short does that only a few times.
+   *
+   * @param letGo refunds what it can, and is run if the work is to join the large reads. Those may
+   *     wait for long, and must not sit on the memory of small ones meanwhile
    */
-  public void awaitRoomFor(long bytes) {
+  public void awaitRoomFor(long bytes, Runnable letGo) {
     long wanted;
     lock.lock();
     try {
-      wanted = Math.min(bytes + used / 2, limit - used);
+      long total = used + Math.min(bytes + used / 2, limit - used);
+      if (use == Use.READ && total + STEP_BYTES > SMALL_READ_BYTES) {
+        letGo.run();
+        trim();
+      }
+      wanted = total - used;
     } finally {
       lock.unlock();
     }

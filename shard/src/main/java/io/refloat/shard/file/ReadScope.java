@@ -109,7 +109,12 @@ public final class ReadScope {
       try {
         return read.get();
       } catch (ShortOfMemoryException e) {
-        meter.awaitRoomFor(e.bytes);
+        meter.awaitRoomFor(
+            e.bytes,
+            () -> {
+              dropResultAbove(resultBefore);
+              dropBlocks();
+            });
         dropResultAbove(resultBefore);
       } finally {
         beginsAgain = false;
