@@ -226,6 +226,28 @@ class SchedulingTest {
   }
 
   @Test
+  void aLargeReadDoesNotWaitOutAnotherTablesBacklogOfLargeReads() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
+          ShardRecord busy = bed.newShardOn(server);
+          ShardRecord quiet = coldShardOfAnotherTable(bed, server);
+          server.put(busy, "r", "v".repeat(2 << 20));
+          server.put(quiet, "r", "v".repeat(2 << 20));
+          // Each answer keeps its memory while it waits for the lease, which is over by then.
+          var slowly = new Fate.Succeed(ofMillis(250), ofMillis(250));
+          server.storage().inject((call, _) -> call == Call.APPEND ? slowly : Fate.PROMPT);
+          var backlog = Stream.generate(() -> server.readLater(busy, "r")).limit(40).toList();
+          bed.sleep(ofMillis(100));
+
+          assertThat(server.read(quiet, "r").hasRow()).isTrue();
+
+          assertThat(backlog.stream().filter(it -> it.isDone()).count()).isLessThan(6);
+        });
+  }
+
+  @Test
   void flushedTablesThatWaitingReadsHoldCountTowardsTheServersMemory() {
     Testbed.run(
         1,

@@ -135,6 +135,11 @@ public final class RequestScheduler {
     return MemoryMeter.forRead(budget, deadline);
   }
 
+  /** The same for one that may wait, in its table's turn. */
+  public MemoryMeter meter(Deadline deadline, long table) {
+    return MemoryMeter.forRead(budget, deadline, table);
+  }
+
   /** Runs work that never waits, in its table's turn, and then the rest that it returns. */
   public void compute(long table, long dueNanos, Supplier<Runnable> work) {
     processors.submit(table, dueNanos, _ -> work.get());

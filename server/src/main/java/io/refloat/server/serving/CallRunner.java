@@ -97,12 +97,16 @@ final class CallRunner<A, R> {
         };
     long due = operations.goesFirst() ? arrivedNanos : deadline.nanos();
     scheduler.await(
-        table, due, deadline, () -> call.isOver() ? drop : beginWaiting(indexes, deadline), drop);
+        table,
+        due,
+        deadline,
+        () -> call.isOver() ? drop : beginWaiting(indexes, table, deadline),
+        drop);
   }
 
   /** They are all of one row, so they share the blocks that the first of them has fetched. */
-  private Runnable beginWaiting(List<Integer> indexes, Deadline deadline) {
-    var group = new Group(scheduler.meter(deadline));
+  private Runnable beginWaiting(List<Integer> indexes, long table, Deadline deadline) {
+    var group = new Group(scheduler.meter(deadline, table));
     ReadScope scope = ReadScope.waiting(group.meter);
     indexes.forEach(index -> group.add(index, operations.begin(index, scope)));
     scope.dropBlocks();

@@ -57,14 +57,25 @@ public final class MemoryBudget {
   private static final class Account {
     final SequencedSet<Reservation> holders = new LinkedHashSet<>();
 
-    /** The oldest work first, so that new work does not begin while older work cannot end. */
+    /**
+     * Work that holds memory first, the oldest of it first, so that new work does not begin while
+     * older work cannot end. New work begins in rounds, in each of which every party has one turn.
+     */
     final Queue<Waiter> waiters =
-        new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.reservation().number));
+        new PriorityQueue<>(
+            Comparator.comparingLong(Waiter::round)
+                .thenComparingLong(waiter -> waiter.reservation().number));
+
+    /** Of the new work that last began after a wait. */
+    long round;
 
     long used;
   }
 
-  private record Waiter(Reservation reservation, long bytes, CompletableFuture<Boolean> granted) {}
+  private record Waiter(
+      Reservation reservation, long bytes, long round, CompletableFuture<Boolean> granted) {
+    static final long HAS_BEGUN = -1;
+  }
 
   public MemoryBudget(Environment environment, long capacityBytes) {
     capacity = capacityBytes;
@@ -99,7 +110,12 @@ public final class MemoryBudget {
 
   /** A reservation that holds nothing yet. */
   public Reservation open(Use use) {
-    return new Reservation(accountOf(use));
+    return open(use, 0);
+  }
+
+  /** The same for one of several parties, such as tables, whose work takes turns to begin. */
+  public Reservation open(Use use, long party) {
+    return new Reservation(accountOf(use), party);
   }
 
   /** Waits for {@code bytes}, for as long as it takes. */
@@ -155,6 +171,10 @@ public final class MemoryBudget {
     for (Account account : accounts) {
       for (Waiter next = nextToGrant(account); next != null; next = nextToGrant(account)) {
         account.waiters.remove();
+        if (next.round() != Waiter.HAS_BEGUN) {
+          account.round = next.round();
+          next.reservation().number = ++reservationsBegun;
+        }
         next.reservation().add(next.bytes());
         granted = granted.isEmpty() ? new ArrayList<>() : granted;
         granted.add(next);
@@ -180,10 +200,12 @@ public final class MemoryBudget {
   /** Memory that one piece of work holds, until it is closed. */
   public final class Reservation implements AutoCloseable {
     private final Account account;
+    private final long party;
     private long number;
     private long bytes;
 
-    private Reservation(Account account) {
+    private Reservation(Account account, long party) {
+      this.party = party;
       this.account = account;
     }
 
@@ -198,7 +220,7 @@ public final class MemoryBudget {
       synchronized (MemoryBudget.this) {
         number = bytes == 0 ? ++reservationsBegun : number;
         Waiter first = account.waiters.peek();
-        boolean fits = (first == null || number < first.reservation().number) && mayTake(more);
+        boolean fits = (first == null || goesBefore(first)) && mayTake(more);
         if (fits) {
           add(more);
         }
@@ -244,10 +266,25 @@ public final class MemoryBudget {
         if (tryGrow(more)) {
           return null;
         }
-        var waiter = new Waiter(this, more, new CompletableFuture<>());
+        var waiter =
+            new Waiter(
+                this, more, bytes > 0 ? Waiter.HAS_BEGUN : nextRound(), new CompletableFuture<>());
         account.waiters.add(waiter);
         return waiter;
       }
+    }
+
+    private boolean goesBefore(Waiter other) {
+      return bytes > 0
+          && (other.round() != Waiter.HAS_BEGUN || number < other.reservation().number);
+    }
+
+    private long nextRound() {
+      long round = account.round;
+      for (Waiter other : account.waiters) {
+        round = other.reservation().party == party ? Math.max(round, other.round()) : round;
+      }
+      return round + 1;
     }
 
     private boolean await(Waiter waiter) throws InterruptedException {

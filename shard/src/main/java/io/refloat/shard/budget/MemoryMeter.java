@@ -29,6 +29,7 @@ public final class MemoryMeter implements AutoCloseable {
   private final MemoryBudget budget;
   private final @Nullable Deadline deadline;
   private final long limit;
+  private final long table;
 
   // The lock guards the rest. It is held while waiting for the budget.
   private final Lock lock = new ReentrantLock();
@@ -52,27 +53,34 @@ public final class MemoryMeter implements AutoCloseable {
     }
   }
 
-  private MemoryMeter(MemoryBudget budget, Use use, @Nullable Deadline deadline, long limit) {
+  private MemoryMeter(
+      MemoryBudget budget, Use use, @Nullable Deadline deadline, long limit, long table) {
+    this.table = table;
     this.budget = budget;
     this.use = use;
     this.deadline = deadline;
     this.limit = limit;
-    this.reservation = budget.open(use);
+    this.reservation = budget.open(use, table);
   }
 
   /** For reading on behalf of a client. */
   public static MemoryMeter forRead(MemoryBudget budget, Deadline deadline) {
-    return new MemoryMeter(budget, Use.READ, deadline, budget.mostForOne());
+    return forRead(budget, deadline, 0);
+  }
+
+  /** The same for a read that may wait. Tables take turns at the memory. */
+  public static MemoryMeter forRead(MemoryBudget budget, Deadline deadline, long table) {
+    return new MemoryMeter(budget, Use.READ, deadline, budget.mostForOne(), table);
   }
 
   /** For work that can be done in smaller pieces if it proves too large. */
   public static MemoryMeter limited(MemoryBudget budget, Use use) {
-    return new MemoryMeter(budget, use, null, budget.mostForOne());
+    return new MemoryMeter(budget, use, null, budget.mostForOne(), 0);
   }
 
   /** For work that has to be done whatever it takes, and whose input is bounded elsewhere. */
   public static MemoryMeter unlimited(MemoryBudget budget, Use use) {
-    return new MemoryMeter(budget, use, null, Long.MAX_VALUE);
+    return new MemoryMeter(budget, use, null, Long.MAX_VALUE, 0);
   }
 
   /**
@@ -221,7 +229,7 @@ public final class MemoryMeter implements AutoCloseable {
 
   private boolean reserve(long total, boolean mayWait) throws InterruptedException {
     if (use == Use.READ && total > SMALL_READ_BYTES) {
-      Reservation large = budget.open(Use.LARGE_READ);
+      Reservation large = budget.open(Use.LARGE_READ, table);
       if (!grow(large, total, mayWait)) {
         return false;
       }
