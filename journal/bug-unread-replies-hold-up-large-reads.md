@@ -9,7 +9,7 @@ Find that client and stop it. With TLS, only clients with a certificate can do t
 
 ## Cause
 
-An answer keeps its share of the memory budget until it has been sent, or for 10 s. Large reads wait for that budget in the order in which they came, whoever sent them.
+An answer keeps its share of the memory budget until it has been sent, or for 10 s. Large reads wait for that budget in the order in which they came, whoever sent them. Only tables take turns.
 
 ## What was done
 

@@ -230,12 +230,13 @@ class SchedulingTest {
     Testbed.run(
         1,
         bed -> {
-          TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
+          TestServer server =
+              bed.server("a", settings -> settings.withHeap(64 << 20).withLease(Duration.ZERO));
           ShardRecord busy = bed.newShardOn(server);
           ShardRecord quiet = coldShardOfAnotherTable(bed, server);
           server.put(busy, "r", "v".repeat(2 << 20));
           server.put(quiet, "r", "v".repeat(2 << 20));
-          // Each answer keeps its memory while it waits for the lease, which is over by then.
+          // Each answer keeps its memory while it waits for its confirmation.
           var slowly = new Fate.Succeed(ofMillis(250), ofMillis(250));
           server.storage().inject((call, _) -> call == Call.APPEND ? slowly : Fate.PROMPT);
           var backlog = Stream.generate(() -> server.readLater(busy, "r")).limit(40).toList();

@@ -167,7 +167,16 @@ final class FairQueue {
   }
 
   private boolean hasSlotFor(Table table) {
-    return slots - running > table.running;
+    return slots - running > table.running || slots - runningWithinShares() > table.running;
+  }
+
+  /** After a resize a table may hold more than half of the slots. That must shut no other out. */
+  private int runningWithinShares() {
+    int counted = 0;
+    for (Table table : tables.values()) {
+      counted += Math.min(table.running, (slots + 1) / 2);
+    }
+    return counted;
   }
 
   private void take(Table table) {

@@ -7,6 +7,7 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
@@ -34,6 +35,26 @@ class FairQueueTest {
           simulation.await("all are served", ofSeconds(1), () -> served.size() == 5);
 
           assertThat(served).containsExactly("1d", "3b", "3e", "9a", "9c");
+        });
+  }
+
+  @Test
+  void aTableThatHoldsTooManySlotsAfterAResizeShutsNoOtherOut() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var queue = new FairQueue("storage", simulation.driver(), 16, false);
+          var never = new CompletableFuture<Runnable>();
+          for (int i = 0; i < 8; i++) {
+            queue.submit(1, 0, _ -> never.join());
+          }
+          queue.resize(4);
+
+          queue.submit(1, 0, _ -> never.join());
+          queue.submit(2, 0, _ -> () -> {});
+
+          assertThat(queue.hasWaiting(1)).isTrue();
+          assertThat(queue.hasWaiting(2)).isFalse();
         });
   }
 }

@@ -1,0 +1,20 @@
+# One table's backlog of large reads held up other tables
+
+Id: S7. Status: fixed.
+
+**How it showed.** `drill chaos --minutes 0.05 --seed 1637267998 --extras large-values` failed with "large-values held up another table", for 15 to 29 s, on four cores of a very busy machine.
+In it, 150 readers on a slow link ask for a value of 3 MB.
+
+**Causes.** Three were found, by reading and from one server's metrics and threads.
+
+1. The number of slots for reads that wait shrinks when reads turn out to be large. A table could then hold more slots than there were, and no other table got one until it had drained.
+   A table now counts as holding half of them at most (`FairQueue`).
+2. A read that waited to become a large one kept what it held of the memory for small reads. It now gives that back first.
+3. Large reads got their memory in the order in which they came. Tables now take turns (`MemoryBudget`).
+
+**Tests.** `FairQueueTest.aTableThatHoldsTooManySlotsAfterAResizeShutsNoOtherOut`, `CostlyReadTest.aLargeReadThatWaitsHoldsNoneOfTheMemoryOfSmallOnes` and
+`SchedulingTest.aLargeReadDoesNotWaitOutAnotherTablesBacklogOfLargeReads`. They pass. They have not yet been run without their fixes.
+
+**Rerun.** The drill still failed with only the second and third cured. It had not been run with all three when this was written.
+
+**Cost.** A large read fetches its index blocks again after its wait. For a while after the slots shrink, up to half of the new number may run on top of the old.
