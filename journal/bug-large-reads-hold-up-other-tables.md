@@ -15,6 +15,6 @@ In it, 150 readers on a slow link ask for a value of 3 MB.
 **Tests.** `FairQueueTest.aTableThatHoldsTooManySlotsAfterAResizeShutsNoOtherOut`, `CostlyReadTest.aLargeReadThatWaitsHoldsNoneOfTheMemoryOfSmallOnes` and
 `SchedulingTest.aLargeReadDoesNotWaitOutAnotherTablesBacklogOfLargeReads`. They pass. They have not yet been run without their fixes.
 
-**Rerun.** The drill still failed with only the second and third cured. It had not been run with all three when this was written.
+**Rerun.** The drill still failed with only the second and third cured. With all three it passed, in one run. An earlier run that was disturbed by a dump of its threads may have passed too, so one run is weak evidence.
 
 **Cost.** A large read fetches its index blocks again after its wait. For a while after the slots shrink, up to half of the new number may run on top of the old.
