@@ -25,4 +25,4 @@ The default cluster has one more server and one more file node.
 ## What a user sees
 
 On three or four racks, or with three members, nothing is recovered if a rack is lost and one of the remaining members then restarts. Nothing is lost. `status` names the members that are waited for:
-start one of them again, anywhere under its old address, with an empty disk if need be.
+start one of them again, anywhere under its old address, with an empty disk if need be. `FewRacksTest` shows it, and is expected to fail.

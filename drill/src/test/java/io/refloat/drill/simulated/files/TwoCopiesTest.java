@@ -1,0 +1,39 @@
+package io.refloat.drill.simulated.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.knownbug.KnownBug;
+import io.refloat.storage.LogWriter;
+import io.refloat.storage.StoragePath;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A log that had to go on with two copies, because one rack of three was away. */
+class TwoCopiesTest {
+  private static final StoragePath LOG = new StoragePath("log");
+
+  @TempDir Path scratch;
+
+  @Test
+  @KnownBug("F3")
+  void itIsFencedThoughOneOfThemIsLostAndTheOtherHasRestarted() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.node("file-node-1").process().pause();
+          writer.append(new byte[1]).join();
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          it.node("file-node-1").start();
+          it.node("file-node-2").start();
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+}

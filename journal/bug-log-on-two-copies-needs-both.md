@@ -1,0 +1,15 @@
+# A log that was written on two copies needs both after a restart
+
+Id: F3 (what is left of it). Status: open.
+
+## What a user sees
+
+While one rack of three is away, logs go on with two copies. If one of those two nodes is then lost and the other restarts before repair has made a third, the log cannot be fenced and its shards stay offline.
+Nothing is lost. Start the lost node again, with an empty disk if its own is gone.
+
+## Why there is no cure
+
+The restarted node's disk may be an old one, and only the lost node could tell. To go on could lose acknowledged writes without a word. [The page of F3](bug-unused-spares-blocked-the-fence.md) has the argument.
+To refuse writes instead while a rack is away would make every lost rack an outage on three racks. On four racks or more a log has three copies also then.
+
+`TwoCopiesTest` shows it, and is expected to fail.
