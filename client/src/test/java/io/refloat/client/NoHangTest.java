@@ -42,6 +42,28 @@ class NoHangTest {
         });
   }
 
+  /** Changes since the version of a dropped table would be only a part of its namesake's map. */
+  @Test
+  void aMapWhoseUpdateThrowsIsAskedForAgainWhole() {
+    run(
+        (simulation, cluster, _) -> {
+          Table table = cluster.table();
+          table.write(PUT);
+          simulation.driver().sleep(ofMillis(200));
+          cluster.watches.clear();
+
+          Server heir = cluster.addServer();
+          cluster.damagesNextNews = true;
+          cluster.dropAndCreateTable();
+          cluster.assign(2, "", "", heir);
+          simulation.driver().sleep(ofMillis(200));
+          table.write(PUT);
+
+          assertThat(heir.changes()).hasSize(1);
+          assertThat(cluster.watches.getFirst().getKnownVersion()).isZero();
+        });
+  }
+
   @Test
   void aTimeoutMayBeEndless() {
     run(

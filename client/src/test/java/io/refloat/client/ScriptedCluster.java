@@ -45,6 +45,8 @@ final class ScriptedCluster {
   Function<SubmitRequest, CompletableFuture<SubmitReply>> onSubmit = _ -> new CompletableFuture<>();
   Function<GetOperationRequest, CompletableFuture<Operation>> onGetOperation =
       _ -> new CompletableFuture<>();
+  final List<WatchMapRequest> watches = new ArrayList<>();
+  boolean damagesNextNews;
   private final Simulation simulation;
   private final WatchMapReply.Builder news =
       WatchMapReply.newBuilder().setSchema(TableSchema.newBuilder().setId(1).setName("t"));
@@ -121,6 +123,7 @@ final class ScriptedCluster {
     if (!request.getTable().equals("t")) {
       throw Status.NOT_FOUND.asRuntimeException();
     }
+    watches.add(request);
     long known = request.getKnownVersion();
     return known < news.getVersion()
         ? completedFuture(since(known))
@@ -133,7 +136,9 @@ final class ScriptedCluster {
     int known = news.getWhole() ? 0 : (int) Math.max(all.size() - (news.getVersion() - version), 0);
     MapPage later =
         published.clone().clearShards().addAllShards(all.subList(known, all.size())).build();
-    return news.clone().addPages(MapPages.pack(later)).build();
+    ByteString page = damagesNextNews ? ByteString.copyFromUtf8("no page") : MapPages.pack(later);
+    damagesNextNews = false;
+    return news.clone().addPages(page).build();
   }
 
   final class Server {

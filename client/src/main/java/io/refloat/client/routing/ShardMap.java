@@ -69,6 +69,7 @@ final class ShardMap {
    * to {@code inTurn} in short steps.
    */
   void update(MapUpdate news, Consumer<Step> inTurn) {
+    version = 0; // if this throws half way, only a whole map will mend the copy
     if (news.whole() || byStart.isEmpty()) {
       tableId = news.schema().getId();
       NavigableMap<byte[], Route> whole = noRoutes();
