@@ -1,6 +1,7 @@
 package io.refloat.client;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.environment.Environment;
@@ -36,6 +37,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +49,8 @@ public final class Admin {
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = LONGEST_HOLD.multipliedBy(2);
   private static final int OPERATIONS_PER_PAGE = 2_000;
+  private static final Status ABANDONED =
+      Status.CANCELLED.withDescription("its caller has given it up");
 
   private final ActiveCoordinator coordinator;
   private final Environment environment;
@@ -62,7 +67,16 @@ public final class Admin {
    * the wait fails, the effect is unknown, and the message names the operation.
    */
   public Operation run(OperationRequest request) {
-    Operation ended = await(submit(request));
+    return run(request, new CompletableFuture<>());
+  }
+
+  /**
+   * The same, for one who acts for a caller that may leave and try again elsewhere. Once {@code
+   * left} has completed normally, the submission fails with {@code ABORTED} and is not sent again.
+   * An operation that has been accepted goes on.
+   */
+  public Operation run(OperationRequest request, CompletableFuture<?> left) {
+    Operation ended = await(RefloatException.await(submitAsync(request, left), true));
     if (ended.getState() == Operation.State.ROLLED_BACK) {
       throw new RefloatException(
           Code.ROLLED_BACK,
@@ -78,6 +92,10 @@ public final class Admin {
   }
 
   public CompletableFuture<Long> submitAsync(OperationRequest request) {
+    return submitAsync(request, new CompletableFuture<>());
+  }
+
+  private CompletableFuture<Long> submitAsync(OperationRequest request, CompletableFuture<?> left) {
     SubmitRequest message = request.message;
     if (message.getToken().isEmpty()) {
       var token = new byte[16];
@@ -85,7 +103,7 @@ public final class Admin {
       message = message.toBuilder().setToken(HexFormat.of().formatHex(token)).build();
     }
     return RefloatException.translating(
-        change(AdminGrpc.getSubmitMethod(), message).thenApply(SubmitReply::getId), true);
+        change(AdminGrpc.getSubmitMethod(), message, left).thenApply(SubmitReply::getId), true);
   }
 
   /**
@@ -147,7 +165,8 @@ public final class Admin {
   /** Asks an operation to roll back. False if it is too late for that. */
   public boolean cancel(long id) {
     var request = CancelRequest.newBuilder().setId(id).build();
-    return RefloatException.await(change(AdminGrpc.getCancelMethod(), request), true).getAccepted();
+    var reply = change(AdminGrpc.getCancelMethod(), request, new CompletableFuture<>());
+    return RefloatException.await(reply, true).getAccepted();
   }
 
   public List<TableInfo> tables() {
@@ -238,15 +257,20 @@ public final class Admin {
   }
 
   private <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
-    return callWithin(timeout, method, request, () -> {});
+    return callWithin(timeout, limit -> coordinator.call(method, request, limit));
   }
 
   /**
    * A denial comes before the coordinator looks at the token, so it speaks only for its own copy.
    */
-  private <Q, R> CompletableFuture<R> change(MethodDescriptor<Q, R> method, Q request) {
+  private <Q, R> CompletableFuture<R> change(
+      MethodDescriptor<Q, R> method, Q request, CompletableFuture<?> left) {
     var copies = new AtomicInteger();
-    return callWithin(timeout, method, request, copies::incrementAndGet)
+    return callWithin(
+            timeout,
+            limit ->
+                unless(
+                    left, () -> coordinator.call(method, request, limit, copies::incrementAndGet)))
         .exceptionally(
             failure -> {
               RefloatException told = RefloatException.from(failure, true);
@@ -256,18 +280,28 @@ public final class Admin {
             });
   }
 
-  /** Sends again after each silence, in case it was only the message that was lost. */
-  private <Q, R> CompletableFuture<R> callWithin(
-      Duration left, MethodDescriptor<Q, R> method, Q request, Runnable onEachSend) {
-    if (left.compareTo(CALL_TIMEOUT.multipliedBy(2)) < 0) {
-      return coordinator.call(method, request, left, onEachSend);
+  /** Failing a call's future ends the call, which would otherwise go on seeking a coordinator. */
+  private static <R> CompletableFuture<R> unless(
+      CompletableFuture<?> left, Supplier<CompletableFuture<R>> call) {
+    if (left.isDone()) {
+      return CompletableFuture.failedFuture(ABANDONED.asRuntimeException());
     }
-    return coordinator
-        .call(method, request, CALL_TIMEOUT, onEachSend)
+    CompletableFuture<R> reply = call.get();
+    left.thenRun(() -> reply.completeExceptionally(ABANDONED.asRuntimeException()));
+    return reply;
+  }
+
+  /** Sends again after each silence, in case it was only the message that was lost. */
+  private static <R> CompletableFuture<R> callWithin(
+      Duration left, Function<Duration, CompletableFuture<R>> call) {
+    if (left.compareTo(CALL_TIMEOUT.multipliedBy(2)) < 0) {
+      return call.apply(left);
+    }
+    return call.apply(CALL_TIMEOUT)
         .exceptionallyCompose(
             failure ->
                 RefloatException.from(failure, false).code() == Code.TIMED_OUT
-                    ? callWithin(left.minus(CALL_TIMEOUT), method, request, onEachSend)
+                    ? callWithin(left.minus(CALL_TIMEOUT), call)
                     : CompletableFuture.failedFuture(failure));
   }
 }

@@ -5,6 +5,8 @@ import static io.refloat.gateway.SimulatedGateways.set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
@@ -73,6 +75,26 @@ class AbandonedAttemptTest {
         });
   }
 
+  /** By then the caller may have made the table again, and filled it. */
+  @Test
+  void theDropOfATableIsNotSubmittedOnceItsCallerHasGivenItUp() {
+    run(
+        (simulation, store, gateway) -> {
+          simulation.links().cut("first", "store");
+          HeldStream<?> abandoned = dropTable(gateway);
+          simulation.driver().sleep(ofSeconds(15));
+          abandoned.hangUp();
+
+          CallDispatcher other = store.add("second", MEMORY_BYTES);
+          assertThat(dropTable(other).status.get().isOk()).isTrue();
+          assertThat(begin(other, set("newer")).arrive().status.get().isOk()).isTrue();
+          simulation.links().heal();
+          simulation.driver().sleep(ofSeconds(80));
+
+          assertThat(store.applied).containsExactly("operation", "newer");
+        });
+  }
+
   /** The gateway cannot tell such an attempt from a new call. */
   @Test
   @KnownBug("K18")
@@ -95,6 +117,11 @@ class AbandonedAttemptTest {
     for (Mutation mutation : List.of(DELETE, set("newer"))) {
       assertThat(begin(other, mutation).arrive().status.get().isOk()).isTrue();
     }
+  }
+
+  private static HeldStream<?> dropTable(CallDispatcher gateway) {
+    var drop = DeleteTableRequest.newBuilder().setName(GatewayCluster.resource("t")).build();
+    return HeldStream.begin(gateway, BigtableTableAdminGrpc.getDeleteTableMethod(), drop).arrive();
   }
 
   private static HeldStream<?> batch(CallDispatcher gateway, Mutation... entries) {

@@ -37,7 +37,12 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
   @SuppressWarnings("unchecked") // only its handler sends on a call
   static HeldStream<?> begin(
       CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request) {
-    var served = gateway.services().getFirst().getMethod(method.getFullMethodName());
+    var served =
+        gateway.services().stream()
+            .filter(it -> it.getServiceDescriptor().getName().equals(method.getServiceName()))
+            .findAny()
+            .orElseThrow()
+            .getMethod(method.getFullMethodName());
     return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, request);
   }
 

@@ -2,12 +2,14 @@ package io.refloat.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.ResourceNames;
 import io.refloat.gateway.data.WriteHandlers;
@@ -17,8 +19,10 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.MapPage;
+import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.admin.ShardLocation;
+import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
@@ -40,7 +44,7 @@ import java.util.function.Predicate;
 final class SimulatedGateways {
   private static final Address STORE = new Address("store", 1);
 
-  /** The value of each put, and "delete" for anything else. */
+  /** The value of each put, "delete" for any other change, and "operation" for each of those. */
   final List<String> applied = new ArrayList<>();
 
   /** The changes that the store refuses, as one does whose log has failed. */
@@ -51,9 +55,12 @@ final class SimulatedGateways {
   SimulatedGateways(Simulation simulation) {
     this.simulation = simulation;
     var active = LocateReply.newBuilder().setActive(true).setGeneration(1).build();
+    var completed = Operation.newBuilder().setState(Operation.State.COMPLETED).build();
     Routes routes =
         new Routes()
             .add(AdminGrpc.getLocateMethod(), _ -> completedFuture(active))
+            .add(AdminGrpc.getSubmitMethod(), _ -> completedFuture(submit()))
+            .add(AdminGrpc.getGetOperationMethod(), _ -> completedFuture(completed))
             .add(
                 AdminGrpc.getWatchMapMethod(),
                 it -> it.getKnownVersion() < 1 ? completedFuture(map()) : new CompletableFuture<>())
@@ -69,10 +76,13 @@ final class SimulatedGateways {
   CallDispatcher add(String name, long memoryBytes) {
     SimulatedNode node = simulation.node(name);
     var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
-    var writes = new WriteHandlers(client, new ResourceNames(Optional.empty()), node);
+    var names = new ResourceNames(Optional.empty());
+    var writes = new WriteHandlers(client, names, node);
+    var tables = new TableAdminHandlers(client.admin(), names);
     var calls = new CallDispatcher(memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
+    calls.addUnary(BigtableTableAdminGrpc.getDeleteTableMethod(), tables::delete);
     return calls;
   }
 
@@ -88,6 +98,11 @@ final class SimulatedGateways {
             .setRowKey(ByteString.copyFromUtf8("row"))
             .addMutations(mutation);
     return HeldStream.begin(gateway, BigtableGrpc.getMutateRowMethod(), request.build());
+  }
+
+  private SubmitReply submit() {
+    applied.add("operation");
+    return SubmitReply.getDefaultInstance();
   }
 
   private WriteReply write(List<Change> changes) {

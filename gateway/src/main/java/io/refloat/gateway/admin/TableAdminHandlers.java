@@ -122,7 +122,7 @@ public final class TableAdminHandlers {
 
   private void run(OperationRequest operation, GatewayCall call) {
     call.beginChange();
-    admin.run(operation.withSubmitter(call.caller().orElse("gateway")));
+    admin.run(operation.withSubmitter(call.caller().orElse("gateway")), call.end());
   }
 
   private List<Family> familiesOf(String table, GatewayCall call) {
