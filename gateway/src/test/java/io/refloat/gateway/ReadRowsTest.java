@@ -184,6 +184,27 @@ class ReadRowsTest extends BigtableTestCase {
   }
 
   @Test
+  void aColumnThatTakesSeveralRepliesComesBackWithEachVersionOnce() {
+    for (int version = 1; version <= 6; version++) {
+      write("r", set("f", "q", version * 1000L, String.valueOf(version).repeat(600_000)));
+    }
+    write("r", set("f", "z", 9000, "9"));
+
+    for (Query query : List.of(Query.create(table), Query.create(table).rowKey("r"))) {
+      assertThat(versionsOf(query)).isEqualTo("6543219");
+      assertThat(versionsOf(query.filter(FILTERS.limit().cellsPerColumn(5)))).isEqualTo("654329");
+      assertThat(versionsOf(query.filter(FILTERS.limit().cellsPerRow(3)))).isEqualTo("654");
+    }
+  }
+
+  private String versionsOf(Query query) {
+    return data.readRowsCallable().all().call(query).stream()
+        .flatMap(row -> row.getCells().stream())
+        .map(cell -> cell.getValue().substring(0, 1).toStringUtf8())
+        .reduce("", String::concat);
+  }
+
+  @Test
   void samplesAreTheEndsOfTheShards() {
     List<KeyOffset> samples = data.sampleRowKeys(table);
 

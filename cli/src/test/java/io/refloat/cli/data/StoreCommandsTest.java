@@ -103,6 +103,21 @@ class StoreCommandsTest {
   }
 
   @Test
+  void aColumnThatTakesSeveralRepliesIsPrintedAsItWasImported() {
+    succeed("table create deep --family m,versions=6");
+    String cells =
+        IntStream.of(5, 4, 3, 2, 1, 0)
+                .mapToObj(i -> "row\tm:q\t%s\t@%d\n".formatted("v".repeat(600_000), i))
+                .collect(joining())
+            + "row\tm:z\tv\t@7\n";
+    assertThat(importInto("deep", cells).exitCode()).isZero();
+
+    for (String how : List.of("scan deep", "scan deep --in-pieces", "get deep row")) {
+      assertThat(succeed(how + " --tsv --versions 6").out().equals(cells)).as(how).isTrue();
+    }
+  }
+
+  @Test
   void aRowFarLargerThanOneReplyIsScannedWhole() {
     succeed("table create wide --family m");
     String cells =
