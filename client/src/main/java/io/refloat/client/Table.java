@@ -61,8 +61,8 @@ public final class Table {
 
   /**
    * The same table, for one who writes for a caller that may leave and try again elsewhere. Once
-   * {@code left} has completed normally, writes fail with {@code ABORTED} and are not sent again. A
-   * copy that is already on its way may still be applied.
+   * {@code left} has completed normally, writes are not sent again, and fail with {@code ABORTED}
+   * as soon as no call holds them. A copy that is already on its way may still be applied.
    */
   public Table abandoningWritesWhen(CompletableFuture<?> left) {
     return new Table(name, router, pieceListener, left);

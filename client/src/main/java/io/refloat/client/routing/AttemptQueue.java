@@ -2,6 +2,7 @@ package io.refloat.client.routing;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -23,6 +24,16 @@ final class AttemptQueue {
 
   Attempt remove() {
     return withOldest().remove();
+  }
+
+  /** Removes those that no longer count, and returns the bytes of their requests. */
+  long sweep() {
+    long bytes = 0;
+    for (Queue<Attempt> queue : List.of(inOrder, late)) {
+      bytes += queue.stream().filter(it -> !it.counts()).mapToLong(it -> it.request.bytes).sum();
+      queue.removeIf(it -> !it.counts());
+    }
+    return bytes;
   }
 
   int size() {

@@ -78,7 +78,9 @@ final class Dispatcher {
           boolean first = !sent.isHeardOf();
           if (reply == null || !sent.take(reply, listener::answered)) {
             lost(sent, failure);
-          } else if (reply.progress().getTicket() != 0 && !listener.isClosed()) {
+          } else if (listener.isClosed()) {
+            lost(sent, null);
+          } else if (reply.progress().getTicket() != 0) {
             if (first) {
               sent.unanswered().forEach(listener::taken);
             }

@@ -46,6 +46,7 @@ final class Lane {
   private final AttemptQueue queue = new AttemptQueue();
 
   private long queuedBytes;
+  private long abandonedBytes;
   private int unanswered;
   private long unansweredBytes;
   private long creditBytes = FULL_BATCH_BYTES;
@@ -68,6 +69,18 @@ final class Lane {
     attempt.lane = this;
     queue.add(attempt);
     queuedBytes += attempt.request.bytes;
+  }
+
+  /**
+   * Its request has ended out of turn. No bound counts its memory any more, so it must not stay
+   * until it is first in the queue. Sweeping only now and then keeps the cost of each constant.
+   */
+  void abandoned(Attempt attempt) {
+    abandonedBytes += attempt.request.bytes;
+    if (abandonedBytes > queuedBytes / 8) {
+      abandonedBytes = 0;
+      queuedBytes -= queue.sweep();
+    }
   }
 
   boolean isIdle() {

@@ -24,6 +24,7 @@ final class Request {
   long stamp;
   long admittedNanos;
   boolean ended;
+  boolean abandoned;
 
   /** What the map showed just before it was admitted. */
   @Nullable Route foreseen;
@@ -39,6 +40,9 @@ final class Request {
 
   /** The attempt that counts. Earlier ones may still succeed, but their refusals are ignored. */
   @Nullable Attempt attempt;
+
+  /** Attempts that were sent, and have been neither answered nor lost. */
+  int inFlight;
 
   /** Attempts that were sent and are not known to have changed nothing. */
   int inDoubt;

@@ -90,9 +90,7 @@ public final class Router implements RowTransport, AutoCloseable {
     } else {
       submit(table, requests);
       Request.unlessEnded(
-          requests,
-          abandoned,
-          () -> turns.take(() -> requests.forEach(it -> giveUp(it, Reason.CLOSED, ABANDONED))));
+          requests, abandoned, () -> turns.take(() -> requests.forEach(this::abandon)));
     }
     return Request.outcomesOf(requests);
   }
@@ -142,7 +140,10 @@ public final class Router implements RowTransport, AutoCloseable {
 
   private void endTurn() {
     for (Link.Call call : links.takeCalls(environment.nanos(), outstanding.count())) {
-      call.attempts().forEach(attempt -> attempt.request.inDoubt++);
+      for (Attempt attempt : call.attempts()) {
+        attempt.request.inFlight++;
+        attempt.request.inDoubt++;
+      }
       dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
     }
     if (!ticking && outstanding.oldest() != null) {
@@ -359,6 +360,26 @@ public final class Router implements RowTransport, AutoCloseable {
     links.tick(now);
   }
 
+  private void abandon(Request request) {
+    Attempt attempt = request.attempt;
+    if (!end(request)) {
+      return;
+    }
+    request.abandoned = true;
+    if (attempt != null) {
+      attempt.lane().abandoned(attempt);
+    }
+    failIfAbandoned(request);
+  }
+
+  /** Not while a call holds it: whoever gave it up counts its memory until it has failed. */
+  private void failIfAbandoned(Request request) {
+    if (request.abandoned && request.inFlight == 0) {
+      var failure = new RequestFailure(Reason.CLOSED, ABANDONED, request.mayHaveApplied(), null);
+      turns.afterwards(() -> request.result.completeExceptionally(failure));
+    }
+  }
+
   private void giveUp(Request request, Reason reason, String message) {
     fail(request, new RequestFailure(reason, message, request.mayHaveApplied(), null));
   }
@@ -415,11 +436,18 @@ public final class Router implements RowTransport, AutoCloseable {
     @Override
     public void answered(Attempt attempt, Kind.Answer answer) {
       Router.this.answered(attempt, answer);
+      noLongerInFlight(attempt.request);
     }
 
     @Override
     public void lost(Attempt attempt, Dispatcher.Loss loss) {
       Router.this.lost(attempt, loss);
+      noLongerInFlight(attempt.request);
+    }
+
+    private void noLongerInFlight(Request request) {
+      request.inFlight--;
+      failIfAbandoned(request);
     }
   }
 
