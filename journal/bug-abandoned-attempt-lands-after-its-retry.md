@@ -34,3 +34,16 @@ The last delete must be applied in the second history, so it is in the first. Th
 Between a gateway and a server, a deadline on the cluster's time could narrow the window further. We did not build that, since it would leave this case as it is.
 
 `AbandonedAttemptTest.anAttemptThatTheNetworkHeldUpIsNotAppliedAfterItsRetry` shows it, and is expected to fail.
+
+## Attempts to break it
+
+An independent reviewer broke the fix in two ways. Both are fixed, and each test was seen to fail without its cure.
+
+**Operations were left out.** A gateway that was cut off went on submitting a `DeleteTable` for 70 s after its caller had left. It could drop a table that had been made again and filled meanwhile.
+The submission now stops with the call, for creations and alterations too. Test: `AbandonedAttemptTest.theDropOfATableIsNotSubmittedOnceItsCallerHasGivenItUp`.
+
+**Abandoned writes escaped every bound on memory.** This was new with the fix. Such a write failed at once, so neither the gateway nor the client counted it any more. But it stayed in its lane's queue
+behind any write that still waited, or in a call to a slow server. In the test, all of twenty abandoned values of 1 MB were still held. So impatient callers could have filled a gateway's heap, though we did not run it that far.
+A lane now sweeps them out once they are an eighth of its queue, and one that is in a call fails only when that call has ended. It is still never sent again. Tests: the last two of `AbandonedWriteTest`.
+
+By reading, exactly-once holds: an abandoned write keeps its number, and its effect is `NONE` only if no copy is in doubt. The first test of `AbandonedWriteTest` checks the effects.

@@ -19,3 +19,8 @@ We read every other place that gives that answer, in the client, the command lin
 The new words of `import` have no test. The hunt's reproduction `DropSaidNotDone` now holds.
 
 **Cost.** A wait for an id that does not exist also says that the outcome is unknown, since the coordinator may have forgotten the operation.
+
+## Attempts to break it
+
+An independent reviewer read every way in which a submission, a cancellation or a wait can fail, looking for a `NONE` that a late copy could make false. There was none: the coordinator's refusal uses up the token.
+The words of `import` still have no test.

@@ -15,6 +15,14 @@ Each event and effect of a turn runs by itself. If one throws, the thread's hand
 A map whose update throws is asked for again. `ClientOptions` cuts a timeout down to ten years.
 
 **Tests.** `NoHangTest.sendsThatThrowAreTriedAgain`, `NoHangTest.aTimeoutMayBeEndless`, and `TurnsTest.whatThrowsIsReportedAndKeepsNothingElseOfItsTurnFromRunning`. All failed without the fix.
-The map's update that throws has no test. The hunt's reproductions `OneFailedSend` and `EndlessTimeout` now hold.
+The hunt's reproductions `OneFailedSend` and `EndlessTimeout` now hold.
 
 **Cost.** None in speed. In a node, such as a gateway, the handler for uncaught exceptions ends the process. So a bug in a turn now restarts a gateway, where it would have left it half alive.
+
+## Attempts to break it
+
+An independent reviewer found that the retry of a map's update was wrong. If the update for a table that had been made again threw, the client asked with the new table's id and the old one's version.
+A coordinator may answer that with only the later changes, which would leave routes to the dropped table. The client now asks for the whole map. `NoHangTest.aMapWhoseUpdateThrowsIsAskedForAgainWhole` failed without that.
+
+The reviewer also read all that runs in a turn, for an exception by which a caller or a shortage of buffers could halt a gateway, and found none. Every send there goes through `withoutThrowing`,
+and what a caller's callback throws stays in its future. A full heap still ends a gateway.

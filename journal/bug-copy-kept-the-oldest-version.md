@@ -12,3 +12,7 @@ The sign keeps a number after a stray tab from passing for a timestamp, so any o
 **Test.** `StoreCommandsTest.aCopyOfSeveralVersionsHasThemAllWithTheirTimestamps`, which failed without the fix. The hunt's reproduction `CliWrongBytes versions` now holds.
 
 **Cost.** A change of format for `scan` and `get` with both options. A plain `--tsv` has its three fields as before.
+
+## Attempts to break it
+
+An independent reviewer imported and printed six versions of 600 KB, with timestamps from 0, whole and in pieces (`StoreCommandsTest.aColumnThatTakesSeveralRepliesIsPrintedAsItWasImported`). The lines came back unchanged.

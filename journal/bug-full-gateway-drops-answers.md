@@ -9,7 +9,7 @@ while its request arrives, and while its answer leaves. The first kind had not b
 
 **Fix.** There are two parts.
 - A call can be evicted only once it has waited for 10 s in all, for its caller or for a processor. One that holds more than 32 KB and has written nothing gets less time, in proportion:
-  a scan that holds 2 MB gets 0.16 s. So callers who never read still cannot keep others out with a few large calls. If no call is overdue, the one that asks for memory is refused.
+  a scan that holds 2 MB gets 0.16 s. So callers who never read still cannot keep others out with a few large reads. If no call is overdue, the one that asks for memory is refused.
 - A call notes when it first does something with an effect. One that is evicted or finds no memory before that, and has answered nothing, is told that it "has not begun", so it is safe to send again.
 
 **Tests.** The three of `FullGatewayTest`, in virtual time. All failed without the fix.
@@ -18,3 +18,10 @@ while its request arrives, and while its answer leaves. The first kind had not b
 
 **Cost.** Callers who do not read keep their memory for up to 10 s, during which new calls may be refused.
 A scan that has begun to answer and then finds no memory still ends with a plain `UNAVAILABLE`, after which Bigtable's clients resume it.
+
+## Attempts to break it
+
+An independent reviewer read all of the gateway's handlers. Each calls `beginChange` before its first effect, and that takes the same lock as the ending of a call, so "has not begun" is true.
+
+By reading, the cost is a little higher than the fix's description suggests. A call that has written gets the whole 10 s whatever its size. So a caller who may write, appends to values of many megabytes and never reads the answers
+can keep a gateway full with a few calls every 10 s. Others are then refused as "not begun". We left that: evicting those answers sooner would bring this bug back for honest appends.

@@ -17,3 +17,11 @@ Rows that an iterator has left come first.
 The hunt's reproduction `ScanSkipsPage` now holds.
 
 **Cost.** A scanner refers to its last page until the next is asked for.
+
+## Attempts to break it
+
+An independent reviewer read the orders in which a page can arrive, fail and be given up, also in the middle of a row or a column that is cut, and found no gap or repeat.
+A caller whose `get` with a timeout has expired must wait for that same future again, or cancel it, before asking for the next page. The scanner cannot see such a timeout.
+
+Two new tests read a column of several replies from real servers: `ReadRowsTest.aColumnThatTakesSeveralRepliesComesBackWithEachVersionOnce` through a gateway, and
+`StoreCommandsTest.aColumnThatTakesSeveralRepliesIsPrintedAsItWasImported`. Both passed at once.

@@ -14,3 +14,7 @@ And the command refuses any argument that holds U+FFFD, which covers a machine w
 The latter, and the three cases with a missing locale, failed without the fix. The hunt's reproduction `CliWrongBytes locale` now holds.
 
 **Cost.** Each command starts one more small process. A key or value that really holds U+FFFD cannot be an argument any more. `refloat import` and the client library take any bytes.
+
+## Attempts to break it
+
+An independent reviewer read the other ways in and out. `import` takes bytes, results are always printed as UTF-8, an argument that begins with `@` is not taken for a file, and a machine without `locale` gets `C.UTF-8`. Nothing was found.

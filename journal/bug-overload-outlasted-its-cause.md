@@ -26,3 +26,7 @@ The machine was too noisy to say how much of that is real.
 
 K20 also records that the quiet table's p99 was 3.1 and 3.2 times its usual, against a limit of 3. That did not happen in these runs, but we changed nothing for it, and 2.95 leaves no slack.
 The one lever that we know is the credit on a shared server, in `RequestScheduler`. We did not try it.
+
+## Attempts to break it
+
+An independent reviewer read the change, and did not run the drill. The shorter queue needs four overloaded windows in a row, and a lost call or an idle window begins that count again, so an outage alone does not bring it on.

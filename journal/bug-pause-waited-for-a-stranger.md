@@ -16,3 +16,7 @@ a thread and paused it. That gave the same message after 60 s, and with the fix 
 **What is not known.** That this was the cause in the one run is an inference: it is the only way that we found to get the message without a disk that hangs for a minute.
 
 **Cost.** None. The product is not involved.
+
+## Attempts to break it
+
+An independent reviewer read the change, and found it [as strict as before](changed-checks-client.md).

@@ -18,3 +18,10 @@ The hunt's reproduction `PoisonedStamps` now holds.
 
 **Cost.** No format or message changed. On a shard that was attacked in this way, a client learns the horizon anew after each move, for one more round trip.
 If the reply to that one write is lost too, it ends as unknown.
+
+## Attempts to break it
+
+An independent reviewer read the new stamps against the shard's memory of outcomes. A stamp is raised only while no attempt is in doubt, so no change can be applied twice.
+
+There is one more cost on a shard that was attacked. Every client then uses the stamp just above its horizon, so when its memory of outcomes is full it forgets all of them at once, and not only the oldest.
+A write whose reply is lost at that moment ends as unknown.

@@ -15,3 +15,7 @@ a pattern that is plain text, the sorts after an interleave and a sink, and the 
 **Tests.** `ByteRegexTest.aMatchOfNoBytesPaysForWalkingThePattern` and `FilterCostTest`. All failed without the fix. The hunt's reproduction `EmptyValueRegex` now holds.
 
 **Cost.** One atomic addition for each match and comparison, and such filters give up their processor more often. We did not measure it.
+
+## Attempts to break it
+
+An independent reviewer read every kind of filter, and the writing of its result, for work that grows with the copies of a cell and is not reported. None was found.

@@ -16,3 +16,8 @@ The hunt's reproduction of L2, `StrandedByNamesake`, now holds.
 
 **Cost.** A request that is too large for one server's heap now fails at once. Before, it might have found a larger server within its timeout.
 If it is a write, its effect is given as unknown, because the client does not rely on a failed call having done nothing.
+
+## Attempts to break it
+
+An independent reviewer read whether a blameless request can now end as `INVALID`. No way was found: a passing lack of memory has another code, and on a stream that calls share, a request that is refused fails alone.
+The two threads of L4, and the scouts of a dropped table, were also read in each order. Nothing was found.

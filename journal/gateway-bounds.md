@@ -17,7 +17,7 @@ A read's size is known only when it has arrived: the same get may bring 10 bytes
 
 So there is one budget (`CallMemory`). A request is paid for as its bytes arrive, and again for the objects that it will become, before it is parsed. A page is paid for on the client library's
 own thread, and a large row piece by piece, for which the library gained a listener. Refusing only the newcomer would let callers who never read keep everyone else out. So calls that are waiting for their caller,
-or for a processor, are evicted first, the oldest first. An evicted scan is told `UNAVAILABLE` and is resumed by its client. That status queues behind what the caller has not read, so if the memory is
+or for a processor, are evicted first, [once they have waited for too long](bug-full-gateway-drops-answers.md). An evicted scan is told `UNAVAILABLE` and is resumed by its client. That status queues behind what the caller has not read, so if the memory is
 wanted a second time the stream is reset.
 
 Reading our own code again, we found a hole: a compressed request was counted by the bytes that had arrived, and could grow a thousandfold before anything saw it. It is now paid for piece by piece as it is unpacked.
