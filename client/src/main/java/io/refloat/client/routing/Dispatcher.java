@@ -47,6 +47,7 @@ final class Dispatcher {
 
   /** Called in a turn. */
   void send(Link.Call call, Kind.Batch batch) {
+    call.attempts().forEach(attempt -> attempt.request.inFlight++);
     turns.afterwards(() -> listen(new SentCall(call), () -> call.kind().send(network, batch)));
   }
 

@@ -140,10 +140,7 @@ public final class Router implements RowTransport, AutoCloseable {
 
   private void endTurn() {
     for (Link.Call call : links.takeCalls(environment.nanos(), outstanding.count())) {
-      for (Attempt attempt : call.attempts()) {
-        attempt.request.inFlight++;
-        attempt.request.inDoubt++;
-      }
+      call.attempts().forEach(attempt -> attempt.request.inDoubt++);
       dispatcher.send(call, outstanding.batchFor(call.link().server, call.attempts(), timeout));
     }
     if (!ticking && outstanding.oldest() != null) {
