@@ -51,22 +51,23 @@ class QuarantineTest {
         });
   }
 
-  @Test
-  void ifNothingRestartsServersItSparesTheLastAndWaitsForANewOne() {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8, 10})
+  void ifNothingRestartsServersItSparesTheLastAndWaitsForANewOne(int servers) {
     SimulatedCluster.run(
         1,
         1,
-        10,
+        servers,
         cluster -> {
           long poison = poison(cluster);
           var othersLost = new ArrayList<Long>();
           int victim = 0;
-          while (othersLost.size() < 9) {
+          while (othersLost.size() < servers - 1) {
             victim = awaitHeir(cluster, poison);
             othersLost.add(cluster.servers.get(victim).standIn().shardsServed());
             cluster.servers.get(victim).node.kill();
           }
-          assertThat(othersLost.subList(Shard.DEATHS_FOR_QUARANTINE, 9)).containsOnly(0L);
+          assertThat(othersLost.subList(Shard.DEATHS_FOR_QUARANTINE, servers - 1)).containsOnly(0L);
           cluster.sleep(Duration.ofMinutes(2));
           assertThat(shard(cluster.image(), poison).phase()).isEqualTo(Phase.CLOSED);
           assertThat(cluster.status().getOfflineShards()).isEqualTo(1);
@@ -78,7 +79,53 @@ class QuarantineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 3, false", "5, 3, true", "8, 5, false", "8, 7, false", "14, 11, false"})
+  @ValueSource(longs = {1, 2, 3})
+  void twoCulpritsAreNotTriedOnTheLastTwoServersAtOnce(long seed) {
+    SimulatedCluster.run(
+        seed,
+        1,
+        4,
+        cluster -> {
+          var culprits =
+              List.of(cluster.shardAt("c").getShardId(), cluster.shardAt("m").getShardId());
+          cluster.world.stalling = command -> culprits.contains(command.getShardId());
+          for (String key : "cmcmcmcmcmcmcmcmcmm".split("", 0)) {
+            cluster.sleep(Duration.ofSeconds(1));
+            long id = cluster.shardAt(key).getShardId();
+            cluster.await("it is tried", () -> isOwned(cluster, id));
+            cluster.restartServer(cluster.servers.indexOf(cluster.ownerOf(key)));
+          }
+          // From here on they are slow to kill, so that tries overlap, and the dead stay down.
+          for (int seconds = 0; seconds < 300; seconds++) {
+            cluster.sleep(Duration.ofSeconds(1));
+            if (culprits.stream().allMatch(id -> isOwned(cluster, id))) {
+              var victims = List.of(cluster.ownerOf("c"), cluster.ownerOf("m"));
+              victims.stream().distinct().forEach(victim -> victim.node.kill());
+            }
+          }
+
+          cluster.await("only they are offline", () -> cluster.status().getOfflineShards() == 2);
+          cluster.world.stalling = _ -> false;
+          IntStream.range(0, 4).forEach(cluster::restartServer);
+        });
+  }
+
+  /** It looks just like the culprit for which the last server is spared. */
+  @Test
+  @KnownBug("K27")
+  void aHarmlessShardIsBackInTimeEvenIfFiveHeirsCrashAndOnlyOneServerIsLeft() {
+    aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(6, 5, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, 3, false",
+    "5, 3, true",
+    "5, 4, false",
+    "8, 5, false",
+    "8, 6, false",
+    "14, 12, false"
+  })
   void aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(
       int servers, int deaths, boolean oneIsDrained) {
     SimulatedCluster.run(
@@ -369,6 +416,10 @@ class QuarantineTest {
     cluster.await("it is tried", () -> shard(cluster.image(), id).phase() == Phase.OPENING);
     cluster.sleep(Duration.ofSeconds(1));
     return cluster.servers.indexOf(cluster.ownerOf("m"));
+  }
+
+  private static boolean isOwned(SimulatedCluster cluster, long id) {
+    return shard(cluster.image(), id).assignment().hasLivingOwner();
   }
 
   private static Shard shard(Image image, long id) {

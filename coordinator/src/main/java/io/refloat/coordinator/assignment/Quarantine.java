@@ -53,6 +53,9 @@ final class Quarantine {
   /** After so many crashes in a row, the last live server's other shards matter more. */
   private static final int CRASHES_TO_SPARE_THE_LAST = 8;
 
+  /** Fewer will do if they came while it was opened, and no other shard has been through them. */
+  private static final int CRASHES_OF_A_CULPRIT = Shard.DEATHS_FOR_QUARANTINE + 2;
+
   private final Environment environment;
   private final long patienceNanos;
   private final Map<ShardId, Suspect> waiting = new HashMap<>();
@@ -193,8 +196,12 @@ final class Quarantine {
     }
     Optional<Server> emptiest =
         servers.stream().filter(it -> !trying.contains(it.incarnation())).min(emptiestFirst(state));
+    // One that is trying another suspect may be about to die.
     boolean isLast =
-        state.servers().latest().stream().filter(server -> !server.isDead()).count() == 1;
+        state.servers().latest().stream()
+                .filter(server -> !server.isDead() && !trying.contains(server.incarnation()))
+                .count()
+            == 1;
     long now = environment.nanos();
     Predicate<Suspect> mayGo =
         suspect -> isOverdue(suspect, now) && !(isLast && usesUpServers(state, suspect));
@@ -210,12 +217,13 @@ final class Quarantine {
         : now - suspect.dueNanos() >= 0 && now - lastDeathNanos >= 2 * patienceNanos;
   }
 
-  /** Whether far too many servers have crashed under it, and the last has not been restarted. */
+  /** Whether too many servers have crashed under it, and the last has not been restarted. */
   private static boolean usesUpServers(ClusterState state, Suspect suspect) {
     Shard shard = state.shard(suspect.shard());
     CrashCount crashes = shard.assignment().crashes();
-    return (suspect.opens() ? crashes.inARow() : crashes.whileOpening())
-            >= CRASHES_TO_SPARE_THE_LAST
+    int most =
+        !suspect.opens() && crashes.singledOut() ? CRASHES_OF_A_CULPRIT : CRASHES_TO_SPARE_THE_LAST;
+    return (suspect.opens() ? crashes.inARow() : crashes.whileOpening()) >= most
         && state.servers().latest().stream()
             .anyMatch(server -> server.isDead() && server.incarnation().equals(shard.server()));
   }
