@@ -3,6 +3,7 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.admin.ShardLocation;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.storage.StorageSpace;
 import java.time.Duration;
@@ -83,6 +84,53 @@ class StuckOperationsTest {
           cluster.sleep(Duration.ofSeconds(10));
           assertThat(cluster.awaitEnd(id).getReason()).contains("storage is full");
           assertThat(cluster.awaitEnd(drop).getState()).isEqualTo(Operation.State.COMPLETED);
+        });
+  }
+
+  @Test
+  void aDrainIsRolledBackThoughAShardThatItTookAwayCannotOpen() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          long id = cluster.shardAt("m").getShardId();
+          String owner = cluster.ownerOf("m").name;
+          cluster.servers.forEach(
+              server -> server.standIn().failing = it -> it.hasOpen() && it.getShardId() == id);
+          // Another of its shards cannot leave, or the drain would complete.
+          long stuck =
+              SimulatedCluster.shardsIn(cluster.map("t")).stream()
+                  .filter(it -> it.getIncarnation() == cluster.shardAt("m").getIncarnation())
+                  .mapToLong(ShardLocation::getShardId)
+                  .filter(other -> other != id)
+                  .max()
+                  .orElseThrow();
+          cluster.world.stalling = it -> it.hasFlush() && it.getShardId() == stuck;
+          long drain = cluster.submit(Ask.drain(owner).setDeadlineMillis(20_000));
+          cluster.sleep(Duration.ofSeconds(25));
+          assertThat(cluster.status().getOfflineShards()).isOne();
+          cluster.world.stalling = _ -> false;
+
+          assertThat(cluster.awaitEnd(drain).getState()).isEqualTo(Operation.State.ROLLED_BACK);
+          cluster.servers.forEach(server -> server.standIn().failing = _ -> false);
+        });
+  }
+
+  @Test
+  void aDrainCompletesThoughARecoveryWaitsForAShardThatNoServerCanOpen() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          var other = cluster.otherThan(cluster.ownerOf("m"));
+          makeUnopenable(cluster, "m");
+          long drain = cluster.submit(Ask.drain(other.name));
+          cluster.sleep(Duration.ofSeconds(30));
+
+          assertThat(cluster.awaitEnd(drain).getState()).isEqualTo(Operation.State.COMPLETED);
+          cluster.servers.forEach(server -> server.standIn().failing = _ -> false);
         });
   }
 

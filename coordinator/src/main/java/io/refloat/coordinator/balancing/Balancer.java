@@ -50,6 +50,7 @@ public final class Balancer {
 
   private long roundNanos;
   private long drainedNanos;
+  private long notRecoveringNanos;
   private boolean wasHeldBack;
   private List<Drain> drains = List.of();
 
@@ -78,6 +79,7 @@ public final class Balancer {
     splits = new SplitPlanner(settings.splitBytes());
     roundNanos = term.nanos();
     drainedNanos = roundNanos;
+    notRecoveringNanos = roundNanos;
     planningTime =
         term.environment()
             .metrics()
@@ -120,9 +122,17 @@ public final class Balancer {
       beginRound(state);
     }
     if (!recovering) {
+      notRecoveringNanos = term.nanos();
+    }
+    if (!recovering || isRecoveryOverdue()) {
       drain(transaction);
       queue.submitDue(transaction);
     }
+  }
+
+  /** A shard that no server can open keeps its recovery going for ever, and a drain must end. */
+  private boolean isRecoveryOverdue() {
+    return term.nanos() - notRecoveringNanos >= term.timeouts().lastResort().toNanos() * 2;
   }
 
   /**

@@ -3,9 +3,11 @@ package io.refloat.coordinator.balancing;
 import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.placement.Placement;
+import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Drain;
+import io.refloat.coordinator.state.Goal;
 import io.refloat.coordinator.state.Server;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.procedure.Transaction;
@@ -89,10 +91,18 @@ final class Drainer {
     if (away.isEmpty() || triedToUndo.contains(drain.operation())) {
       triedToUndo.remove(drain.operation());
       transaction.change(new Change.DrainEnded(drain.server()));
-    } else if (away.stream().allMatch(it -> it.isSettled() || it.isQuarantined())) {
+    } else if (away.stream().allMatch(it -> it.isSettled() || staysAway(it))) {
       triedToUndo.add(drain.operation());
       away.forEach(shard -> move(state, shard, server.orElseThrow()));
     }
+  }
+
+  /**
+   * One that is left to open, and found closed, may never serve. The undo must end all the same.
+   */
+  private static boolean staysAway(Shard shard) {
+    return shard.isQuarantined()
+        || (shard.phase() == Phase.CLOSED && shard.goal() instanceof Goal.Open);
   }
 
   private List<Server> targets(ClusterState state) {
