@@ -15,3 +15,7 @@ If no snapshot was made in the last generation, it still cannot know whose log t
 **Test.** `TakeoverTest.theGenerationsBeforeASnapshotAreNotTakenForFailedClaims`, for the same name and for another. Both failed without the fix. The hunt's reproduction `ColdStartIdles` took 41.1 s before, and 2.8 s after.
 
 **Cost.** None.
+
+## Attempts to break it
+
+An independent reviewer read `Standby`, and found nothing. The position only decides when to take over. It is the fence that keeps a takeover safe, however early it comes.

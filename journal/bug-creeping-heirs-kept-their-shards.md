@@ -14,3 +14,8 @@ If it opens there within 5 s, the other shards of creeping heirs follow. If not,
 
 **Cost.** A scout's work is thrown away. A small scout can mislead, and then the creeping heirs' work is thrown away too, once: each further heir gets twice as long.
 If *all* heirs creep, there is nobody better to give the shards to, and they keep them.
+
+## Attempts to break it
+
+An independent reviewer read `Patience`, and ran nothing new. No loss or endless loop was found, since each abandoned open doubles that shard's patience. There is one scout at a time,
+so a scout that no server can open prevents any other until its table is dropped or the coordinator changes.

@@ -22,3 +22,15 @@ The hunt's reproduction `FullDisksStopDrop` now holds, behind a split and behind
 On full disks the drop still waits a minute for each operation ahead of it that needs room and takes its turn after another.
 
 **Still so.** A shard whose dead server's log cannot be fenced holds up an undo, an alteration and a drop alike, until the log is back or is given up with `lost abandon`.
+
+## Attempts to break it
+
+An independent reviewer ran 200 random mixes in virtual time. Each had up to 25 splits, merges, moves, alterations, compactions and drains, many with short deadlines, and restarts of servers and coordinators,
+while a sixth to a half of all shards could not open. Every operation had to end while they were still offline. Then they were cured, and the usual checks looked for lost writes and for anything half done.
+
+At first, 73 of 120 mixes failed, all with a **drain that stayed at "rolling back" for ever**. That had two causes, which are both fixed, and all 200 now pass.
+
+- The undo waited until each shard that had been taken away served. It now passes over one that is left to open and is found closed (`Drainer`).
+- No drain moved anything during a recovery, and a shard that cannot open keeps its recovery going for ever. So one such shard stopped the drains of all servers. A drain now waits a minute at most (`Balancer`).
+
+The two tests of drains in `StuckOperationsTest` failed before. Automatic balancing, splits and merges still stand still for as long as such a recovery lasts.

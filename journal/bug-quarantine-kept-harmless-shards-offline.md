@@ -17,7 +17,8 @@ was emptied even if its shards had nowhere else to go, and of other suspects too
   Only one server is risked in that way at a time.
 - The pause between tries stops at 20 s. A server that survives its suspects is given twice as many, so that thousands need not be tried one by one.
 - A host is emptied only if there is another server, and only of shards that are no suspects.
-- One exception is left, for a real culprit. The last live server is spared if eight have crashed under the shard in a row, and the last of them has not been restarted.
+- One exception is left, for a real culprit. The last live server is spared if five in a row have crashed while they opened the shard, and the last of them has not been restarted.
+  It takes eight if other shards went through the same crashes, or if the shard does open.
 
 Drained servers are still not used as hosts. The operator has drained one in order to stop it, and the deadline makes it needless.
 
@@ -30,3 +31,16 @@ The hunt's reproductions `InnocentQuarantine` (plain, `drained` and `many`) and 
 
 **Cost.** The coordinator cannot tell a real culprit from a shard whose heirs were unlucky, so the 60 s are paid for [with servers](bug-deadly-shard-uses-up-servers.md).
 A real culprit now kills a server every 20 s, not every ten minutes, and each try leaves a small dead log until the shard opens or its table is dropped.
+
+## Attempts to break it
+
+An independent reviewer broke the fix in two ways, both in virtual time. Both are fixed.
+
+- **One deadly shard killed every server of a cluster of eight or fewer**, if nothing restarted them, since the last was spared only after eight crashes. Before the fix it was always spared.
+  Five are now enough for a shard that is *singled out*: no other shard of its last victim had been through as many. By then two hosts have died of it. Power cuts strike all shards alike, and still need eight.
+  `ifNothingRestartsServersItSparesTheLastAndWaitsForANewOne` now runs with 6, 7, 8 and 10 servers, and the first three failed before.
+- **Two deadly shards killed every server, after any number of crashes.** One was tried on a host, and the other at the same time on the only other server, which did not count as the last.
+  A server that is trying a suspect no longer counts as one that is left. `twoCulpritsAreNotTriedOnTheLastTwoServersAtOnce` failed before.
+
+The price is that a harmless shard whose last five heirs crashed, where it was eight, waits if only one server is left. [That is still open](bug-deadly-shard-uses-up-servers.md).
+By reading: a takeover starts the 20 s afresh, so a suspect without a host waits for as long as takeovers come faster than that.

@@ -21,3 +21,7 @@ restart and the refusals. The hunt's reproduction `AlterUndoesAlter` now holds.
 
 **Cost.** The protocol has a new field, `AlterTable.change_families`, which an older coordinator would ignore: upgrade coordinators first.
 An alteration is stored under a new tag, and the old one is not read. A gateway's request that loses such a race ends `ABORTED`.
+
+## Attempts to break it
+
+An independent reviewer read `AlterTable` and `FamilyChange`, and found nothing. The check and the merge both run under the table's lock, and the merged limits are recorded in one change.

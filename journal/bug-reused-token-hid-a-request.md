@@ -13,3 +13,7 @@ the error names the operation that has the token. The deadline and the submitter
 **Test.** `OperationsTest.aTokenThatWasUsedForAnotherRequestIsRefused`, which failed on the code before the fix. The hunt had no program for it.
 
 **Cost.** A submission is stored under a new tag, with eight more bytes. The old tag is not read.
+
+## Attempts to break it
+
+An independent reviewer read the change, and found nothing. The fingerprint is of the request as it was sent, and does not depend on the state of the cluster. It is kept when the outcome is forgotten.

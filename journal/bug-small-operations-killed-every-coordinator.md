@@ -29,3 +29,14 @@ the shares made endless. The hunt's reproductions `QueuedLocks` and `ManyOperati
 - In a heap under 1 GB, outcomes are listed for fewer than 100,000 operations.
 - The snapshot has a new format, and the old one is not read.
 - The benchmark of procedures now keeps tokens for a second, since no heap holds a day of its rate.
+
+## Attempts to break it
+
+An independent reviewer read the change, and found nothing. These are sums, and not runs:
+
+- `drill stuck-lock` queues 10,000 operations and `drill split-burst` 4,000. The least default heap, 256 MB, holds about 20,000, and 27,000 outcomes.
+- `drill coordinator-restart` submits about 400,000 operations for its ten million entries. Their tokens need a heap of 320 MB, which is the default on a machine of 8 GB.
+- `drill fleet` has heaps of 4 GB, which hold 100,000 live operations and five million tokens.
+
+A retry whose outcome is forgotten is not run again. `Admin.run` then fails with `NOT_FOUND` and an *unknown* effect, which is true.
+Nobody has filled all three shares at once. When the tokens' share is full, a drop or `lost abandon` is refused like any other operation.

@@ -11,3 +11,7 @@ coordinator would stay active, and never evict anybody again.
 **Test.** `BusyCoreTest.aTickThatThrowsIsFollowedByAnother` makes the clock throw once within a tick, and then silences a server. Before the fix the server was never recovered.
 
 **Cost.** None. An exception that came in *every* tick would still keep the rest of the tick from running, and would be logged each time.
+
+## Attempts to break it
+
+An independent reviewer read the change, and found nothing.
