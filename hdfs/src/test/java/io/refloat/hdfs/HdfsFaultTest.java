@@ -286,7 +286,8 @@ class HdfsFaultTest {
   }
 
   private void addBytes(String segment, byte[] bytes) throws IOException {
-    var flags = EnumSet.of(CreateFlag.APPEND);
+    // A new block, since more bytes in the first would look like a lease recovery.
+    var flags = EnumSet.of(CreateFlag.APPEND, CreateFlag.NEW_BLOCK);
     try (var out = tree.client().append(segment, 4_096, flags, null, null)) {
       out.write(bytes);
     }

@@ -5,10 +5,10 @@ import static io.refloat.storage.StorageException.Reason.CORRUPT;
 import static io.refloat.storage.StorageException.Reason.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.hdfs.local.LocalDaemons;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.SharedStorage;
 import java.io.IOException;
@@ -22,12 +22,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.common.HdfsServerConstants;
+import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +51,7 @@ class HdfsRestartTest {
   /** What became of the three copies of a log. */
   enum Harm {
     NONE,
+    NONE_YET_BUT_HDFS_CLOSES_IT,
     ONE_IS_OLD,
     ONE_IS_OLD_AND_HDFS_CLOSES_IT,
     ONE_IS_CUT,
@@ -53,16 +59,22 @@ class HdfsRestartTest {
     ONE_IS_GONE,
     TWO_ARE_GONE,
     EACH_HAS_ANOTHER_BAD_CHUNK,
+    ALL_ARE_EMPTY_AND_HDFS_CLOSES_IT,
     ALL_END_IN_ZEROS,
     ALL_END_IN_ZEROS_AND_HDFS_CLOSES_IT,
     ALL_HAVE_THE_SAME_BAD_CHUNK
   }
 
   private record Crashed(TestLog log, String file, LocatedBlock block) {
-    static Crashed after(TestLog log) throws IOException {
-      var crashed = new Crashed(log, log.files().getLast(), log.lastBlock());
-      log.crash();
-      return crashed;
+    /** A writer leaves a segment whose sync is slow, but each harm is meant for all the entries. */
+    static Crashed inItsFirstSegment(String name) throws IOException {
+      for (int attempt = 1; ; attempt++) {
+        TestLog log = new TestLog(hdfs, name + "/" + attempt + "/log").write(ENTRIES);
+        log.crash();
+        if (log.files().size() == 1 && log.lastBlock().getLocations().length == 3) {
+          return new Crashed(log, log.files().getLast(), log.lastBlock());
+        }
+      }
     }
   }
 
@@ -70,7 +82,7 @@ class HdfsRestartTest {
   static void restartWithHarmedCopies(@TempDir Path disks) throws IOException {
     hdfs = new TestHdfs(disks, DATA_NODES, Map.of());
     for (Harm harm : Harm.values()) {
-      logs.put(harm, Crashed.after(new TestLog(hdfs, harm.name()).write(ENTRIES)));
+      logs.put(harm, Crashed.inItsFirstSegment(harm.name()));
     }
     hdfs.stop(DATA_NODES);
     for (String name : DATA_NODES) {
@@ -106,21 +118,98 @@ class HdfsRestartTest {
 
   @Test
   void zerosCountForNothingInASegmentThatHdfsHasClosed() throws IOException {
-    assertWholeAfterItsLeaseHasExpired(logOf(Harm.ALL_END_IN_ZEROS_AND_HDFS_CLOSES_IT));
+    Crashed crashed = logOf(Harm.ALL_END_IN_ZEROS_AND_HDFS_CLOSES_IT);
+    expireLease(crashed);
+    awaitClosed(crashed);
+    acceptLossAsTold(refusalToFence(crashed));
+    crashed.log().assertWholeOnceFenced(storage);
   }
 
   @Test
-  @KnownBug("E13")
-  void anOldCopyCostsNothingInASegmentThatHdfsHasClosed() throws IOException {
-    assertWholeAfterItsLeaseHasExpired(logOf(Harm.ONE_IS_OLD_AND_HDFS_CLOSES_IT));
+  void aSegmentThatHdfsHasCutToAnOldCopyIsRefusedUntilAnOperatorAcceptsTheLoss()
+      throws IOException {
+    Crashed crashed = logOf(Harm.ONE_IS_OLD_AND_HDFS_CLOSES_IT);
+    expireLease(crashed);
+    awaitClosed(crashed);
+    acceptLossAsTold(refusalToFence(crashed));
+    assertThat(storage.fenceLog(crashed.log().path).end()).isPositive();
   }
 
-  private static void assertWholeAfterItsLeaseHasExpired(Crashed crashed) throws IOException {
+  @Test
+  void aSegmentThatHdfsHasDroppedIsRefusedUntilAnOperatorAcceptsTheLoss() throws IOException {
+    Crashed crashed = logOf(Harm.ALL_ARE_EMPTY_AND_HDFS_CLOSES_IT);
+    expireLease(crashed);
+    awaitClosed(crashed);
+    acceptLossAsTold(refusalToFence(crashed));
+    assertThat(storage.fenceLog(crashed.log().path).end()).isZero();
+  }
+
+  /** The DataNodes cut their copies before the NameNode shows the file as closed. */
+  @Test
+  void aSegmentThatHdfsIsStillClosingIsRefusedToo() throws IOException {
+    Crashed crashed = logOf(Harm.NONE_YET_BUT_HDFS_CLOSES_IT);
+    var refused = new CompletableFuture<Void>();
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void delay() {
+            // Writes come here too.
+            if (StackWalker.getInstance()
+                .walk(calls -> calls.anyMatch(it -> it.getClassName().contains("BlockRecovery")))) {
+              refused.join();
+            }
+          }
+        });
+    try {
+      expireLease(crashed);
+      refusalToFence(crashed);
+    } finally {
+      DataNodeFaultInjector.set(new DataNodeFaultInjector());
+      refused.complete(null);
+    }
+  }
+
+  /** Does what the NameNode does after the hard limit, and under its name. */
+  private static void expireLease(Crashed crashed) throws IOException {
     try (DFSClient client = hdfs.hadoopClient()) {
-      client.getNamenode().recoverLease(crashed.file(), client.getClientName());
+      client.getNamenode().recoverLease(crashed.file(), HdfsServerConstants.NAMENODE_LEASE_HOLDER);
+    }
+  }
+
+  private static void awaitClosed(Crashed crashed) throws IOException {
+    try (DFSClient client = hdfs.hadoopClient()) {
       await().atMost(TestHdfs.PATIENCE).until(() -> client.isFileClosed(crashed.file()));
     }
-    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  private static Throwable refusalToFence(Crashed crashed) {
+    Throwable refusal = catchThrowable(() -> storage.fenceLog(crashed.log().path));
+    assertThat(refusal)
+        .hasFieldOrPropertyWithValue("reason", CORRUPT)
+        .hasMessageContaining("dfs.namenode.lease-hard-limit-sec");
+    return refusal;
+  }
+
+  private static void acceptLossAsTold(Throwable refusal) throws IOException {
+    Matcher command = Pattern.compile("'hdfs dfs -mkdir (\\S+)'").matcher(refusal.toString());
+    assertThat(command.find()).isTrue();
+    try (DFSClient client = hdfs.hadoopClient()) {
+      client.mkdirs(command.group(1), null, true);
+    }
+  }
+
+  @Test
+  void anOperatorMaySettleForTheOnlyCopyInReach() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("settles");
+    List<String> holders = holdersOf(crashed.block());
+    hdfs.stop(holders);
+    hdfs.start(holders.subList(0, 1));
+    try {
+      acceptLossAsTold(catchThrowable(() -> storage.fenceLog(crashed.log().path)));
+      crashed.log().assertWholeOnceFenced(storage);
+    } finally {
+      hdfs.start(holders.subList(1, 3));
+    }
   }
 
   @Test
@@ -134,7 +223,7 @@ class HdfsRestartTest {
 
   @Test
   void aFenceWaitsForASecondCopyWhenTheOnlyOneInReachHasRestarted() throws IOException {
-    Crashed crashed = Crashed.after(new TestLog(hdfs, "waits").write(ENTRIES));
+    Crashed crashed = Crashed.inItsFirstSegment("waits");
     List<String> holders = holdersOf(crashed.block());
     hdfs.stop(holders);
     inflict(Harm.ONE_IS_OLD, crashed.block());
@@ -151,7 +240,7 @@ class HdfsRestartTest {
 
   @Test
   void oneCopyIsEnoughIfItsDataNodeHasNotRestarted() throws IOException {
-    Crashed crashed = Crashed.after(new TestLog(hdfs, "current").write(ENTRIES));
+    Crashed crashed = Crashed.inItsFirstSegment("current");
     List<String> away = holdersOf(crashed.block()).subList(0, 2);
     hdfs.stop(away);
     try {
@@ -164,7 +253,7 @@ class HdfsRestartTest {
   /** As when a DataNode's thread is interrupted between a write and its own record of that. */
   @Test
   void copiesThatAreLongerThanTheirRunningDataNodesThinkCanBeFenced() throws IOException {
-    Crashed crashed = Crashed.after(new TestLog(hdfs, "interrupted").write(ENTRIES));
+    Crashed crashed = Crashed.inItsFirstSegment("interrupted");
     inflict(Harm.ALL_END_IN_ZEROS, crashed.block());
     crashed.log().assertWholeOnceFenced(storage);
   }
@@ -214,7 +303,8 @@ class HdfsRestartTest {
           Files.write(bytes, new byte[60 * CHUNK_BYTES], StandardOpenOption.APPEND);
           Files.write(checksums, new byte[60 * Integer.BYTES], StandardOpenOption.APPEND);
         }
-        case NONE -> {}
+        case ALL_ARE_EMPTY_AND_HDFS_CLOSES_IT -> cut(bytes, 0);
+        case NONE, NONE_YET_BUT_HDFS_CLOSES_IT -> {}
       }
     }
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
 /** A log whose writer has a client of its own, so that it can crash. Entries hold their numbers. */
@@ -27,12 +28,14 @@ final class TestLog {
 
   final StoragePath path;
 
+  private final TestHdfs hdfs;
   private final HdfsTree tree;
   private final LogDirectory directory;
   private final HdfsLogWriter writer;
   private long appended;
 
   TestLog(TestHdfs hdfs, String name) throws IOException {
+    this.hdfs = hdfs;
     Environment environment = Environment.system();
     path = new StoragePath(name);
     tree = new HdfsTree(hdfs.hadoopClient(), ClientConfiguration.load());
@@ -54,16 +57,20 @@ final class TestLog {
     return this;
   }
 
-  /** The paths of the files that the writer has made. */
+  /** The paths of the files that the writer has made, even after its crash. */
   List<String> files() throws IOException {
-    return tree.list(HdfsTree.pathOf(directory.inode()) + "/open").orElseThrow().stream()
-        .map(file -> HdfsTree.pathOf(file.getFileId()))
-        .toList();
+    try (var other = new HdfsTree(hdfs.hadoopClient(), tree.configuration())) {
+      return other.list(HdfsTree.pathOf(directory.inode()) + "/open").orElseThrow().stream()
+          .map(file -> HdfsTree.pathOf(file.getFileId()))
+          .toList();
+    }
   }
 
   LocatedBlock lastBlock() throws IOException {
-    return Objects.requireNonNull(
-        tree.client().getLocatedBlocks(files().getLast(), 0).getLastLocatedBlock());
+    try (DFSClient client = hdfs.hadoopClient()) {
+      return Objects.requireNonNull(
+          client.getLocatedBlocks(files().getLast(), 0).getLastLocatedBlock());
+    }
   }
 
   /** Leaves its segment open. */

@@ -86,10 +86,10 @@ public record HdfsFence(LogDirectory directory, SegmentRecovery recovery, Enviro
     var standing = new HashSet<Long>();
     long end = SegmentRecovery.UNKNOWN_END;
     for (SegmentFile segment : segments.reversed()) {
-      if (isClosed(segment) && (end != SegmentRecovery.UNKNOWN_END || isReadable(segment))) {
+      if (isClosed(segment) && (end != SegmentRecovery.UNKNOWN_END || isWhole(segment))) {
         standing.add(segment.inode());
       } else {
-        directory.addRecovered(State.FENCED, segment, recovery.recover(segment, end));
+        directory.addRecovered(State.FENCED, segment, recovery.recover(directory, segment, end));
       }
       end = segment.first();
     }
@@ -105,12 +105,15 @@ public record HdfsFence(LogDirectory directory, SegmentRecovery recovery, Enviro
     return segment.recovered() || directory.tree().client().isFileClosed(segment.path());
   }
 
-  /** If HDFS has closed it by itself after a power cut, it may end in bytes that nobody wrote. */
+  /** Whether a closed segment is as its writer or a fence left it, and so says where it ends. */
+  private boolean isWhole(SegmentFile segment) throws IOException {
+    return segment.recovered()
+        || (!LeaseRecovery.hasEnded(directory.tree(), segment) && isReadable(segment));
+  }
+
   private boolean isReadable(SegmentFile segment) {
     try {
-      if (!segment.recovered()) {
-        SegmentScanner.endOf(directory.tree().client(), segment);
-      }
+      SegmentScanner.endOf(directory.tree().client(), segment);
       return true;
     } catch (IOException e) {
       return false;

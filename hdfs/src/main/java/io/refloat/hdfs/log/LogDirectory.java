@@ -130,6 +130,21 @@ public record LogDirectory(StoreRoot root, StoragePath name, long inode) {
     return tree().syncEditLog(path(state));
   }
 
+  /** Whether an operator has said to settle for what can be read of the log. */
+  boolean isLossAccepted() throws IOException {
+    return tree().stat(acceptance()).isPresent();
+  }
+
+  /** For the end of an error's message. */
+  String howToAcceptLoss() {
+    return "'hdfs dfs -mkdir %s' settles for what is left, which may lack acknowledged writes"
+        .formatted(acceptance());
+  }
+
+  private String acceptance() {
+    return HdfsTree.pathOf(inode) + "/accept-loss";
+  }
+
   private String path(State state) {
     return HdfsTree.pathOf(inode) + state.child();
   }

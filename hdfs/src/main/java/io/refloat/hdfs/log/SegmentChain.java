@@ -170,7 +170,8 @@ final class SegmentChain {
   private boolean tryToRecover(SegmentFile segment, long end) throws InterruptedException {
     try {
       directory.requireOpen();
-      directory.addRecovered(LogDirectory.State.OPEN, segment, recovery.recover(segment, end));
+      directory.addRecovered(
+          LogDirectory.State.OPEN, segment, recovery.recover(directory, segment, end));
       return true;
     } catch (IOException e) {
       log.debug("Cannot recover the segment {} of {} yet", segment.name(), directory.name(), e);

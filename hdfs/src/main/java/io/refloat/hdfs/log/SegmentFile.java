@@ -17,16 +17,24 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
  * which were all acknowledged before that segment was added. Whatever else it holds was sent again.
  *
  * @param number its place among all the segments that the log has had
+ * @param stamp the generation stamp of the writer's block, which only a {@link LeaseRecovery}
+ *     changes
  * @param pipeline the {@linkplain #tagOf tags} of the DataNodes that synced it, which a NameNode
  *     forgets when it restarts
  * @param recovered whether this is the work of {@link SegmentRecovery}, and not the writer's file
  * @param bytes as far as the NameNode knows, which is all of them only once the file is closed
  */
 record SegmentFile(
-    long number, long first, List<String> pipeline, boolean recovered, long inode, long bytes) {
+    long number,
+    long first,
+    long stamp,
+    List<String> pipeline,
+    boolean recovered,
+    long inode,
+    long bytes) {
   private static final String RECOVERED = ".recovered";
   private static final Pattern NAME =
-      Pattern.compile("(\\d{12})-(\\d{1,18})((?:-[0-9a-f]{8})+)(\\.recovered)?");
+      Pattern.compile("(\\d{12})-(\\d{1,18})-g(\\d{1,18})((?:-[0-9a-f]{8})+)(\\.recovered)?");
 
   static SegmentFile of(HdfsFileStatus status) {
     Matcher name = NAME.matcher(status.getLocalName());
@@ -36,8 +44,9 @@ record SegmentFile(
     return new SegmentFile(
         Long.parseLong(name.group(1)),
         Long.parseLong(name.group(2)),
-        Stream.of(name.group(3).split("-")).skip(1).toList(),
-        name.group(4) != null,
+        Long.parseLong(name.group(3)),
+        Stream.of(name.group(4).split("-")).skip(1).toList(),
+        name.group(5) != null,
         status.getFileId(),
         status.getLen());
   }
@@ -49,7 +58,7 @@ record SegmentFile(
 
   /** The name of the writer's file. */
   String name() {
-    return String.format(Locale.ROOT, "%012d-%d", number, first)
+    return String.format(Locale.ROOT, "%012d-%d-g%d", number, first, stamp)
         + pipeline.stream().map(tag -> "-" + tag).collect(Collectors.joining());
   }
 

@@ -38,6 +38,7 @@ final class SegmentPipeline {
   private final String stagingPath;
   private final DFSOutputStream out;
   private final List<DatanodeInfo> nodes;
+  private final long stamp;
   private long bytes;
   private CompletableFuture<Void> lastSync = CompletableFuture.completedFuture(null);
 
@@ -53,6 +54,7 @@ final class SegmentPipeline {
     bytes = mark.length;
     nodes = HdfsTree.pipelineOf(out);
     root.redundancy().require(nodes);
+    stamp = askForStamp();
   }
 
   /** A spare in the staging directory, which all its DataNodes have just synced. */
@@ -73,11 +75,15 @@ final class SegmentPipeline {
 
   SegmentFile asSegment(long number, long first) {
     List<String> tags = nodes.stream().map(SegmentFile::tagOf).toList();
-    return new SegmentFile(number, first, tags, false, out.getFileId(), 0);
+    return new SegmentFile(number, first, stamp, tags, false, out.getFileId(), 0);
   }
 
-  /** The generation stamp of a spare's block, which is above that of every earlier block. */
-  long stamp() throws IOException {
+  /** The generation stamp of its block, which is above that of every earlier block. */
+  long stamp() {
+    return stamp;
+  }
+
+  private long askForStamp() throws IOException {
     LocatedBlock block =
         root.tree().client().getLocatedBlocks(stagingPath, 0).getLastLocatedBlock();
     if (block == null) {

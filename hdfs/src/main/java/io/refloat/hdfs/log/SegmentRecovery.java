@@ -9,6 +9,7 @@ import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,13 +66,14 @@ public final class SegmentRecovery {
    *
    * @param end the first entry of the next segment
    */
-  String recover(SegmentFile segment, long end) throws IOException, InterruptedException {
+  String recover(LogDirectory log, SegmentFile segment, long end)
+      throws IOException, InterruptedException {
     SegmentPipeline target = openSpare();
     boolean written = false;
     try {
       turns.acquire();
       try {
-        target.fillAndClose(read(segment, end, target.stamp()).bytes());
+        target.fillAndClose(read(log, segment, end, target.stamp()));
       } finally {
         turns.release();
       }
@@ -100,31 +102,34 @@ public final class SegmentRecovery {
     }
   }
 
-  private WholeBatches read(SegmentFile segment, long end, long stamp)
+  private ByteBuffer read(LogDirectory log, SegmentFile segment, long end, long stamp)
       throws IOException, InterruptedException {
+    // Asked first, so that an operator who starts DataNodes before accepting gets their copies.
+    boolean lossAccepted = log.isLossAccepted();
     LocatedBlocks blocks = tree.client().getLocatedBlocks(segment.path(), 0);
-    boolean open = blocks.isUnderConstruction();
+    if (blocks.getLastLocatedBlock() == null) {
+      if (lossAccepted) {
+        return ByteBuffer.wrap(LogBatch.MARK.encode());
+      }
+      throw closedByHdfs(log, segment);
+    }
     // HDFS may have moved the copies of a closed file anywhere.
-    var quorum = new CopyQuorum(open ? segment.pipeline() : List.of());
+    var quorum = new CopyQuorum(blocks.isUnderConstruction() ? segment.pipeline() : List.of());
     var chunks = new SoundChunks();
-    List<String> failures =
-        askAll(
-            copiesOf(segment, blocks),
-            copy -> {
-              Found found = open ? copy.stopAndUnlock(stamp) : Found.DOUBTFUL;
-              if (found != Found.NOTHING && !copy.readInto(chunks)) {
-                found = Found.DOUBTFUL;
-              }
-              quorum.add(SegmentFile.tagOf(copy.node()), found);
-              return found == Found.CURRENT;
-            });
+    List<String> failures = readCopies(segment, blocks, stamp, quorum, chunks);
     // In this order, or an answer might count whose chunks were not seen.
     boolean reached = quorum.isReached();
     boolean complete = quorum.isComplete();
     WholeBatches whole = chunks.wholeBatches();
-    boolean intact = whole.bytes().hasRemaining() && !whole.followed();
-    if ((reached && intact) || (whole.bytes().hasRemaining() && whole.end() >= end)) {
-      return whole;
+    boolean found = whole.bytes().hasRemaining();
+    if (found && (lossAccepted || whole.end() >= end)) {
+      return whole.bytes();
+    }
+    if (end == UNKNOWN_END && LeaseRecovery.hasBegun(tree, segment)) {
+      throw closedByHdfs(log, segment);
+    }
+    if (found && reached && !whole.followed()) {
+      return whole.bytes();
     }
     if (complete) {
       throw new StorageException(
@@ -132,9 +137,33 @@ public final class SegmentRecovery {
     }
     throw new IOException(
         ("too few sound copies of the segment %s can be read to know where it ends. If its other"
-                + " DataNodes are lost for good, 'hdfs debug recoverLease -path %s' settles for"
-                + " what is left, which may lack acknowledged writes. Failures: %s")
-            .formatted(segment.name(), segment.path(), failures));
+                + " DataNodes are lost for good, %s. Failures: %s")
+            .formatted(segment.name(), log.howToAcceptLoss(), failures));
+  }
+
+  private List<String> readCopies(
+      SegmentFile segment, LocatedBlocks blocks, long stamp, CopyQuorum quorum, SoundChunks chunks)
+      throws IOException, InterruptedException {
+    return askAll(
+        copiesOf(segment, blocks),
+        copy -> {
+          Found found = blocks.isUnderConstruction() ? copy.stopAndUnlock(stamp) : Found.DOUBTFUL;
+          if (found != Found.NOTHING && !copy.readInto(chunks)) {
+            found = Found.DOUBTFUL;
+          }
+          quorum.add(SegmentFile.tagOf(copy.node()), found);
+          return found == Found.CURRENT;
+        });
+  }
+
+  private static StorageException closedByHdfs(LogDirectory log, SegmentFile segment) {
+    return new StorageException(
+        Reason.CORRUPT,
+        ("HDFS itself has closed the segment %s of %s, and may have cut it to its shortest copy. Set"
+                + " dfs.namenode.lease-hard-limit-sec on the NameNode as deploying.md says, so that"
+                + " this does not recur. Nothing is missing unless a DataNode had restarted with an"
+                + " old or damaged disk. To go on: %s")
+            .formatted(segment.name(), log.name(), log.howToAcceptLoss()));
   }
 
   /** Those of its pipeline that the NameNode does not name can at least say that they have none. */
