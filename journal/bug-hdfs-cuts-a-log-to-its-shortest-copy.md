@@ -45,14 +45,14 @@ The hunt's reproductions `HdfsOneBadDisk old`, `HdfsOneBadDisk cut` and `HdfsPow
 - A fence copies the last segment, which is usually under 8 MB, so it needs HDFS to take a new file. It no longer waits for a heartbeat or for a silent DataNode.
 - Where the only copy in reach has restarted, a fence now waits for a second. If the others are lost for good, an operator must decide, and the error says how.
 - It leans on calls inside Hadoop, which may change between its versions. A secured HDFS must allow them, and we have tried none.
-- The NameNode [must not let leases expire](bug-hdfs-closes-an-abandoned-log-by-itself.md).
+- The NameNode [must not let leases expire](bug-hdfs-closes-an-abandoned-log-by-itself.md), or those logs are refused.
 
 ## Two attempts that failed
 
 At first we stopped the writer with `initReplicaRecovery`, as HDFS does. All tests passed, but `drill storage --storage hdfs --seed 1554769956` found busy logs that could not be fenced for two minutes.
 If that call interrupts a DataNode in a sync, it finds the file longer than recorded and fails, and every later call on that copy hangs. We asked all three at once, and hit all three.
 Disconnecting the writer first mends the length (`copiesThatAreLongerThanTheirRunningDataNodesThinkCanBeFenced` failed without it), but the drill failed again, most likely because Hadoop's client came back in time to be interrupted.
-Now it cannot come back (`HdfsFaultTest.aWriterNeverRebuildsABrokenPipeline`), that call is left for copies that have no writer, and the seed passes.
+Now it cannot come back (`HdfsFaultTest.aSegmentTakesNoMoreBytesOnceOneOfItsDataNodesHasGone`), that call is left for copies that have no writer, and the seed passes.
 
 ## What we did not build
 

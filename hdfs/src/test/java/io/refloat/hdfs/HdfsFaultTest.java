@@ -28,14 +28,17 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
+import org.apache.hadoop.io.IOUtils;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +130,22 @@ class HdfsFaultTest {
     assertHoldsAllThatWasAppended();
   }
 
+  /** Without our writer, which may leave a pipeline before Hadoop's client has rebuilt it. */
+  @Test
+  void aSegmentTakesNoMoreBytesOnceOneOfItsDataNodesHasGone() throws IOException {
+    DFSOutputStream out = tree.createSegment(folder + "/segment", 1 << 20);
+    ThrowingCallable sync =
+        () -> {
+          out.write(new byte[HdfsTree.CHUNK_BYTES]);
+          out.hsync();
+        };
+    assertThat(catchThrowable(sync)).isNull();
+    var failure = new AtomicReference<Throwable>();
+    hdfs.restartDataNodeAfter(out.getPipeline()[1], () -> failure.set(catchThrowable(sync)));
+    IOUtils.closeStream(out);
+    assertThat(failure.get()).isInstanceOf(IOException.class);
+  }
+
   private long stampOf(String file) throws IOException {
     return tree.client()
         .getLocatedBlocks(file, 0)
@@ -182,6 +201,11 @@ class HdfsFaultTest {
         .until(() -> client.getNamenode().recoverLease(segment, client.getClientName()));
     append(0).join();
     assertHoldsAllThatWasAppended();
+  }
+
+  @Test
+  void theNameNodeOfALocalClusterLetsNoLeaseRunOut() throws ReflectiveOperationException {
+    assertThat(hdfs.hardLimitOnLeases()).isGreaterThan(Duration.ofDays(3_000));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.refloat.hdfs.local.LocalDaemons;
 import io.refloat.storage.HdfsPlugin.Daemon;
 import io.refloat.storage.SharedStorage;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -107,6 +108,18 @@ final class TestHdfs implements AutoCloseable {
     try (Stream<Path> files = Files.walk(folder.resolve(LocalDaemons.nameOf(node)))) {
       return files.filter(it -> it.getFileName().toString().matches(pattern)).sorted().toList();
     }
+  }
+
+  /** The one that the NameNode really applies, which it tells nobody. */
+  Duration hardLimitOnLeases() throws ReflectiveOperationException {
+    Object leases = fieldOf(nameNode.getNamesystem(), "leaseManager");
+    return Duration.ofMillis((Long) fieldOf(leases, "hardLimit"));
+  }
+
+  private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return Objects.requireNonNull(field.get(owner));
   }
 
   void restartNameNode() throws IOException {

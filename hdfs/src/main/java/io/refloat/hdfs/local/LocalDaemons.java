@@ -20,6 +20,9 @@ public final class LocalDaemons {
   public static NameNode startNameNode(Daemon daemon) throws IOException {
     Configuration configuration = configure(daemon, URI.create("hdfs://" + addressOf(daemon)));
     configuration.set("dfs.namenode.name.dir", daemon.dataDir().toUri().toString());
+    // It looks for the limit on leases in a configuration of its own, and not in the one given.
+    // This must come after HDFS's own defaults, which were added just above.
+    Configuration.addDefaultResource("io/refloat/hdfs/local/leases.xml");
     if (isEmpty(daemon)) {
       NameNode.format(configuration);
     }

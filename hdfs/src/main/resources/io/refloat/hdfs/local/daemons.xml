@@ -1,9 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The NameNode and DataNodes of a local cluster. docs/deploying.md explains the first two groups. -->
+<!-- The NameNode and DataNodes of a local cluster. docs/deploying.md explains the first group. -->
 <configuration>
-  <!-- Or the NameNode would itself close a dead writer's log after 20 minutes, at its shortest copy. -->
-  <property><name>dfs.namenode.lease-hard-limit-sec</name><value>315360000</value></property>
-
   <!-- What any HDFS needs, for a lost rack's logs to be fenced in seconds. -->
   <property><name>dfs.heartbeat.interval</name><value>1s</value></property>
   <property><name>dfs.namenode.stale.datanode.interval</name><value>2000</value></property>
