@@ -17,7 +17,7 @@ Reads that come while one such question is under way share the next (`Confirmati
   It is also what happens with file nodes of an older version, and always on HDFS.
 - Those entries count as 64 bytes of log each. Before, an empty entry counted as nothing, so one unflushed edit could have held on to half an hour of them.
   Now flushing, splitting ahead and trimming treat them like any trickle of writes.
-- When storage has next to no room, there are at most twenty such entries a second, as with the old lease. On a full HDFS they go into what is left of the log's last block, which by arithmetic lasts about a day.
+- When storage has next to no room, there are at most twenty such entries a second, as with the old lease. On a full HDFS they go into what is left of the log's last block, which by arithmetic lasts about an hour, since each takes 512 bytes there. After that, reads fail too.
   That was tested in the simulation only.
 
 **Twins that were looked for,** by reading. An unmet condition is logged like any change. "No such family" and scans go through the same confirmation.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * append decides: it is what leaves a slow node behind, and what learns of a fence.
  */
 final class Confirmations {
-  /** When storage has next to no room, what is left of a log's last block must last for a day. */
+  /** When storage has next to no room, what is left of a log's last block must be made to last. */
   private static final Duration GAP_WHEN_EXHAUSTED = Duration.ofMillis(50);
 
   private final WriteAheadLog log;
