@@ -26,7 +26,7 @@ The hard part is to know which cells were written before the limit was raised.
 | **Store with each put how often its family's limits had been raised** | Chosen. It costs nothing in a family whose limits were never raised, and one byte a cell otherwise. No other state is needed. |
 
 The schema keeps the former limits. `VersionFilter` applies them, and reads and rewrites both use it. Former limits that a later entry makes redundant are forgotten,
-so altering a family back and forth does not make the schema grow.
+so altering a family back and forth does not make the schema grow. A family keeps at most 1,000, and a raise beyond that is refused.
 
 ## Three things that were not obvious
 

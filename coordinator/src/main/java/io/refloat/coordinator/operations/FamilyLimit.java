@@ -14,11 +14,28 @@ final class FamilyLimit {
   private static final long MOST_BYTES = 16 << 20;
 
   private static final int BYTES_BESIDE_NAME = 64;
+  private static final int BYTES_OF_FORMER_LIMITS = 32;
+
+  /** A read may look at each of them for every cell. */
+  private static final int MOST_FORMER_LIMITS = 1_000;
 
   private FamilyLimit() {}
 
   /** For a table whose families are to change. What does not grow is always allowed. */
   static Optional<Refusal> refusal(ClusterState state, List<Family> before, List<Family> after) {
+    return tooOftenRaised(after).or(() -> noRoom(state, before, after));
+  }
+
+  private static Optional<Refusal> tooOftenRaised(List<Family> families) {
+    return Refusal.when(
+        families.stream().anyMatch(family -> family.former().size() > MOST_FORMER_LIMITS),
+        Refusal.Kind.INVALID,
+        "a family remembers at most %d raises of its limits; copy its cells to a new family"
+            .formatted(MOST_FORMER_LIMITS));
+  }
+
+  private static Optional<Refusal> noRoom(
+      ClusterState state, List<Family> before, List<Family> after) {
     long growth = bytesOf(after) - bytesOf(before);
     return Refusal.when(
         growth > 0 && growth + takenIn(state) > MOST_BYTES,
@@ -34,6 +51,7 @@ final class FamilyLimit {
     long bytes = 0;
     for (Family family : families) {
       bytes += BYTES_BESIDE_NAME + family.name().length();
+      bytes += (long) BYTES_OF_FORMER_LIMITS * family.former().size();
     }
     return bytes;
   }
