@@ -2,7 +2,11 @@ package io.refloat.environment;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The steps that the cluster's time has made, so that none of them makes a cell older.
@@ -13,7 +17,8 @@ import java.util.List;
  * followed within that age. A cell that a server stamped less than that long ago has a timestamp
  * from one of those lines, so it has not expired, whatever any wall clock has said.
  *
- * @param count rises with each step, and with each start at which nobody remembered the time
+ * @param count rises with each step. Its upper half is that of the {@linkplain #coldStarts cold
+ *     starts}
  * @param former the lines that are behind the present one, lowest and earliest first
  */
 public record TimeSteps(long count, long shiftMicros, List<Line> former) {
@@ -23,6 +28,9 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
   private static final long SHORTEST_MEMORY_MICROS = Duration.ofMinutes(3).toNanos() / 1_000;
 
   private static final int MOST_LINES = 32;
+
+  /** A server may hear of a merger this much later, and still see no cell come back. */
+  private static final long HEARD_WITHIN_MICROS = Duration.ofMinutes(1).toNanos() / 1_000;
 
   /**
    * A line that the cluster has followed.
@@ -40,7 +48,7 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
   /** The lowest timestamp that a limit on age keeps when the cluster's time is {@code micros}. */
   public long oldestKept(long micros, long maxAgeMicros) {
     long running = Math.max(micros - shiftMicros, 0);
-    long since = running - Math.max(maxAgeMicros, SHORTEST_MEMORY_MICROS);
+    long since = rememberedSince(running, maxAgeMicros);
     for (Line line : former) {
       if (line.leftMicros() > since) {
         return Math.max(micros - shiftMicros + line.shiftMicros(), 0) - maxAgeMicros;
@@ -55,10 +63,45 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
     var lines = new ArrayList<>(former);
     lines.add(new Line(shiftMicros, Line.NOT_LEFT));
     lines.removeIf(line -> line.shiftMicros() >= shift);
-    if (lines.size() > MOST_LINES) {
-      mergeClosest(lines);
-    }
     return new TimeSteps(count + 1, shift, lines);
+  }
+
+  /** After a start at which nobody remembered the time. */
+  public TimeSteps afterColdStart() {
+    return new TimeSteps((coldStarts() + 1) << Integer.SIZE, shiftMicros, former);
+  }
+
+  /** Nodes that know of equally many have the same running time, whatever steps they missed. */
+  public long coldStarts() {
+    return coldStartsIn(count);
+  }
+
+  public static long coldStartsIn(long count) {
+    return count >>> Integer.SIZE;
+  }
+
+  /**
+   * With no more lines than a heartbeat should carry. Of two that were left close together, the
+   * lower then lasts until the other was left, which can only make expiry later. Two stay apart if
+   * one of the limits on age has moved on from the lower, since what it has hidden would come back.
+   */
+  public TimeSteps shortenedAt(long runningMicros, Collection<Long> agesMicros) {
+    var lines = new ArrayList<>(former);
+    while (lines.size() > MOST_LINES) {
+      Optional<Integer> closest =
+          IntStream.range(0, lines.size() - 1)
+              .filter(
+                  i -> agesMicros.stream().noneMatch(age -> parts(lines, i, runningMicros, age)))
+              .boxed()
+              .min(Comparator.comparingLong(i -> gapAfter(lines, i)));
+      if (closest.isEmpty()) {
+        break;
+      }
+      int index = closest.get();
+      Line lower = lines.remove(index);
+      lines.set(index, new Line(lower.shiftMicros(), lines.get(index).leftMicros()));
+    }
+    return new TimeSteps(count, shiftMicros, lines);
   }
 
   /** Whether some server may still be stamping cells by a former line. */
@@ -75,14 +118,15 @@ public record TimeSteps(long count, long shiftMicros, List<Line> former) {
     return new TimeSteps(count, shiftMicros, left);
   }
 
-  /** The lower of two lasts until the other was left, which can only make expiry later. */
-  private static void mergeClosest(List<Line> lines) {
-    int closest = 0;
-    for (int i = 1; i < lines.size() - 1; i++) {
-      closest = gapAfter(lines, i) < gapAfter(lines, closest) ? i : closest;
-    }
-    Line lower = lines.remove(closest);
-    lines.set(closest, new Line(lower.shiftMicros(), lines.get(closest).leftMicros()));
+  private static long rememberedSince(long runningMicros, long maxAgeMicros) {
+    return runningMicros - Math.max(maxAgeMicros, SHORTEST_MEMORY_MICROS);
+  }
+
+  /** Whether a limit goes by the line after this one, or is about to. */
+  private static boolean parts(List<Line> lines, int index, long runningMicros, long ageMicros) {
+    long since = rememberedSince(runningMicros, ageMicros);
+    return lines.get(index).leftMicros() <= since + HEARD_WITHIN_MICROS
+        && since < lines.get(index + 1).leftMicros();
   }
 
   private static long gapAfter(List<Line> lines, int index) {

@@ -16,21 +16,42 @@ class TimeStepsTest {
   @Test
   void noStepsExpireACellEarlyHoweverManyTheyAre() {
     var random = new SplittableRandom(1);
+    List<Long> ages = List.of(MINUTE, 30 * MINUTE, 1_000 * MINUTE, Long.MAX_VALUE);
     List<Cell> cells = new ArrayList<>();
     TimeSteps steps = TimeSteps.NONE;
     long running = START;
     for (int i = 0; i < 400; i++) {
       running += random.nextLong(10 * MINUTE);
       cells.add(new Cell(running, running + steps.shiftMicros()));
-      steps = steps.after(random.nextLong(-20 * MINUTE, 200 * MINUTE)).completedAt(running);
+      steps = steps.after(random.nextLong(-20 * MINUTE, 200 * MINUTE));
+      steps = steps.shortenedAt(running, ages).completedAt(running);
 
-      for (long age : new long[] {MINUTE, 30 * MINUTE, 1_000 * MINUTE, Long.MAX_VALUE}) {
+      for (long age : ages) {
         long oldestKept = steps.oldestKept(running + steps.shiftMicros(), age);
         long now = running;
         assertThat(cells)
             .noneMatch(it -> now - it.runningMicros() < age && it.timestamp() < oldestKept);
       }
       assertThat(steps.former()).hasSizeLessThanOrEqualTo(32);
+    }
+  }
+
+  @Test
+  void noStepForwardsShowsAnExpiredCellAgainHoweverManyTheyAre() {
+    var random = new SplittableRandom(1);
+    List<Long> ages = List.of(MINUTE, 30 * MINUTE, 100 * MINUTE);
+    TimeSteps steps = TimeSteps.NONE;
+    long running = START;
+    for (int i = 0; i < 400; i++) {
+      running += random.nextLong(10 * MINUTE);
+      TimeSteps next = steps.after(60 * MINUTE).shortenedAt(running, ages).completedAt(running);
+
+      for (long age : ages) {
+        assertThat(next.oldestKept(running + next.shiftMicros(), age))
+            .isGreaterThanOrEqualTo(steps.oldestKept(running + steps.shiftMicros(), age));
+      }
+      assertThat(next.former()).hasSizeLessThanOrEqualTo(32);
+      steps = next;
     }
   }
 

@@ -38,11 +38,11 @@ public final class StorageLayout {
   }
 
   /** An empty log, whose name says that the cluster's running time has come this far. */
-  public static String timeMark(long steps, long runningMicros) {
-    return timeMarkFolder(steps) + runningMicros;
+  public static String timeMark(long coldStarts, long runningMicros) {
+    return timeMarkFolder(coldStarts) + runningMicros;
   }
 
-  public static String timeMarkFolder(long steps) {
-    return TIME_MARKS + steps + "/";
+  public static String timeMarkFolder(long coldStarts) {
+    return TIME_MARKS + coldStarts + "/";
   }
 }

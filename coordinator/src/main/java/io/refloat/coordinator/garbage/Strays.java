@@ -63,9 +63,9 @@ public final class Strays {
   }
 
   private boolean isNeedlessTimeMark(String path) {
-    long steps = time.steps().count();
-    return isPast(path, StorageLayout.TIME_MARKS, steps - 1, Set.of())
-        || isPast(path, StorageLayout.timeMarkFolder(steps), time.runningMicros(), Set.of());
+    long starts = time.steps().coldStarts();
+    return isPast(path, StorageLayout.TIME_MARKS, starts - 1, Set.of())
+        || isPast(path, StorageLayout.timeMarkFolder(starts), time.runningMicros(), Set.of());
   }
 
   /** Whether the path is in the folder, under a number that has been given out and is over. */

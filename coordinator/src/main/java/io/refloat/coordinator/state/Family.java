@@ -3,6 +3,7 @@ package io.refloat.coordinator.state;
 import io.refloat.environment.ClusterInstant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A column family.
@@ -32,6 +33,13 @@ public record Family(
       all.add(new FormerLimits(version, maxVersions, ageRaised ? maxAgeMicros : 0, 0));
     }
     return new Family(id, name, wanted.maxVersions, wanted.maxAgeMicros, stillNeeded(all));
+  }
+
+  /** Its limit on age, and one that is still being raised. */
+  public Stream<Long> agesInForce() {
+    Stream<Long> ending =
+        former.stream().filter(FormerLimits::isEnding).map(FormerLimits::maxAgeMicros);
+    return Stream.concat(Stream.of(maxAgeMicros), ending).filter(age -> age != 0);
   }
 
   boolean hasEndingLimits() {

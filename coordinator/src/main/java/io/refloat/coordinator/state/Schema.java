@@ -24,6 +24,13 @@ public record Schema(
     return families.stream().anyMatch(each -> each.name().equals(family));
   }
 
+  /** Whether a limit on age has been raised, and it is settled what that one kept. */
+  public boolean hasEndedLimitsOnAge() {
+    return families.stream()
+        .flatMap(family -> family.former().stream())
+        .anyMatch(limits -> limits.endedMicros() != 0);
+  }
+
   /** The next version. A family that is {@code set} keeps its id if it has one. */
   public Schema altered(List<Family> set, List<String> dropped) {
     var byName = new LinkedHashMap<String, Family>();

@@ -113,8 +113,8 @@ final class ClusterClock {
     long now = monotonicMicros();
     firstServerHeardMicros = Math.min(firstServerHeardMicros, now);
     long readMicros = now;
-    if (isFollowedBy(report)) {
-      long running = report.getClusterMicros() - steps.shiftMicros();
+    if (sharesRunningTime(report)) {
+      long running = runningMicrosOf(report);
       inherit(running - now, now);
       // By its own copy of the time, the vote does not depend on how long the report took.
       readMicros =
@@ -129,6 +129,22 @@ final class ClusterClock {
     return report.getClusterMicros() != 0 && report.getSteps() == steps.count();
   }
 
+  /**
+   * How far a server's running time is ahead, if that is far, and its own wall clock has come as
+   * far. Otherwise 0.
+   */
+  long leadMicros(ClockReport report) {
+    long lead = runningMicrosOf(report) - offsetMicros - monotonicMicros();
+    boolean isBorneOut = report.getClusterMicros() - report.getWallMicros() <= toleranceMicros;
+    return hasTime && sharesRunningTime(report) && isBorneOut && lead > toleranceMicros ? lead : 0;
+  }
+
+  /** This process's monotonic clock has stood still for so long. */
+  void catchUp(long micros) {
+    log.warn("Every server's time is {} s ahead, so this machine was stopped", micros / 1_000_000);
+    offsetMicros += micros;
+  }
+
   /** Whether more votes are needed soon. */
   boolean isUnsettled() {
     return !hasTime || inDoubt;
@@ -141,12 +157,8 @@ final class ClusterClock {
     }
   }
 
-  /**
-   * Counts the votes, and returns what is due to be recorded.
-   *
-   * @param isUnused the cluster has never had a table
-   */
-  Optional<TimeRecord> advance(boolean isUnused) {
+  /** Counts the votes, and returns what is due to be recorded. */
+  Optional<TimeRecord> advance(Stakes stakes) {
     long now = monotonicMicros();
     long elapsed = now - advancedMicros;
     advancedMicros = now;
@@ -159,9 +171,12 @@ final class ClusterClock {
     machines = Math.max(machines, ballot.machines());
     Optional<Consensus> most = ballot.consensus(presentOffsetMicros(), toleranceMicros);
     if (hasTime) {
-      steer(now, Math.min(elapsed, toleranceMicros), most, isUnused);
+      steer(now, Math.min(elapsed, toleranceMicros), most, stakes);
     } else if (now >= firstServerHeardMicros) {
       start(now, most.filter(it -> isEnough(it) && now >= reportsAreFreshMicros));
+    }
+    if (steps.count() != latest.steps().count()) {
+      steps = steps.shortenedAt(now + offsetMicros, stakes.ages());
     }
     return hasTime ? recordIfDue(now) : Optional.empty();
   }
@@ -192,6 +207,16 @@ final class ClusterClock {
         .build();
   }
 
+  /** A server that has missed a step still has it, unless that was a cold start. */
+  private boolean sharesRunningTime(ClockReport report) {
+    return report.getClusterMicros() != 0
+        && TimeSteps.coldStartsIn(report.getSteps()) == steps.coldStarts();
+  }
+
+  private static long runningMicrosOf(ClockReport report) {
+    return report.getClusterMicros() - report.getShiftMicros();
+  }
+
   /**
    * A report is old when it arrives, so the latest of the servers' times is best. But not for ever,
    * or the server with the fastest monotonic clock would drag the time along.
@@ -218,6 +243,7 @@ final class ClusterClock {
       offsetMicros = most.map(Consensus::offsetMicros).orElseGet(ballot::earliestOffsetMicros);
     }
     hasTime = true;
+    steps = steps.afterColdStart();
     Optional<Consensus> believed = most.filter(it -> aheadMicros(it) >= -toleranceMicros);
     step(now, believed.map(it -> Math.max(aheadMicros(it), 0)).orElse(0L));
     backers = believed.map(Consensus::backers).orElse(0);
@@ -230,7 +256,7 @@ final class ClusterClock {
     }
   }
 
-  private void steer(long now, long elapsed, Optional<Consensus> found, boolean isUnused) {
+  private void steer(long now, long elapsed, Optional<Consensus> found, Stakes stakes) {
     if (found.isEmpty()) {
       outvotedSinceMicros = now;
       dispute("The machines' wall clocks disagree, so expired cells are kept until most agree");
@@ -243,7 +269,8 @@ final class ClusterClock {
       uphold(now, most);
     } else if (!isEnough(most)) {
       outvotedSinceMicros = now;
-    } else if (isConvincing(now, most, isUnused)) {
+    } else if (isConvincing(now, most, stakes.isUnused())
+        && (ahead > 0 || !stakes.forbidStepBack())) {
       step(now, ahead);
       backers = most.backers();
       inDoubt = false;

@@ -34,6 +34,7 @@ public final class Timekeeping {
   /** How many steps each server has heard of, while the latest is under way. */
   private final Map<Incarnation, Long> stepsKnown = new HashMap<>();
 
+  private final Leads leads;
   private @Nullable ClusterClock clock;
   private long advancedNanos;
   private long storageAskedNanos;
@@ -47,6 +48,7 @@ public final class Timekeeping {
     this.term = term;
     this.coordinators = coordinators;
     this.trustClocks = trustClocks;
+    leads = new Leads(term.timeouts().giveUp());
   }
 
   public void begin(Transaction<ClusterState, Change, Effect> transaction) {
@@ -86,7 +88,10 @@ public final class Timekeeping {
     if (state.time().steps().isUnderWay()) {
       stepsKnown.put(server.incarnation(), report.getSteps());
     }
-    return clock().time();
+    long lead = server.stage() == Server.Stage.LIVE ? clock().leadMicros(report) : 0;
+    return leads.isUndecidedAfter(server.incarnation(), lead, term.nanos())
+        ? ClusterTime.getDefaultInstance()
+        : clock().time();
   }
 
   /** Whether a server that has joined must be told the time before it is given shards. */
@@ -97,13 +102,17 @@ public final class Timekeeping {
   private void advance(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
     advancedNanos = term.nanos();
+    long lead = leads.isEmpty() ? 0 : leads.takeCommonMicros(liveServers(state));
+    if (lead > 0) {
+      clock().catchUp(lead);
+    }
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
       clock().completeSteps();
       stepsKnown.clear();
     }
     clock()
-        .advance(state.counters().table() == 0)
+        .advance(Stakes.in(state))
         .ifPresent(
             record -> {
               transaction.change(new Change.TimeRecorded(record));
@@ -114,21 +123,26 @@ public final class Timekeeping {
   /** A dead server may go on taking writes until its log is fenced. */
   private boolean allFollowThePresentLine(ClusterState state) {
     long steps = state.time().steps().count();
-    return state.servers().latest().stream()
-            .filter(server -> server.stage() == Server.Stage.LIVE)
-            .allMatch(server -> stepsKnown.getOrDefault(server.incarnation(), 0L) == steps)
+    return liveServers(state).stream().allMatch(it -> stepsKnown.getOrDefault(it, 0L) == steps)
         && state.servers().recoveries().stream()
             .noneMatch(recovery -> recovery.stage() == Recovery.Stage.FENCING);
+  }
+
+  private static List<Incarnation> liveServers(ClusterState state) {
+    return state.servers().latest().stream()
+        .filter(server -> server.stage() == Server.Stage.LIVE)
+        .map(Server::incarnation)
+        .toList();
   }
 
   private void readMarks(Transaction<ClusterState, Change, Effect> transaction) {
     if (transaction.state().time().runningMicros() == 0 || !clock().isUnsettled()) {
       return;
     }
-    long steps = transaction.state().time().steps().count();
+    long coldStarts = transaction.state().time().steps().coldStarts();
     term.inBackground(
         "read-time-marks",
-        () -> latestMark(steps),
+        () -> latestMark(coldStarts),
         (later, answer) -> {
           switch (answer) {
             case Answer.Replied(Long runningMicros) -> clock().marked(runningMicros);
@@ -137,8 +151,8 @@ public final class Timekeeping {
         });
   }
 
-  private long latestMark(long steps) {
-    String folder = StorageLayout.timeMarkFolder(steps);
+  private long latestMark(long coldStarts) {
+    String folder = StorageLayout.timeMarkFolder(coldStarts);
     return term.storage().list(folder, "", Integer.MAX_VALUE).stream()
         .map(path -> path.name().substring(folder.length()))
         .filter(name -> name.matches("[0-9]{1,18}"))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The coordinator runs on the machine "a". Errors are in whole seconds. */
@@ -176,6 +178,38 @@ class ClusterClockTest {
         });
   }
 
+  @Test
+  @KnownBug("C13")
+  void aServerWhoseMonotonicClockHasLeaptDoesNotLeadANewCoordinatorAstray() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).beat(5);
+          cluster.takeOver(cluster.record);
+          TimeSteps steps = cluster.record.steps();
+          var report = ClockReport.newBuilder().setSteps(steps.count());
+          long now = cluster.truth.wallMicros();
+          report.setShiftMicros(steps.shiftMicros()).setWallMicros(now);
+          cluster.clock.heard("a:1", "a", "r", report.setClusterMicros(now).build());
+          cluster.clock.heard(
+              "c:1", "c", "r", report.setClusterMicros(now + HOUR * 1_000_000).build());
+          cluster.beat(1);
+
+          assertThat(cluster.error()).isZero();
+        });
+  }
+
+  private record NoLimits(boolean isUnused) implements Stakes {
+    @Override
+    public boolean forbidStepBack() {
+      return false;
+    }
+
+    @Override
+    public Set<Long> ages() {
+      return Set.of();
+    }
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }
@@ -226,7 +260,7 @@ class ClusterClockTest {
             });
         var own = new ClockReading("a:0", "a", "r", coordinator.wallMicros(), coordinator.nanos());
         clock.vote(own, Timeouts.DEFAULT.clockSkew());
-        clock.advance(isUnused).filter(_ -> !logIsStalled).ifPresent(this::store);
+        clock.advance(new NoLimits(isUnused)).filter(_ -> !logIsStalled).ifPresent(this::store);
         last = clock.time();
       }
     }

@@ -1,22 +1,28 @@
 package io.refloat.drill.simulated;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.server.Identity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,8 @@ final class Machines {
   final List<Machine> all;
   final RefloatClient client;
   boolean loseRepliesToHeartbeats;
+  Predicate<CommandRequest> lostCommands = _ -> false;
+  Faults faultsOfStorage = Faults.NONE;
   private final Simulation simulation;
   private final MemoryStorage storage;
   private final List<Address> coordinators;
@@ -49,11 +57,20 @@ final class Machines {
     all.forEach(Machine::start);
   }
 
-  private Network networkOf(SimulatedNode server) {
-    return new ForwardingNetwork(server.network()) {
+  private MemoryStorage storageOf(SimulatedNode node) {
+    MemoryStorage client = storage.connect(node);
+    client.inject((call, name) -> faultsOfStorage.fateOf(call, name));
+    return client;
+  }
+
+  private Network networkOf(SimulatedNode node) {
+    return new ForwardingNetwork(node.network()) {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        if (request instanceof CommandRequest command && lostCommands.test(command)) {
+          return CompletableFuture.failedFuture(Status.DEADLINE_EXCEEDED.asRuntimeException());
+        }
         CompletableFuture<R> reply = network.call(to, method, request, timeout);
         return loseRepliesToHeartbeats && request instanceof HeartbeatRequest
             ? new CompletableFuture<>()
@@ -82,12 +99,18 @@ final class Machines {
       SimulatedNode node = boot();
       server = node;
       node.start(
-          "main",
-          () -> StorageServer.start(settings, node, networkOf(node), storage.connect(node)));
-      var address = new Address(host, COORDINATOR_PORT);
-      if (coordinators.contains(address)) {
-        startCoordinator(CoordinatorSettings.of(host, RACK, address));
+          "main", () -> StorageServer.start(settings, node, networkOf(node), storageOf(node)));
+      if (coordinators.contains(new Address(host, COORDINATOR_PORT))) {
+        startCoordinator();
       }
+    }
+
+    SimulatedNode server() {
+      return requireNonNull(server);
+    }
+
+    SimulatedNode coordinator() {
+      return requireNonNull(coordinator);
     }
 
     void killCoordinator() {
@@ -112,11 +135,11 @@ final class Machines {
       return server != null && error.isZero();
     }
 
-    private void startCoordinator(CoordinatorSettings settings) {
+    void startCoordinator() {
+      var settings = CoordinatorSettings.of(host, RACK, new Address(host, COORDINATOR_PORT));
       SimulatedNode node = boot();
       coordinator = node;
-      node.start(
-          "main", () -> Coordinator.start(settings, node, node.network(), storage.connect(node)));
+      node.start("main", () -> Coordinator.start(settings, node, networkOf(node), storageOf(node)));
     }
 
     private SimulatedNode boot() {

@@ -13,7 +13,11 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.drill.simulated.Machines.Machine;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.CommandRequest;
+import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -221,6 +225,118 @@ class RunningTimeTest {
   }
 
   @Test
+  void aStepBackWhileTheEndOfARaisedLimitIsOnItsWayHidesNoNewPut() {
+    run(
+        3,
+        ofHours(1),
+        cluster -> {
+          cluster.setClocks(ofHours(-2));
+          cluster.sleep(ofSeconds(50));
+          cluster.machines.lostCommands = RunningTimeTest::tellsTheEndOfALimit;
+          var raise = OperationRequest.alterTable("t", Cluster.family(ofDays(1)), List.of());
+          cluster.machines.client.admin().submit(raise);
+          cluster.sleep(ofSeconds(15));
+          cluster.put("r");
+          cluster.machines.lostCommands = _ -> false;
+          cluster.sleep(ofSeconds(5));
+
+          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.machines.all)
+              .allSatisfy(it -> assertThat(skewSeconds(it)).isBetween(-1.0, 1.0));
+        });
+  }
+
+  @Test
+  void aCoordinatorWhoseClocksStoodStillDoesNotTakeTheTimeBack() {
+    run(
+        3,
+        ofMinutes(1),
+        cluster -> {
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.put("r");
+          coordinator.suspend();
+          cluster.sleep(ofMinutes(2));
+          assertThat(cluster.has("r")).isFalse();
+          coordinator.resume();
+
+          for (int look = 0; look < 200; look++) {
+            cluster.sleep(Duration.ofMillis(100));
+            assertThat(cluster.has("r")).isFalse();
+          }
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void whatExpiredAfterAStepThatNoServerHeardOfStaysHiddenAtATakeover() {
+    run(
+        3,
+        ofMinutes(2),
+        cluster -> {
+          cluster.expireAfterAnUnheardStep("r");
+          cluster.machines.all.getFirst().startCoordinator();
+
+          for (int look = 0; look < 100; look++) {
+            cluster.sleep(Duration.ofMillis(100));
+            assertThat(cluster.has("r")).isFalse();
+          }
+        });
+  }
+
+  @Test
+  void whatExpiredAfterAStepThatNoServerHeardOfStaysHiddenAtAColdStart() {
+    run(
+        3,
+        ofMinutes(2),
+        cluster -> {
+          cluster.expireAfterAnUnheardStep("r");
+          cluster.restartAfter(ofSeconds(1));
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  @KnownBug("C11")
+  void whatAServerStampsAfterItsClocksStoodStillLivesAsLongAsAnyCell() {
+    run(
+        3,
+        ofMinutes(1),
+        cluster -> {
+          cluster.put("learns where the shard is");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          SimulatedNode owner = cluster.ownerOfTheTable();
+          owner.suspend();
+          cluster.sleep(ofMinutes(2));
+          owner.resume();
+          cluster.put("r");
+          cluster.machines.all.getFirst().startCoordinator();
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  @KnownBug("C12")
+  void whatExpiredWhileTheTimeCouldNotBeMarkedStaysHiddenAfterAColdStart() {
+    run(
+        3,
+        ofSeconds(60),
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.faultsOfStorage =
+              Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
+          cluster.sleep(ofSeconds(61));
+          boolean wasThere = cluster.has("r");
+          cluster.restartAfter(ofSeconds(1));
+
+          assertThat(cluster.has("r")).isEqualTo(wasThere);
+        });
+  }
+
+  @Test
   @KnownBug("C1")
   void aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended() {
     run(
@@ -283,6 +399,17 @@ class RunningTimeTest {
         });
   }
 
+  private static boolean tellsTheEndOfALimit(CommandRequest command) {
+    return command.getSchemasList().stream()
+        .flatMap(schema -> schema.getFamiliesList().stream())
+        .flatMap(family -> family.getFormerList().stream())
+        .anyMatch(limits -> limits.getEndedMicros() != 0);
+  }
+
+  private static double skewSeconds(Machine machine) {
+    return machine.server().metrics().value("refloat_clock_skew_seconds");
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }
@@ -326,6 +453,34 @@ class RunningTimeTest {
     void restartAfter(Duration outage) throws InterruptedException {
       cutPower(outage);
       machines.all.forEach(Machine::start);
+    }
+
+    /** Waits until it is past its first minute, in which it takes the time from any server. */
+    SimulatedNode leaveOneCoordinator() throws InterruptedException {
+      machines.all.get(1).killCoordinator();
+      sleep(ofSeconds(70));
+      return machines.all.getFirst().coordinator();
+    }
+
+    /** Leaves no coordinator running. */
+    void expireAfterAnUnheardStep(String row) throws InterruptedException {
+      put(row);
+      setClocks(ofHours(2));
+      sleep(ofSeconds(55));
+      machines.loseRepliesToHeartbeats = true;
+      sleep(ofSeconds(10));
+      machines.all.forEach(Machine::killCoordinator);
+      machines.loseRepliesToHeartbeats = false;
+      sleep(ofSeconds(56));
+      assertThat(has(row)).isFalse();
+    }
+
+    SimulatedNode ownerOfTheTable() {
+      return machines.all.stream()
+          .map(Machine::server)
+          .filter(server -> server.metrics().value("refloat_server_shards") > 0)
+          .findFirst()
+          .orElseThrow();
     }
 
     void setClocks(Duration error) {

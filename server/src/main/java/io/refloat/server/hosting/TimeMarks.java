@@ -60,7 +60,7 @@ public final class TimeMarks {
       return;
     }
     long rounded = running - running % (timeouts.clockRecording().toNanos() / 1_000);
-    var mark = new StoragePath(StorageLayout.timeMark(now.steps().count(), rounded));
+    var mark = new StoragePath(StorageLayout.timeMark(now.steps().coldStarts(), rounded));
     storage.fenceLog(mark);
     markedMicros = rounded;
     StoragePath earlier = last;

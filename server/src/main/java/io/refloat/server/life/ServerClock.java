@@ -74,6 +74,7 @@ public final class ServerClock {
     return ClockReport.newBuilder()
         .setClusterMicros(present.told() ? nowBy(present).micros() : 0)
         .setSteps(present.steps().count())
+        .setShiftMicros(present.steps().shiftMicros())
         .setWallMicros(environment.wallMicros())
         .build();
   }
@@ -91,10 +92,13 @@ public final class ServerClock {
         || steps.count() < old.steps().count()) {
       return;
     }
+    long received = micros(environment.nanos());
+    if (!old.told() && received - micros(sentNanos) > toleranceMicros) {
+      return; // the wall clock would decide where in that long interval the time lies
+    }
     lastSentNanos = sentNanos;
     long given = time.getNowMicros() - steps.shiftMicros();
     long before = old.told() ? runningMicros(old) : 0;
-    long received = micros(environment.nanos());
     long expected = old.offsetMicros() - (old.told() ? 0 : steps.shiftMicros());
     long offset = Math.clamp(expected, given - received, given - micros(sentNanos));
     boolean wasFarAhead = before - (received + offset) > toleranceMicros;

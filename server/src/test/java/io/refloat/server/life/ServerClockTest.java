@@ -1,0 +1,33 @@
+package io.refloat.server.life;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.protocol.control.ClusterTime;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ServerClockTest {
+  /** A new coordinator would take that time over, and every cell would be older by as much. */
+  @Test
+  void aSlowJoinDoesNotLetAWallClockThatIsAheadIntoTheRunningTime() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode truth = simulation.driver();
+          SimulatedNode server = simulation.node("server");
+          server.jumpClock(Duration.ofHours(2));
+          var clock = new ServerClock(server, Duration.ofSeconds(2));
+
+          long sent = server.nanos();
+          truth.sleep(Duration.ofMinutes(10));
+          clock.adjust(sent, ClusterTime.newBuilder().setNowMicros(truth.wallMicros()).build());
+          assertThat(clock.report().getClusterMicros()).isLessThanOrEqualTo(truth.wallMicros());
+
+          sent = server.nanos();
+          clock.adjust(sent, ClusterTime.newBuilder().setNowMicros(truth.wallMicros()).build());
+          assertThat(clock.report().getClusterMicros()).isEqualTo(truth.wallMicros());
+        });
+  }
+}
