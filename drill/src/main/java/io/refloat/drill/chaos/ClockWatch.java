@@ -20,6 +20,9 @@ final class ClockWatch {
   private final Map<Node, Long> lastOutNanos = new HashMap<>();
   private List<Node> out = List.of();
 
+  /** Only a server that was killed forgets the time, and it is told again once all is calm. */
+  private boolean someServerMayHaveForgotten;
+
   ClockWatch(Layout layout, TimeOff timeOff) {
     this.layout = layout;
     this.timeOff = timeOff;
@@ -28,17 +31,25 @@ final class ClockWatch {
   /** Takes in the faults that are now in force. It must be told of every change. */
   void update(Collection<Fault> faults, long nowNanos) {
     out.forEach(node -> lastOutNanos.put(node, nowNanos));
+    lastOutNanos.values().removeIf(then -> nowNanos - then > RETURN.toNanos());
+    someServerMayHaveForgotten &= !lastOutNanos.isEmpty();
+    someServerMayHaveForgotten |= faults.stream().anyMatch(ClockWatch::killsAServer);
     out = faults.stream().flatMap(fault -> fault.disabled().stream()).toList();
     out.forEach(node -> lastOutNanos.put(node, nowNanos));
-    lastOutNanos.values().removeIf(then -> nowNanos - then > RETURN.toNanos());
 
-    if (layout.withRole(Role.SERVER).stream().allMatch(lastOutNanos::containsKey)
+    if (someServerMayHaveForgotten
+        && layout.withRole(Role.SERVER).stream().allMatch(lastOutNanos::containsKey)
         && layout.withRole(Role.COORDINATOR).stream().anyMatch(lastOutNanos::containsKey)) {
       timeOff.noteColdStart();
     }
     List<String> racks = layout.nodes().stream().map(Node::rack).distinct().toList();
     long right = racks.stream().filter(rack -> showsTheTime(rack, faults)).count();
     timeOff.noteClocks(2 * right > racks.size());
+  }
+
+  private static boolean killsAServer(Fault fault) {
+    return fault.harm().kills()
+        && fault.victims().stream().anyMatch(it -> it.role() == Role.SERVER);
   }
 
   private boolean showsTheTime(String rack, Collection<Fault> faults) {

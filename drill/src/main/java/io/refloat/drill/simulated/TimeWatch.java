@@ -10,7 +10,7 @@ record TimeWatch(SimulatedStore store, TimeOff timeOff) {
   private static final long RIGHT_WITHIN_MICROS = 500_000;
 
   void start() {
-    store.wiretap.onStepOfTime(timeOff::noteColdStart);
+    store.wiretap.onColdStart(timeOff::noteColdStart);
     store.simulation.driver().after(LOOK_EVERY, this::look);
   }
 

@@ -2,6 +2,7 @@ package io.refloat.drill.simulated;
 
 import io.grpc.MethodDescriptor;
 import io.refloat.environment.Environment;
+import io.refloat.environment.TimeSteps;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.control.CommandRequest;
@@ -43,8 +44,8 @@ final class Wiretap {
   private Consumer<String> listener = _ -> {};
   private Consumer<List<String>> recoveryListener = _ -> {};
   private Consumer<String> manifestListener = _ -> {};
-  private Runnable stepListener = () -> {};
-  private long stepsOfTime;
+  private Runnable coldStartListener = () -> {};
+  private long coldStarts;
 
   private record Order(CompletableFuture<?> reply, long dueNanos) {}
 
@@ -81,11 +82,13 @@ final class Wiretap {
     recoveryListener = listener;
   }
 
-  /**
-   * Runs {@code listener} when the first server reports a new step of the time, or a cold start.
-   */
-  void onStepOfTime(Runnable listener) {
-    stepListener = listener;
+  /** Runs {@code listener} when the first server reports a new cold start. */
+  void onColdStart(Runnable listener) {
+    coldStartListener = listener;
+  }
+
+  private static long coldStartsIn(HeartbeatRequest beat) {
+    return TimeSteps.coldStartsIn(beat.getClock().getSteps());
   }
 
   Network on(SimulatedNode node) {
@@ -125,9 +128,9 @@ final class Wiretap {
         lastOrderToInherit.put(to.host(), new Order(reply, dueNanos));
       }
       case FetchEditsRequest fetch -> reply.thenAccept(answer -> noteFetched(fetch, answer));
-      case HeartbeatRequest beat when beat.getClock().getSteps() > stepsOfTime -> {
-        stepsOfTime = beat.getClock().getSteps();
-        stepListener.run();
+      case HeartbeatRequest beat when coldStartsIn(beat) > coldStarts -> {
+        coldStarts = coldStartsIn(beat);
+        coldStartListener.run();
       }
       case RecordManifestRequest _ -> manifestListener.accept(from);
       default -> {}
