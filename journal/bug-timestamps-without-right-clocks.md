@@ -23,8 +23,6 @@ In each case the cluster sees exactly what it sees in another, in which it must 
 
 We made the second case smaller by letting file nodes and standbys vote. Members of the catalog and the nodes of HDFS do not.
 
-## Two narrower cases, known only from reading
+## Attempts to break it
 
-An expired cell can also show again, for a while, if it expired when its server could reach neither a coordinator nor the catalog, and everything then lost power. Nothing had recorded that time. The alternative is to let expiry stand still through every such partition.
-
-A server whose monotonic clock stood still, as on a suspended virtual machine, stamps cells too low by that much until its next heartbeat is answered. They expire early by as much. After a stop of more than a few seconds it has been fenced, and takes no write, unless no coordinator ran either.
+An independent reviewer read the four arguments, and found no way round them. Two narrower cases were listed here as known from reading. Both have been reproduced, and have their own pages: [a server whose clocks stood still](bug-stopped-clocks-expire-cells-early.md), and [time that nothing could record](bug-unrecorded-time-brings-cells-back.md).

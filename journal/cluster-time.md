@@ -32,14 +32,15 @@ Take a cell that a server stamped less than the limit ago. Its timestamp came fr
 The argument needs four things:
 - A step is durable before any server is told of it. A server swaps the time and the steps as one value (`ServerClock`).
 - A line counts as followed until every live server has reported the step, and every dead server's log is fenced. A server that does not hear of a step goes on stamping by the old line.
-- A server that knows of fewer steps than the coordinator opens no shard, and a new coordinator does not take the running time from it.
-- A raised limit records the lowest timestamp that it kept, so no later step changes what it hid.
+- A server that knows of fewer steps than the coordinator opens no shard. If it has missed a cold start, no coordinator takes the running time from it.
+- A raised limit records the lowest timestamp that it kept, so no later step changes what it hid. The time does not step back until every server knows that timestamp.
 
 **Running time.** The answer to a heartbeat carries the time. The server knows that it was read somewhere between sending and receiving, and moves its own copy only as far as it must to fit that interval. Without a coordinator, the copy just runs on.
 A new coordinator takes the time over from the servers. If none remembers it, that is a *cold start*, and the time goes on from the record.
+A coordinator that finds every server far ahead of it has been suspended, and catches up.
 
 What has expired must not come back then, so the record has to keep up. The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
-A cold start goes on from the latest of these, and gives out no time for 3 s, by when it has passed whatever went unrecorded.
+A cold start goes on from the latest of these, and gives out no time for 3 s, by when it has passed whatever went unrecorded, [unless the marks failed](bug-unrecorded-time-brings-cells-back.md).
 
 **Deleting** cannot be undone, so it goes by a second time, which lags by one to two minutes: one on which most machines agreed, and still agreed a minute later. Reads hide expired cells at once; only the bytes stay a little longer.
 
@@ -62,7 +63,8 @@ If most machines are gone for good, the operator starts new ones, or vouches for
 
 A cluster that was off for two hours sees just what one sees that was off for a second and has clocks two hours ahead. To expire a cell in the first is to expire it early in the second. So one of late and early must be allowed, and late loses nothing.
 **After the whole cluster was off, or its time has stepped forwards, cells expire late by that much.** That lasts until the limit on age, or three minutes, has passed since the step, so it does not add up over the years.
-The record keeps 32 lines. Beyond that the two that were left closest together become one, which can only make expiry later.
+The record keeps 32 lines. Beyond that the two that were left closest together become one, which can only make expiry later. Two stay apart if a limit on age has just moved from one to the other.
+The lateness also lasts for as long as some dead server's log cannot be fenced. And all of this [trusts monotonic clocks](bug-stopped-clocks-expire-cells-early.md).
 
 For the same reason [timestamps can be wrong](bug-timestamps-without-right-clocks.md) when no majority of right clocks is up.
 
