@@ -3,6 +3,7 @@ package io.refloat.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.environment.Environment;
+import io.refloat.shard.HeldTables.FirstPiece;
 import io.refloat.shard.cells.CellCursor;
 import io.refloat.shard.file.FileSample;
 import io.refloat.shard.file.HotBlocks;
@@ -72,20 +73,20 @@ final class Contents {
   }
 
   /** Keeps a view, as far as there is room, for the further pieces of a row that it has cut. */
-  void keep(View view) {
-    heldTables.keep(this, view.through(), view.sources());
+  void keep(View view, long micros) {
+    heldTables.keep(new FirstPiece(this, view.through(), micros), view.sources());
   }
 
   /** Null if it has been let go, or if some of its files may be deleted by now. */
-  @Nullable View enterKept(long counter) {
-    Sources kept = heldTables.keptAt(this, counter);
+  @Nullable View enterKept(long counter, long micros) {
+    Sources kept = heldTables.keptAt(new FirstPiece(this, counter, micros));
     return kept != null && kept.readers().equals(current().readers()) && kept.readers().enter()
         ? new View(kept, counter)
         : null;
   }
 
-  void finishKept(long counter) {
-    heldTables.finished(this, counter);
+  void finishKept(long counter, long micros) {
+    heldTables.finished(new FirstPiece(this, counter, micros));
   }
 
   /** Has the server count the memory tables of {@code held}, even once they are replaced. */

@@ -22,7 +22,10 @@ public final class HeldTables {
 
   private static final int MOST_KEPT = 1_024;
 
-  private record FirstPiece(Contents shard, long counter) {}
+  /**
+   * The time is part of it: with no edit at all, later sources may lack cells that have expired.
+   */
+  record FirstPiece(Contents shard, long counter, long micros) {}
 
   private record Kept(Sources sources, int readers, long usedNanos) {}
 
@@ -67,9 +70,8 @@ public final class HeldTables {
     return hold;
   }
 
-  /** {@code sources} must show exactly the edits up to {@code counter}. */
-  synchronized void keep(Contents shard, long counter, Sources sources) {
-    var piece = new FirstPiece(shard, counter);
+  /** {@code sources} must show exactly the edits up to the piece's counter. */
+  synchronized void keep(FirstPiece piece, Sources sources) {
     Kept before = kept.get(piece);
     int readers = before == null ? 1 : before.readers() + 1;
     kept.putLast(piece, new Kept(sources, readers, environment.nanos()));
@@ -78,8 +80,7 @@ public final class HeldTables {
     }
   }
 
-  synchronized @Nullable Sources keptAt(Contents shard, long counter) {
-    var piece = new FirstPiece(shard, counter);
+  synchronized @Nullable Sources keptAt(FirstPiece piece) {
     Kept found = kept.get(piece);
     if (found == null) {
       return null;
@@ -88,10 +89,10 @@ public final class HeldTables {
     return found.sources();
   }
 
-  /** One of those who read as of {@code counter} has had its last piece. */
-  synchronized void finished(Contents shard, long counter) {
+  /** One of those who read as of {@code piece} has had its last. */
+  synchronized void finished(FirstPiece piece) {
     kept.computeIfPresent(
-        new FirstPiece(shard, counter),
+        piece,
         (_, it) ->
             it.readers() == 1 ? null : new Kept(it.sources(), it.readers() - 1, it.usedNanos()));
   }

@@ -59,7 +59,7 @@ final class ScanInstant {
   Contents.View choose() {
     boolean goesOn = firstPiece != null && firstPiece.epoch() == epoch;
     long last = goesOn ? requireNonNull(firstPiece).counter() : Long.MAX_VALUE;
-    Contents.View view = goesOn ? contents.enterKept(last) : null;
+    Contents.View view = goesOn ? contents.enterKept(last, firstMicros) : null;
     readsKept = view != null;
     if (view == null) {
       view = contents.enter(() -> Math.min(durableThrough.getAsLong(), last));
@@ -71,9 +71,9 @@ final class ScanInstant {
   /** Keeps the view of a first piece, until the last has been read. */
   void keepForTheRest(Contents.View view, Page page) {
     if (isFirst && page.cut() != null) {
-      contents.keep(view);
+      contents.keep(view, page.cut().micros());
     } else if (readsKept && page.cut() == null) {
-      contents.finishKept(counter);
+      contents.finishKept(counter, firstMicros);
     }
   }
 

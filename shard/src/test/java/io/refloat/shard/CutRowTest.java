@@ -95,6 +95,21 @@ class CutRowTest {
   }
 
   @Test
+  void aLaterReaderDoesNotReplaceWhatIsKeptWithFilesThatLackExpiredCells()
+      throws InterruptedException {
+    cluster.alter(new Family(1, "f", 1, 1_000_000), TestCluster.G);
+    shard.write("row", put("f:1", "brief"), put("f:2", "brief"), put("g:1", "x"), put("g:2", "x"));
+    Page first = piece(null);
+    cluster.moveClock(2_000_000);
+    shard.flush();
+    Page ofALaterReader = piece(null);
+
+    assertThat(first.rows()).flatMap(Words::show).containsExactly("f:1=brief");
+    assertThat(piece(first.cut()).rows()).flatMap(Words::show).containsExactly("f:2=brief");
+    assertThat(piece(ofALaterReader.cut()).rows()).flatMap(Words::show).containsExactly("g:2=x");
+  }
+
+  @Test
   void anEditThatComesWhileTheFirstPieceWaitsForStorageIsInEveryPieceOrInNone() throws Exception {
     for (int file = 0; file < 2; file++) {
       shard.write("row", put("g:1", "old"), put("g:2", "old"));
