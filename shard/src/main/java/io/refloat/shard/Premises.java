@@ -12,9 +12,12 @@ import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import io.refloat.shard.read.ReadPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cells of its row on which a change depends, as they were read under one schema.
@@ -26,21 +29,51 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
   /** More than the largest change's counters and the largest value of a condition take. */
   private static final long MAX_BYTES_READ = 32 << 20;
 
+  /** Tens of thousands of small columns. */
+  private static final long LOOK_AHEAD_BYTES = 1 << 20;
+
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(Contents contents, LongSupplier through) {
     Premises read(Change change, Schema schema, ClusterInstant now, ReadScope scope) {
-      List<Column> columns = Draft.columnsRead(change);
-      List<Cell> newest = List.of();
-      if (!columns.isEmpty()) {
-        var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
-        newest = cells(change, plan, scope, "the cells to increment are too large to be counters");
-      }
+      List<Cell> newest = newest(change, schema, now, scope);
       List<Cell> selected = List.of();
       if (change.condition() instanceof Condition.OnCells condition) {
         var plan = new ReadPlan(condition.selection(), schema, now);
         selected = cells(change, plan, scope, "the cells that the condition selects are too large");
       }
       return new Premises(schema, newest, selected);
+    }
+
+    /**
+     * The same, to be used later.
+     *
+     * @param looksAhead past a limit on columns, for those that take the place of expired ones
+     */
+    Early readEarly(
+        Change change, Schema schema, ClusterInstant now, boolean looksAhead, ReadScope scope) {
+      Selection selection =
+          change.condition() instanceof Condition.OnCells it ? it.selection() : Selection.NEWEST;
+      int limit = selection.maxColumns() > 0 ? selection.maxColumns() : Integer.MAX_VALUE;
+      if (looksAhead && limit < Integer.MAX_VALUE) {
+        var plan = new ReadPlan(selection.withAllColumns(), schema, now);
+        Row row = contents.row(through, change.row(), () -> plan, LOOK_AHEAD_BYTES, scope);
+        if (!row.more() || columnsIn(row.cells()) > limit) {
+          var read = new Premises(schema, newest(change, schema, now, scope), row.cells());
+          return new Early(read, limit, row.more());
+        }
+        scope.dropResult();
+      }
+      Premises read = read(change, schema, now, scope);
+      return new Early(read, limit, columnsIn(read.selected()) == limit);
+    }
+
+    private List<Cell> newest(Change change, Schema schema, ClusterInstant now, ReadScope scope) {
+      List<Column> columns = Draft.columnsRead(change);
+      if (columns.isEmpty()) {
+        return List.of();
+      }
+      var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
+      return cells(change, plan, scope, "the cells to increment are too large to be counters");
     }
 
     private List<Cell> cells(Change change, ReadPlan plan, ReadScope scope, String ifTooLarge) {
@@ -52,11 +85,47 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
     }
   }
 
-  /** Whether they would be read the same now, given that the row has had no edit since. */
-  boolean stillHold(Schema present, ClusterInstant now) {
-    return schema.equals(present)
-        && Stream.concat(newest.stream(), selected.stream())
-            .allMatch(
-                it -> it.timestampMicros() >= schema.named(it.column().family()).oldestKept(now));
+  /**
+   * What was read a while ago, of a row that has had no edit since. To read it again whenever a
+   * cell has expired would never end on a row whose cells expire all the time.
+   *
+   * @param mayHaveMore whether the row may have columns to select after those that were read
+   */
+  record Early(Premises read, int maxColumns, boolean mayHaveMore) {
+    /** What would be read now, or null if only a new read can tell. */
+    @Nullable Premises at(Schema present, ClusterInstant now) {
+      if (!read.schema().equals(present)) {
+        return null;
+      }
+      Predicate<Cell> kept =
+          it -> it.timestampMicros() >= present.named(it.column().family()).oldestKept(now);
+      List<Cell> selected = new ArrayList<>();
+      int columns = 0;
+      for (Cell cell : read.selected()) {
+        if (kept.test(cell)) {
+          columns += selected.isEmpty() || !isOfOneColumn(selected.getLast(), cell) ? 1 : 0;
+          if (columns > maxColumns) {
+            break;
+          }
+          selected.add(cell);
+        }
+      }
+      return mayHaveMore && columns < maxColumns
+          ? null
+          : new Premises(present, read.newest().stream().filter(kept).toList(), selected);
+    }
+  }
+
+  private static int columnsIn(List<Cell> cells) {
+    int columns = 0;
+    for (int i = 0; i < cells.size(); i++) {
+      columns += i == 0 || !isOfOneColumn(cells.get(i - 1), cells.get(i)) ? 1 : 0;
+    }
+    return columns;
+  }
+
+  private static boolean isOfOneColumn(Cell one, Cell other) {
+    return one.column().family().equals(other.column().family())
+        && Arrays.equals(one.column().qualifier(), other.column().qualifier());
   }
 }

@@ -1,8 +1,14 @@
 package io.refloat.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.shard.file.ReadScope;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,10 +21,12 @@ import java.util.function.Supplier;
  * so a slow change gets through however busy its row is.
  */
 final class RowClaims {
-  private static final CompletableFuture<Void> NOBODY = CompletableFuture.completedFuture(null);
+  private static final class Turn {
+    final CompletableFuture<Void> come = new CompletableFuture<>();
+  }
 
-  /** Each completes when that turn, and every turn before it, is over. */
-  private final Map<ByteBuffer, CompletableFuture<Void>> lastInLine = new ConcurrentHashMap<>();
+  /** Guarded by this. */
+  private final Map<ByteBuffer, SequencedSet<Turn>> lines = new HashMap<>();
 
   private final Set<ByteBuffer> claimed = ConcurrentHashMap.newKeySet();
 
@@ -36,21 +44,34 @@ final class RowClaims {
   /** Waits for its turn at the row, though not past the deadline of {@code scope}. */
   <T> T whileClaimed(byte[] row, ReadScope scope, Supplier<T> work) {
     ByteBuffer key = ByteBuffer.wrap(row);
-    var over = new CompletableFuture<Void>();
-    CompletableFuture<Void> before = lastInLine.put(key, over);
+    var turn = new Turn();
+    boolean first = join(key, turn);
     try {
-      if (before != null) {
-        scope.awaitEmptyHanded(before);
+      if (!first) {
+        scope.awaitEmptyHanded(turn.come);
       }
       return claim(key, work);
     } finally {
-      (before == null ? NOBODY : before)
-          .thenRun(
-              () -> {
-                lastInLine.remove(key, over);
-                over.complete(null);
-              });
+      leave(key, turn).ifPresent(next -> next.come.complete(null));
     }
+  }
+
+  /** Returns whether it is the first in line. */
+  private synchronized boolean join(ByteBuffer key, Turn turn) {
+    SequencedSet<Turn> line = lines.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+    line.add(turn);
+    return line.size() == 1;
+  }
+
+  /** Returns the turn that is now the first. One that gives up waiting leaves nothing behind. */
+  private synchronized Optional<Turn> leave(ByteBuffer key, Turn turn) {
+    SequencedSet<Turn> line = requireNonNull(lines.get(key));
+    line.remove(turn);
+    if (line.isEmpty()) {
+      lines.remove(key);
+      return Optional.empty();
+    }
+    return Optional.of(line.getFirst());
   }
 
   private <T> T claim(ByteBuffer key, Supplier<T> work) {

@@ -93,7 +93,7 @@ final class WritePath {
     }
     CompletableFuture<Outcome> outcome = tryToWrite(change, underLock, scope);
     if (outcome == null && !claims.isClaimed(change.row())) {
-      scope.rehearse(() -> readWithoutLock(change, scope));
+      scope.rehearse(() -> readWithoutLock(change, false, scope));
       scope.dropResult();
       outcome = tryToWrite(change, underLock, scope);
     }
@@ -102,11 +102,13 @@ final class WritePath {
         : claims.whileClaimed(change.row(), scope, () -> writeClaimed(change, scope));
   }
 
-  /** Goes round again only if the table was altered, or a cell that it has read has expired. */
+  /**
+   * Goes round again only if the table was altered, or the columns that it has read have expired.
+   */
   private CompletableFuture<Outcome> writeClaimed(Change change, ReadScope scope) {
-    while (true) {
+    for (boolean again = false; ; again = true) {
       CompletableFuture<Outcome> outcome =
-          tryToWrite(change, readWithoutLock(change, scope), scope);
+          tryToWrite(change, readWithoutLock(change, again, scope), scope);
       if (outcome != null) {
         return outcome;
       }
@@ -114,14 +116,15 @@ final class WritePath {
     }
   }
 
-  private Source readWithoutLock(Change change, ReadScope scope) {
+  private Source readWithoutLock(Change change, boolean looksAhead, ReadScope scope) {
     try {
-      Premises read = reader.read(change, host.schema(), host.now(), scope);
+      Premises.Early read = reader.readEarly(change, host.schema(), host.now(), looksAhead, scope);
       return (schema, now) -> {
-        if (!read.stillHold(schema, now)) {
+        Premises premises = read.at(schema, now);
+        if (premises == null) {
           throw ReadScope.wouldWait();
         }
-        return read;
+        return premises;
       };
     } catch (InvalidRequestException e) {
       // It is told under the lock, where a retry gets its first outcome instead.

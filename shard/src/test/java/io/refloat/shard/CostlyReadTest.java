@@ -6,6 +6,7 @@ import static io.refloat.shard.fixture.Words.column;
 import static io.refloat.shard.fixture.Words.delete;
 import static io.refloat.shard.fixture.Words.only;
 import static io.refloat.shard.fixture.Words.put;
+import static io.refloat.shard.fixture.Words.putAt;
 import static io.refloat.shard.fixture.Words.show;
 import static io.refloat.shard.fixture.Words.text;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,12 +31,16 @@ import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Selection;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gets and conditions that wait for memory, or pass very many cells. */
 class CostlyReadTest {
@@ -160,6 +165,51 @@ class CostlyReadTest {
     assertThat(putIf(List::isEmpty)).isEqualTo(APPLIED);
   }
 
+  /** As in a series of samples with a limit on age. One expires at each call to storage. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aSlowConditionEndsThoughTheCellsThatItFindsKeepExpiring(int maxColumns)
+      throws InterruptedException {
+    int samples = 5_000;
+    cluster.alter(TestCluster.G, new Family(300, "h", 1, samples));
+    leaveDeadColumnsInFiles(200);
+    long oldest = cluster.wallMicros() - samples;
+    shard.write(
+        "r",
+        IntStream.range(0, samples)
+            .mapToObj(i -> putAt("h:%04d".formatted(i), "v", oldest + i))
+            .toArray(Mutation[]::new));
+    atEachFetch(() -> cluster.moveClock(1));
+    List<Cell> judged = new ArrayList<>();
+    var selection = new Selection(List.of(), List.of(), 1, 0, 0, maxColumns);
+
+    assertThat(putIf(selection, judged::addAll)).isEqualTo(APPLIED);
+
+    atEachFetch(() -> {});
+    shard.write("r", delete("g:put"));
+    assertThat(show(new Row(bytes("r"), judged, false)))
+        .isEqualTo(show(shard.shard().get(bytes("r"), selection, 1 << 20)));
+  }
+
+  @Test
+  void thousandsOfChangesThatGiveUpWaitingForARowLeaveItFree() {
+    var claims = new RowClaims(new ReentrantLock());
+    claims.whileClaimed(
+        bytes("r"),
+        waiting(),
+        () -> {
+          ReadScope late = ReadScope.waiting(meter(Duration.ZERO));
+          for (int i = 0; i < 20_000; i++) {
+            assertThatThrownBy(() -> claims.whileClaimed(bytes("r"), late, () -> true))
+                .isInstanceOf(MemoryMeter.LateException.class);
+          }
+          return true;
+        });
+
+    ReadScope cannotWait = ReadScope.waiting(meter(Duration.ZERO));
+    assertThat(claims.whileClaimed(bytes("r"), cannotWait, () -> true)).isTrue();
+  }
+
   private boolean isClaimed() {
     try {
       shard.shard().write(cluster.change("r", null, delete("g:none")), immediate());
@@ -180,7 +230,11 @@ class CostlyReadTest {
   }
 
   private Outcome putIf(Predicate<List<Cell>> test) {
-    var condition = new Condition.OnCells(Selection.NEWEST, test);
+    return putIf(Selection.NEWEST, test);
+  }
+
+  private Outcome putIf(Selection selection, Predicate<List<Cell>> test) {
+    var condition = new Condition.OnCells(selection, test);
     return durable(
         shard.shard().write(cluster.change("r", condition, put("g:put", "v")), waiting()));
   }

@@ -19,4 +19,9 @@ public record Selection(
     int maxColumns) {
   /** The newest version of every column. */
   public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
+
+  /** The same without its limit on columns. */
+  public Selection withAllColumns() {
+    return new Selection(families, columns, maxVersions, fromMicros, untilMicros, 0);
+  }
 }
