@@ -150,10 +150,11 @@ class BusyWideRowTest {
         budget, Deadline.after(cluster, patience), cluster.random().nextInt(3));
   }
 
+  /** Bounded, so that the shard never has to forget an outcome. */
   private Background<Void> untilDone(Background.Work work) {
     return Background.run(
         () -> {
-          while (!done) {
+          for (int i = 0; !done && i < 1_000 * ROUNDS; i++) {
             work.run();
           }
         });
