@@ -48,7 +48,7 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show the cluster's nodes, and how many shards, operations and bytes it has.",
-      "A node is live, joining, paused, unreachable or dead; a file node may be retiring or retired; or just running, if those who would know more are down."
+      "A node is live, joining, paused, unreachable or dead; a file node may be retiring, retired or dead-disk; or just running, if those who would know more are down."
     },
     footer = {"refloat status", "refloat status --json --cluster 10.0.0.1:7000,10.0.1.1:7000"})
 public final class StatusCommand extends Subcommand {

@@ -13,7 +13,13 @@ import io.refloat.localcluster.Node;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +124,25 @@ class LocalClusterTest {
   }
 
   @Test
+  void aFileNodeWhoseDiskFailsIsShownAsThatAndIsNotReady() throws Exception {
+    LocalCluster cluster = LocalCluster.openOrCreate(folder, ClusterShape.storageOnly(3, 3));
+    Node node = cluster.layout().node("file-node-1");
+    succeed("cluster up");
+    // It cannot write its probe through a link that leads nowhere.
+    Path probe = cluster.disk(node).path().resolve("probe");
+    Path link = Files.createSymbolicLink(probe.resolveSibling("link"), Path.of("no", "where"));
+    Files.move(link, probe, StandardCopyOption.ATOMIC_MOVE);
+
+    await().atMost(Duration.ofMinutes(2)).until(() -> stateOf(node.name()).equals("dead-disk"));
+    assertThat(readinessOf(node)).isEqualTo(503);
+
+    Files.delete(probe);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> stateOf(node.name()).equals("live") && readinessOf(node) == 200);
+  }
+
+  @Test
   void aNodeThatCannotStartSaysWhy() throws Exception {
     var shape = ClusterShape.storageOnly(3, 3);
     Node node = LocalCluster.openOrCreate(folder, shape).layout().node("file-node-1");
@@ -160,6 +185,14 @@ class LocalClusterTest {
 
   private String stateOf(String name) throws IOException {
     return Objects.requireNonNull(nodes().get(name)).get("state").asText();
+  }
+
+  private int readinessOf(Node node) throws IOException, InterruptedException {
+    String http = Objects.requireNonNull(nodes().get(node.name())).get("http").asText();
+    try (var client = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(URI.create(http).resolve("/ready")).build();
+      return client.send(request, BodyHandlers.discarding()).statusCode();
+    }
   }
 
   private Map<String, JsonNode> nodes() throws IOException {

@@ -108,6 +108,11 @@ final class CopyFolder implements AutoCloseable {
     return new CopyFile(disk, segment, disk.open(pathOf(segment), READ, WRITE));
   }
 
+  /** The same, but it also works on a file system that an error has made read-only. */
+  CopyFile openToRead(SegmentId segment) throws IOException {
+    return new CopyFile(disk, segment, disk.open(pathOf(segment), READ));
+  }
+
   CopyFile createDraft(SegmentId segment) throws IOException {
     return make(segment, draftOf(segment), CREATE, TRUNCATE_EXISTING, WRITE);
   }

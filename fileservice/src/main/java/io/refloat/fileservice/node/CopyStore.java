@@ -143,7 +143,7 @@ final class CopyStore {
     boolean growing = copy.isPresent() && !copy.get().isRevoked();
     long size = folder.size(segment);
     long valid;
-    try (CopyFile file = folder.open(segment)) {
+    try (CopyFile file = folder.openToRead(segment)) {
       valid = file.scan(Long.MAX_VALUE, pace).length();
     } catch (ClosedByInterruptException e) {
       throw e;
@@ -208,7 +208,7 @@ final class CopyStore {
     if (size <= Padding.STEP_BYTES || size % Padding.PAGE_BYTES != 0) {
       return size;
     }
-    try (CopyFile file = folder.open(segment)) {
+    try (CopyFile file = folder.openToRead(segment)) {
       return file.unpaddedSize();
     } catch (IOException e) {
       return 0; // missing or unreadable

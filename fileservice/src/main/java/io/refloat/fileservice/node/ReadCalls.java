@@ -134,7 +134,7 @@ final class ReadCalls implements AutoCloseable {
 
   private ReadReply read(SegmentId segment, ReadRequest request) throws IOException {
     int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_REPLY_BYTES);
-    try (CopyFile file = folder.open(segment)) {
+    try (CopyFile file = folder.openToRead(segment)) {
       long offset =
           request.getSkipBelow() == 0
               ? request.getOffset()

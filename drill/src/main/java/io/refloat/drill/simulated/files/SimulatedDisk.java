@@ -47,6 +47,8 @@ final class SimulatedDisk implements Disk {
     STALLED,
     /** Writes stop half way, and syncs fail. */
     FAILING,
+    /** No file can be opened for writing either, as when Linux has met an error on the disk. */
+    READ_ONLY,
     /** Every read, write and sync fails. */
     DEAD,
     /** No write finds room, though the disk reports plenty, as under a quota. */
@@ -108,6 +110,9 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public FileChannel open(Path path, OpenOption... options) throws IOException {
+    if (condition == Condition.READ_ONLY && List.of(options).contains(WRITE)) {
+      throw new IOException("Read-only file system");
+    }
     boolean isNew = List.of(options).contains(WRITE) && Files.notExists(path);
     FileChannel file = FileChannel.open(path, options);
     if (isNew) {
@@ -140,7 +145,7 @@ final class SimulatedDisk implements Disk {
     if (condition == Condition.FULL) {
       throw new IOException("No space left on device");
     }
-    boolean fails = condition == Condition.FAILING;
+    boolean fails = failsWrites();
     if (fails) {
       bytes.limit(bytes.limit() / 2);
     }
@@ -164,7 +169,7 @@ final class SimulatedDisk implements Disk {
   @Override
   public void sync(FileChannel file) throws IOException {
     takeTime(usualLatency);
-    if (condition == Condition.FAILING) {
+    if (failsWrites()) {
       throw new IOException("Input/output error");
     }
     Opened known = Objects.requireNonNull(opened.get(file));
@@ -173,6 +178,10 @@ final class SimulatedDisk implements Disk {
       unsynced.close();
     }
     durability.newNames.removeIf(name -> known.path.equals(name.getParent()));
+  }
+
+  private boolean failsWrites() {
+    return condition == Condition.FAILING || condition == Condition.READ_ONLY;
   }
 
   private void takeTime(Duration usual) throws IOException {

@@ -5,6 +5,7 @@ import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
+import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.catalog.client.NodeStates;
 import io.refloat.protocol.files.CatalogStatus;
@@ -38,6 +39,7 @@ class DeadDiskTest {
             it.node(name).disk().set(death);
             it.await(25, status -> stateOf(name, status).equals(NodeStates.DEAD_DISK));
             assertThat(it.node(name).process().metrics().value("refloat_disk_dead")).isOne();
+            assertThat(it.node(name).process().metrics().value(Metrics.READY)).isZero();
             it.await(30, RepairScenario::isWhole);
             assertThat(it.files).noneMatch(file -> it.holdersOf(file).contains(name));
           }
@@ -82,8 +84,9 @@ class DeadDiskTest {
         });
   }
 
-  @Test
-  void disksThatAllStopWritingAreStillCopiedFrom() {
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "READ_ONLY"})
+  void disksThatAllStopWritingAreStillCopiedFrom(Condition death) {
     RepairScenario.run(
         scratch,
         3,
@@ -91,7 +94,7 @@ class DeadDiskTest {
         it -> {
           it.write(1, 1_000);
           List<String> holders = it.holdersOf(it.files.getFirst());
-          holders.forEach(name -> it.node(name).disk().set(Condition.FAILING));
+          holders.forEach(name -> it.node(name).disk().set(death));
 
           it.assertNothingLostFor(LIMIT.plus(WAIT).multipliedBy(2));
           assertThat(it.holdersOf(it.files.getFirst())).doesNotContainAnyElementsOf(holders);
