@@ -4,7 +4,11 @@ import static io.refloat.fileservice.catalog.LocalCatalog.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.refloat.fileservice.Halts;
+import io.refloat.fileservice.folder.FolderLock;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.files.group.CatalogPeerGrpc;
+import io.refloat.protocol.files.group.DescribeRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Members that start before their disks are mounted. A mount is played by renaming a folder. */
 @Execution(ExecutionMode.CONCURRENT)
 class LateMountTest {
+  private final Halts halts = new Halts();
+
   @TempDir Path root;
 
   @Test
@@ -61,18 +67,58 @@ class LateMountTest {
       for (Address member : catalog.members()) {
         unmount(catalog, member);
       }
-      catalog.startAll().newClient().id(PATIENCE);
+      halts.watch(catalog::startAll).newClient().id(PATIENCE);
       awaitMarked(catalog);
 
       for (Address member : catalog.members()) {
         mount(catalog, member);
       }
 
-      await()
-          .atMost(PATIENCE)
-          .until(() -> catalog.members().stream().noneMatch(catalog::hasJoined));
+      await().atMost(PATIENCE).until(() -> halts.reasons().size() == catalog.members().size());
+      assertThat(halts.reasons()).allMatch(it -> it.contains("another disk has been mounted"));
+      assertThat(catalog.members()).noneMatch(catalog::hasJoined);
       catalog.stopAll();
       assertThat(catalog.startAll().names()).containsExactly("file");
+    }
+  }
+
+  @Test
+  void aMemberWhoseFolderIsHalfEmptiedDoesNotTakeTheRestForAnOlderBuilds() throws IOException {
+    try (LocalCatalog catalog = stoppedWithAFile().startAll()) {
+      Address member = catalog.members().getFirst();
+      Path disk = catalog.diskOf(member);
+      await().atMost(PATIENCE).until(() -> catalog.hasJoined(member));
+
+      Files.delete(disk.resolve("format"));
+      Files.delete(FolderLock.in(disk));
+
+      await()
+          .atMost(PATIENCE)
+          .until(() -> Files.exists(FolderLock.in(disk)) && catalog.hasJoined(member));
+      catalog.stopAll();
+      assertThat(catalog.startAll().names()).containsExactly("file");
+    }
+  }
+
+  /** Ratis goes by paths, and both catalogs call their first log {@code raft-1}. */
+  @Test
+  void aMemberOfANewCatalogWritesNoTermToTheOldOneInTheMomentAfterTheMount() throws IOException {
+    try (LocalCatalog catalog = LocalCatalog.started(root, 3)) {
+      awaitMarked(catalog);
+      catalog.stopAll();
+      for (Address member : catalog.members()) {
+        unmount(catalog, member);
+      }
+      awaitMarked(halts.watch(catalog::startAll));
+      var raise = DescribeRequest.newBuilder().setRaiseTermTo(1_000);
+      catalog.members().forEach(member -> raise.addGroup(member.toString()));
+
+      for (Address member : catalog.members()) {
+        mount(catalog, member);
+
+        assertThat(catalog.callAt(member, CatalogPeerGrpc.getDescribeMethod(), raise.build()))
+            .failsWithin(PATIENCE);
+      }
     }
   }
 

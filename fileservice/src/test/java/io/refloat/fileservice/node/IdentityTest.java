@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.refloat.fileservice.Halts;
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.catalog.CatalogNode;
@@ -157,15 +158,16 @@ class IdentityTest {
       Path folder = root.resolve("mount-point");
       Files.createSymbolicLink(folder, Files.createDirectory(root.resolve("bare")));
 
-      try (var _ = new LocalNode("late", "r", folder, catalog)) {
+      var halts = new Halts();
+      try (var _ = halts.watch(() -> new LocalNode("late", "r", folder, catalog))) {
         Awaitility.await().atMost(PATIENCE).until(() -> isLive(service, "late"));
         Path link = Files.createSymbolicLink(root.resolve("link"), root.resolve("node-0"));
         Files.move(link, folder, StandardCopyOption.ATOMIC_MOVE);
 
         Awaitility.await()
-            .dontCatchUncaughtExceptions() // which is how a node's process is ended
             .atMost(PATIENCE)
-            .until(() -> !isLive(service, "late"));
+            .until(() -> !isLive(service, "late") && !halts.reasons().isEmpty());
+        assertThat(halts.reasons()).singleElement().asString().contains("has been mounted");
       }
     }
   }

@@ -205,6 +205,10 @@ public final class MemberDisk implements AutoCloseable {
       throw new IOException(lock.replaced().getMessage());
     }
     if (lock.look() != Found.THE_SAME) {
+      if (clusterId != ClusterBinding.UNKNOWN && lock.look() == Found.NOTHING) {
+        // Whatever is left in an emptied folder is our own, and not an older build's.
+        FolderFormat.record(Files.createDirectories(directory));
+      }
       FolderLock former = lock;
       lock = lock(directory);
       marked = false;

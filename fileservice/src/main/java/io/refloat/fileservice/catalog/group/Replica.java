@@ -38,6 +38,7 @@ final class Replica implements AutoCloseable {
   private static final Duration LONGEST_WAIT_FOR_A_TURN = Duration.ofSeconds(5);
 
   private final Peers peers;
+  private final MemberDisk disk;
   private final RaftFolder folder;
   private final LogNames logNames;
   private final CatalogMachine machine;
@@ -66,6 +67,7 @@ final class Replica implements AutoCloseable {
     // Ratis goes by the log, and by this list only while that is empty. An outsider must give none.
     List<Address> firstMembers = members.contains(peers.self()) ? members : List.of();
     this.peers = peers;
+    this.disk = disk;
     this.folder = disk.folder();
     this.logNames = new LogNames(folder);
     this.machine = machine;
@@ -253,6 +255,8 @@ final class Replica implements AutoCloseable {
     }
     try {
       requireSound();
+      // Ratis goes by paths, and would put its term and its log on a disk that was just mounted.
+      disk.requireSameDirectory();
       return call.get();
     } finally {
       turn.unlock();
