@@ -20,9 +20,15 @@ Every live node that has a copy must answer, so a slow one costs time and no ent
 - A lost segment that was already sealed was given up from its first entry, though a damaged copy still has the entries before the damage.
 
 `AbandonUnfencedLogTest` runs the whole store with a log of which one copy answers. With the old `AbandonLost` all three rows were gone, and now all are there. `SalvageTest` has the file service's part.
-The hunt's reproduction `AbandonGoodLog` holds, but only because its log can now be fenced. The coordinator's part of the two twins has no test of its own.
+The hunt's reproduction `AbandonGoodLog` holds, but only because its log can now be fenced. `AbandonDamagedLogTest` runs the second twin in the whole store. The first has no test of its own.
 
 ## What it cost, and what is still given up
 
-Entries *after* a gap are still given up, even if a live disk has them, since a shard must never have an edit without those before it. So is the tail that follows [lost runs](bug-some-losses-cost-more-than-was-lost.md).
+Entries *after* a gap are still given up, even if a live disk has them, and so is the tail that follows lost runs. That is [an open bug](bug-some-losses-cost-more-than-was-lost.md).
+A node whose disk counts as dead is not asked, even if the disk can still be read.
 The operation waits while a live node does not answer; stop that node to go on without it. `lost list` does not say how much would be kept. The procedure has one more step. On HDFS nothing changes.
+
+## Attempts to break it
+
+An independent reviewer read the salvage against a change of the catalog's leader, a disk that returns, and a lost segment before the tail, and found no further loss. The reviewer also rotted one entry in all three copies of a dead server's log.
+The write before it was kept. The write after it, which was whole on live disks, was not, and the manual did not say so plainly. It now does, and that case is a test that is expected to fail.

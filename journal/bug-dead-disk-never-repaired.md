@@ -31,3 +31,14 @@ Each node syncs 512 bytes every two seconds, to a new file named `probe`. Heartb
 If all disks hang for that long, all nodes count as dead until some seconds after they recover.
 
 The probe sees a disk that fails as a whole. Single bad sectors are still found only by reads and by the scrubber.
+
+## Attempts to break it
+
+An independent reviewer read the probe against full, slow and paused nodes, a catalog that is away, and all disks at once, and found no false verdict.
+
+**One thing broke.** Linux commonly makes a file system read-only when it meets an error. But a node opened a copy for reading *and writing* in order to serve a read, so such a disk could never be the last source after all, and a file on three of them was called lost.
+Reads and the scrubber now open copies only to read. The `READ_ONLY` case of `DeadDiskTest.disksThatAllStopWritingAreStillCopiedFrom` failed before that.
+
+`status` and `/ready` had no test. `LocalClusterTest.aFileNodeWhoseDiskFailsIsShownAsThatAndIsNotReady` now has both, with real processes.
+
+Two limits remain, known from reading. A dead disk's *open* segments cannot be sealed from it, even if it can be read. And an idle node whose folder is emptied under it counts as dead until it is restarted, since that looks the same as a disk that was unmounted.

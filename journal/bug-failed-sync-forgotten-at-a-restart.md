@@ -12,3 +12,9 @@ The cost is one more write and sync of each such copy: up to 16 MB for each open
 If there is no room even to overwrite, the copy is trusted as before, so that full disks do not stop a fence.
 
 The catalog's library, Ratis, still only logs a sync that fails as it closes a file. That member then has an old disk, which the catalog bears as its one bad disk. We did not change or test this.
+
+## Attempts to break it
+
+An independent reviewer read it, and ran nothing new. Only frames that have just passed their checksums are written, over themselves, so a power cut leaves the same bytes unless the disk garbles a sector that it is writing.
+A rewrite goes on when its caller has given up, so a slow one delays a fence and cannot stop it. Two weak spots were left as they are. If a full disk refuses the rewrite only at its *sync*, that node cannot vouch for the copy until it has room.
+And the rewrite of a large file is not paced, and ends in one great sync, during which log writers may leave that node.

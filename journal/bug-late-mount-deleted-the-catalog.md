@@ -32,3 +32,14 @@ A `stat` of the lock file ten times a second on a member, and for each heartbeat
 
 If *all* members run on bare mount points at the same time, nothing can tell that from a first start, and they begin a new, empty catalog there.
 File nodes with their real disks refuse it. When the disks arrive the members end, and the old catalog is whole at their next start.
+
+## Attempts to break it
+
+The tests above give the real catalog's log another number than the new one's. An independent reviewer let both be `raft-1`, as is usual. With the new catalog idle, four runs changed nothing on the real disks but the ballast.
+
+**But a member noticed the mount only at its next look, up to 100 ms later, and Ratis goes by paths.** A vote in that time wrote the new catalog's term to the real disk. By the same way an election could have begun a log file over the real one,
+and one mount can bring the disks of several members at once. A member now also looks before every vote, every batch of entries and every raise of its term, which costs one more `stat` for each.
+`LateMountTest.aMemberOfANewCatalogWritesNoTermToTheOldOneInTheMomentAfterTheMount` failed without that. What is left is the time between that look and the write, and what a leader writes of its own accord before its next look.
+Only starting after the mount closes that, as the shipped units do.
+
+Two of the new tests could also have failed others by chance. Their nodes end by an uncaught exception, and Awaitility throws that at whichever test is waiting. They now collect it (`Halts`), and check its message.

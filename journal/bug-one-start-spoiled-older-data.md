@@ -14,3 +14,12 @@ Four cases of `FolderFormatTest` failed without the fix. The hunt's reproduction
 
 **What it cost.** Folders that were written at 0c425d1a or before are refused, and their data must be copied with `scan --tsv` and `import`. Those older builds do not know the file, so they must not be started on newer data.
 Nothing yet makes a developer raise the number: there is no test with stored bytes.
+
+## Attempts to break it
+
+An independent reviewer read both kinds of node against a power cut at a first start. The file is synced before anything that makes a folder count as used, and a torn one passes, so that leaves no refusal.
+
+**A folder that was being emptied under a running catalog member did.** If `format` and `lock` had gone and a `raft-N` had not, the member took its own files for an older build's, and ended. A member that already belongs to a cluster now
+writes the file again when it finds its folder emptied. `LateMountTest.aMemberWhoseFolderIsHalfEmptiedDoesNotTakeTheRestForAnOlderBuilds` failed without that.
+
+A folder that loses just that one file in another way still looks like an older build's. The node refuses it, the cluster goes on without that node, and the manual says how to mend it.

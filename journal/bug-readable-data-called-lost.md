@@ -23,3 +23,7 @@ And a node that mends its copy now also reads its own good parts, so two copies 
 ## What it cost
 
 A fetch that finds no source now fails with `DATA_LOSS`, where it said `UNAVAILABLE`. A live node that never answers, and whose disk passes its probe, keeps a real loss from being named until it is stopped.
+
+## Attempts to break it
+
+An independent reviewer read it against timeouts, restarts and a change of leader, and found no false verdict there. But a file on three disks that had become read-only was still called lost; [that is cured](bug-dead-disk-never-repaired.md).

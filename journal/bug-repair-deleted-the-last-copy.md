@@ -21,3 +21,7 @@ The hunt's reproduction `LastCopyDeleted` holds, but that depends on timing and 
 ## What it cost
 
 A node that returns may keep its surplus for half a minute longer, and the leader holds the ids of such copies meanwhile. No format changed. Three listed copies that have rotted unseen still count as sound.
+
+## Attempts to break it
+
+An independent reviewer read it for a way to list a stale or short stray, and found none. A segment has one writer and is never changed, so an old copy can only be a prefix. And a stray is listed only after its node has verified and synced every frame up to the sealed length.

@@ -12,3 +12,7 @@ Once two other members were lost, the three that remained could commit nothing.
 `CatalogGroupTest.aMemberThatIsBehindCatchesUpThoughTheOnlySnapshotInReachHasRotted` found no leader for a minute without the fix. The hunt's reproduction `RottenSnapshot` holds.
 
 **What it cost.** A snapshot that is copied is also read once or twice by its owner. Applying a change takes a lock that is nearly always free.
+
+## Attempts to break it
+
+An independent reviewer read the diff for a snapshot that is frozen between two changes, or deleted as the older of itself, and found neither. Nothing new was run.

@@ -6,3 +6,7 @@ This was found by reading. A fence has a second node fetch a segment, and is the
 so for a moment the segment has one copy. The catalog refused retired nodes in commits, new segments and moves, but not in seals.
 
 It now skips such a seal. The segment stays open, and the fence is tried again, which is all that it costs. `RetirementTest.norCanASealerThatIsLate` sends that seal, and failed without the fix.
+
+## Attempts to break it
+
+An independent reviewer read it, and found nothing. A seal that is skipped only leaves its segment open, for the next fence or for repair.

@@ -28,3 +28,7 @@ While a misconfigured member runs, the member whose name it has taken cannot rej
 ## What is left
 
 K39 has a second half, which was not tried: a coordinator that is pointed at the wrong storage, and has no `--cluster-id`, misleads new clients.
+
+## Attempts to break it
+
+An independent reviewer read the file nodes' part against restarts, a new leader and a dead disk, and found nothing. The check guards only the heartbeat: if the first node falls silent, the second takes its place, like a node with a new disk.

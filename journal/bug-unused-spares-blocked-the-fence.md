@@ -35,3 +35,8 @@ and B's disk has since gone back in time. B and C look the same in both cases, s
 
 For the same reason a segment that really was *in use* on only two nodes still needs both of them after a restart. The fence then waits, since going on could lose a write without a word.
 If the disk is gone for good, start that node with an empty one, or use `refloat lost abandon`, which keeps all that the other node has.
+
+## Attempts to break it
+
+An independent reviewer read the claim against a fence, a seal by repair, a lost reply, a late twin of the first registration, and a snapshot of the catalog. None seals a spare that was written to as empty: the mark is only ever cleared,
+a spare that is sealed as empty is dropped and so cannot be claimed, and the snapshot keeps the mark. Nothing broke.
