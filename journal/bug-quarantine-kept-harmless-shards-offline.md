@@ -44,3 +44,6 @@ An independent reviewer broke the fix in two ways, both in virtual time. Both ar
 
 The price is that a harmless shard whose last five heirs crashed, where it was eight, waits if only one server is left. [That is still open](bug-deadly-shard-uses-up-servers.md).
 By reading: a takeover starts the 20 s afresh, so a suspect without a host waits for as long as takeovers come faster than that.
+
+With the new rule, the three cases of `InnocentQuarantine` and `SuspectsTakeTurns` were run again, and hold. So did 205 fresh seeds of `drill simulation`:
+25 each from 730510000 and 730520000, 20 from 730540000, and 45 each from 730600000, 730610000 and 730620000.
