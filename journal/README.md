@@ -152,3 +152,87 @@ Many figures here were taken on a busy machine, and say so; [docs/benchmarks.md]
 - [The promises, checked again after the work on overload](promise-check-overload.md)
 - [The promises, checked again after the work on balancing and repair](promise-check-balancing.md)
 - [The promises on separate machines](promise-separate-machines.md)
+
+## The last round: bugs
+
+An independent hunt found these at `0c425d1a`, and the attempts to break their fixes found more. Each page names its test.
+
+- [What was promised then](promises-at-0c425d1a.md), and [the independent check against it](promise-check-last-round.md)
+- [The requests and faults that chaos lacked](chaos-extras.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+- The checks that changed with the fixes, as others judged them: [client](changed-checks-client.md), [coordinator](changed-checks-coordinator.md), [files](changed-checks-files.md), [time](changed-checks-time.md)
+
+| id | what happened | status |
+|---|---|---|
+| C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](bug-timestamps-without-right-clocks.md) | open |
+| C11, C13 | [A monotonic clock that stands still, or leaps, can expire cells early](bug-stopped-clocks-expire-cells-early.md) | open |
+| C12 | [Cells that expired while the time could not be recorded come back at a cold start](bug-unrecorded-time-brings-cells-back.md) | open |
+| F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
+| K13 | [On full disks, a recovery that must write files waits for room](bug-recovery-waits-on-full-disks.md) | open |
+| K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
+| K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
+| K20 (the quiet table), K23, K24, K25, K26, K37, K39 (the coordinator's half) | [Weaknesses that were recorded earlier, and have not been run again](bug-recorded-and-not-run-again.md) | open |
+| K27 | [A shard that really kills its servers can use them up](bug-deadly-shard-uses-up-servers.md) | open |
+| K28 | [One certificate cannot be revoked](bug-one-certificate-cannot-be-revoked.md) | open |
+| K29 (the storage server's part) | [Callers that never fetch their answers hold up other large reads](bug-unread-replies-hold-up-large-reads.md) | open |
+| K29 | [Clients share a port and its threads with nodes](bug-clients-share-a-port-with-nodes.md) | open |
+| K30 | [With Hadoop's default settings a lost rack may take minutes, and some set-ups of HDFS are untried](bug-hdfs-defaults-make-a-lost-rack-slow.md) | open |
+| K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
+| K36 | [Some losses of all three copies cost more than was lost](bug-some-losses-cost-more-than-was-lost.md) | open |
+| K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
+| T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
+| K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed in part |
+| K39 | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed in part |
+| C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](bug-wrong-clocks-erased-cells.md) | fixed |
+| C7, K31 | [Small operations killed every coordinator, and tokens were forgotten early](bug-small-operations-killed-every-coordinator.md) | fixed |
+| C8, C9, T3, K10, P3 | [Quarantine kept harmless shards offline](bug-quarantine-kept-harmless-shards-offline.md) | fixed |
+| C10, K15, K12 | [Operations that never ended, and held up the drop](bug-operations-that-never-ended.md) | fixed |
+| C14 | [Five ways in which the running time still hid a put, or brought cells back](bug-running-time-went-wrong.md) | fixed |
+| C15 | [A family's former limits grew without bound](bug-former-limits-grew-without-bound.md) | fixed |
+| E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
+| E2 | [On HDFS, writes were acknowledged from one rack](bug-hdfs-acknowledges-from-one-rack.md) | fixed |
+| E4 | [A queued alteration undid the one before it](bug-queued-alter-undid-the-one-before.md) | fixed |
+| E5 | [After a cold start on HDFS, the coordinator did nothing for 36 s](bug-coordinator-idles-after-a-cold-start.md) | fixed |
+| E6 | [The client said "certainly did not happen" of a drop that then happened](bug-accepted-operation-said-not-done.md) | fixed |
+| E7, K17 | [A full gateway ended prompt calls, and even finished ones, as unknown](bug-full-gateway-drops-answers.md) | fixed |
+| E8 | [A scanner that was interrupted skipped up to 10,000 rows](bug-interrupted-scanner-skipped-rows.md) | fixed |
+| E9 | [Under a locale that is not installed, different keys became one row](bug-missing-locale-merged-keys.md) | fixed |
+| E10 | [Copying a table with its versions kept only the oldest](bug-copy-kept-the-oldest-version.md) | fixed |
+| E11 | [A token that was used again hid the second request](bug-reused-token-hid-a-request.md) | fixed |
+| E12 | [`drill power-loss` could not start on HDFS](bug-power-loss-drill-cannot-start-on-hdfs.md) | fixed |
+| E13 | [HDFS itself could cut a dead writer's log to its shortest copy, with no error](bug-hdfs-closes-an-abandoned-log-by-itself.md) | fixed |
+| F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
+| F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
+| F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |
+| F4 | [Repair deleted the last good copy of a file](bug-repair-deleted-the-last-copy.md) | fixed |
+| F5 | [Data that could be read was called lost](bug-readable-data-called-lost.md) | fixed |
+| F6 | [One rotten bit in the leader's snapshot could stop the catalog](bug-rotten-snapshot-kept-a-member-behind.md) | fixed |
+| F7 | [A late seal could list a copy on a retired node](bug-seal-named-a-retired-node.md) | fixed |
+| K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |
+| K7, K22 | [A firewall that rejects took the whole cluster down](bug-rejecting-firewall-took-the-cluster-down.md) | fixed |
+| K21 | [When most heirs crept, they kept their shards without a limit](bug-creeping-heirs-kept-their-shards.md) | fixed |
+| K32 | [A small server took versions that it then refused to return](bug-large-versions-refused.md) | fixed |
+| K35 | [A failed sync was forgotten at a restart](bug-failed-sync-forgotten-at-a-restart.md) | fixed |
+| L1, L3 | [The client hung for good after a send that threw, or with an endless timeout](bug-client-hung-for-good.md) | fixed |
+| L2, L4, L5, L6 | [Requests waited out their whole timeout, though they could be answered or refused](bug-requests-waited-out-their-timeout.md) | fixed |
+| O1, O2 | [Catalog members whose disks were mounted late deleted the catalog](bug-late-mount-deleted-the-catalog.md) | fixed |
+| O3 | [One missing disk kept all of a machine's nodes down](bug-one-missing-disk-kept-a-machine-down.md) | fixed |
+| R1, X6 | [A stranger's handshakes took a node's processor and memory](bug-strangers-handshakes-starved-nodes.md) | fixed |
+| R2, K33 | [One start on older data left it unreadable to both builds](bug-one-start-spoiled-older-data.md) | fixed |
+| R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | fixed |
+| S1, K5 | [Reads that waited kept flushed memory tables alive, and the server ran out of heap](bug-waiting-reads-fill-the-heap.md) | fixed |
+| S2, S4 | [A change with a condition spun and stopped its server, or could never be answered](bug-condition-spins-or-never-fits.md) | fixed |
+| S3 | [A few slow gets stopped every other table](bug-slow-gets-stop-other-tables.md) | fixed |
+| S5, K16 | [A wide row that was being written could not be read](bug-busy-wide-row-unreadable.md) | fixed |
+| S6 | [A wide row could be returned with half of a change](bug-wide-row-torn-by-a-seal.md) | fixed |
+| S7 | [One table's backlog of large reads held up other tables](bug-large-reads-hold-up-other-tables.md) | fixed |
+| T2, K20 | [An overload outlasted its cause by more than 10 s](bug-overload-outlasted-its-cause.md) | fixed |
+| X1 | [One ping halted any node](bug-one-ping-halted-any-node.md) | fixed |
+| X2, X4 | [A silent caller kept others' requests out](bug-silent-callers-kept-others-out.md) | fixed |
+| X3 | [A few small reads hung a gateway, long after their caller had left](bug-regex-on-empty-values-hung-a-gateway.md) | fixed |
+| X5, and the part of K28 about open connections | [An expired certificate still got in](bug-expired-certificates-got-in.md) | fixed |
+| X7, K14 | [Memory outside the heap had no budget](bug-buffers-had-no-budget.md) | fixed |
+|  | [A client's id came from an ordinary random source](bug-clients-ids-could-repeat.md) | fixed |
+|  | [A drill's pause waited for a process that was not its own](bug-pause-waited-for-a-stranger.md) | fixed |
+|  | [One exception would have stopped the coordinator's tick for good](bug-tick-stopped-for-good.md) | fixed |
+|  | [Stored control characters reached the terminal](bug-control-characters-reached-the-terminal.md) | fixed |
