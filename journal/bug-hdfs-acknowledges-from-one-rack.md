@@ -20,3 +20,7 @@ Until a third rack has been heard of for the first time, and for a second after 
 **Cost.** With three racks known and only one up, nothing is written, as on the file service. A commit makes at least one more call to the NameNode.
 With fewer than three racks, each process that writes lists the DataNodes once a second. With fewer DataNodes than `dfs.replication`, each log makes and deletes a file every three seconds.
 Listing DataNodes takes HDFS's superuser. Any other user learns racks only from pipelines, which we have not run.
+
+## Attempts to break it
+
+An independent reviewer read `Redundancy` and its callers, and found nothing beyond the limits above. Every batch checks the rule anew, and a fence's copy of a segment obeys it too. Only `HdfsRacksTest` was run.

@@ -58,3 +58,20 @@ Now it cannot come back (`HdfsFaultTest.aSegmentTakesNoMoreBytesOnceOneOfItsData
 
 Three files with one copy each would need no private calls. But HDFS does not repair such files, and stays in safe mode after a restart if one is missing.
 Keeping lease recovery for copies that have not restarted would leave a race: they may restart between our look and HDFS's.
+
+## Attempts to break it
+
+An independent reviewer read the fence beside Hadoop's source, and found no way for a fenced writer to be acknowledged or for rival fences to disagree. These were looked at.
+
+- An acknowledgement in flight. A DataNode counts bytes as acknowledged before it says so, and taking the writer's place keeps all of those.
+- A fence that dies after finalizing an old copy. The others stay as they were, and the next fence still needs its quorum.
+- A DataNode that was dropped from the pipeline before the first byte, and would pass for a current copy. The NameNode calls that copy corrupt and does not offer it.
+- Reads, which are now [confirmed by an append](bug-suspended-server-reads-stale.md). That is a synced batch like any other, so it is as sound, but it takes 512 bytes. The marks under `time/` are empty sealed logs, and need only the NameNode.
+
+Three things broke.
+
+- Local clusters [did not really have the setting](bug-hdfs-closes-an-abandoned-log-by-itself.md) on which this fix rests. They have now.
+- `aWriterNeverRebuildsABrokenPipeline` passed with `FixedPipelines` switched off. `aSegmentTakesNoMoreBytesOnceOneOfItsDataNodesHasGone` fails then.
+- By reading, `HdfsRestartTest` could fail by chance: after a sync of over 200 ms a writer moves to a new segment, which may be too short for the harm meant for it. It now uses only logs that stayed in one.
+
+The drills that were rerun are on [their page](bug-power-loss-drill-cannot-start-on-hdfs.md#attempts-to-break-it).

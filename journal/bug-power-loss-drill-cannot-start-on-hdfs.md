@@ -27,3 +27,18 @@ In the last run of `storage`, 760 fences took 2.6 s at the median and 43 s at mo
 We have not found out how much of that is the machine. We have not run `--bad-disk` against the old fence, or on the file service.
 
 **Cost.** Drills still cannot lose packets on HDFS.
+
+## Attempts to break it
+
+An independent reviewer ran these on three cores of a machine with a load average of 100 to 200, after the last change to the fence. The first two ran at the same time.
+
+| `drill ... --storage hdfs` | seed | result |
+|---|---|---|
+| `power-loss` as above, with `--bad-disk cut` | 2071711043 | no violation; serving after 53 and 49 s, of which 38 and 29 went on starting the processes |
+| `zombie`, paused for 90 s | 1758390692 | no violation; 6,360 requests sent straight to it |
+| `rack-loss --shape small --log-mb 16` | 1199125094 | **could not finish**: with 27 processes on those cores, five servers were evicted as silent before the fault. It was not run again |
+| `rack-loss --shape tiny` | 1199125094 | no failed request; latency was normal again after 5 s |
+| `storage --shape small` | 1554769956 | no violation; 461 fences took 1.75 s at the median and 35 s at most. At most 2.2 s when a rack was killed, and 12.4 s when one was paused |
+
+An earlier run of the last was sampled with thread dumps, until one of those crashed the drill's JVM. Of 118 samples of fences, 94 were waiting for HDFS to take the new file for the segment's copy,
+and only 2 were stopping or reading the copies. So that wait is where a slow fence's time goes. We have not found out how much of it is silent DataNodes, and how much the machine.
