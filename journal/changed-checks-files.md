@@ -14,4 +14,5 @@
 | planted `copy-listed-before-fetch` and `old-catalog-disk-trusted` | | The same lines, among other neighbours | The change |
 | `LateMountTest` and `IdentityTest`, a node that must end | Waited until it no longer answered | Also demand the exception that ends it | The reviewer's own change, which is stricter |
 
-CI runs the file service's simulation on fixed seeds only, so an append that comes near its limit cannot fail CI by chance.
+CI runs the file service's simulation on fixed seeds only, so an append that comes near its limit cannot fail CI by chance. Of 330 fresh seeds [one went over the limit](bug-writers-return-to-a-slow-disk.md), which was left as it is.
+With the seeds' new runs, `copy-listed-before-fetch` and `old-file-disk-trusted` are still caught. The reviewer did not plant `old-catalog-disk-trusted`.
