@@ -17,3 +17,15 @@ When a port has too many connections, those that never made a call go first. An 
 `HelloFlood` now holds, and in `HalfHellos` the server grows by 99 MB.
 
 **Cost.** A chain of certificates of about 30 KB or more is refused. A flood of bare TCP connections still costs a node the accepting of them, which only a firewall can spare it.
+
+## Attempts to break it
+
+An independent reviewer found that **the budget locked out an honest crowd**, and fixed it. Machines took turns in one queue, so no handshake reached its second step, and earned its time back, until every machine had had its first.
+With enough machines that took over 10 s, so nearly all were closed and came again. Tests from one address could not show it. First steps and later steps now take turns. `HandshakeBudgetTest` was seen to fail without that.
+
+We had each caller connect from an address of its own, all at once, with native TLS. The callers and the port shared three overloaded cores, and each case ran once.
+
+| machines | before | after |
+|---|---|---|
+| 600 | a tenth were in after 2.1 s, all after 2.8 s | a tenth after 0.7 s, all after 2.7 s |
+| 3,000 | 36 got in within 30 s | all after 9.3 s |

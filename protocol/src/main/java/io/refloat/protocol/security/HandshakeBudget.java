@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
  * <p>They may take a quarter of one processor. A handshake that succeeds is given its time back, so
  * a crowd of honest callers is not held to that. The rest wait, unread. Machines take turns, and of
  * each machine's connections the newest goes first, since its caller has not given up yet.
+ *
+ * <p>First steps and later steps take turns too. In one queue no handshake would succeed, and earn
+ * its time back, until every machine of a crowd had begun one.
  */
 final class HandshakeBudget {
   private static final int SHARE = 4;
@@ -23,21 +26,23 @@ final class HandshakeBudget {
   /** Anything longer was a pause of this process, or its code being loaded. */
   private static final long MOST_CHARGE = Duration.ofMillis(20).toNanos();
 
-  /** One step of a handshake, to be run on {@code loop}. */
-  record Turn(EventLoop loop, Runnable step) {}
+  /** One step of a handshake, to be run on {@code loop}. It has {@code begun} after its first. */
+  record Turn(EventLoop loop, boolean begun, Runnable step) {}
 
   // Guarded by this.
-  private final Occupants<Object, Turn> waiting = new Occupants<>();
+  private final Occupants<Object, Turn> firstSteps = new Occupants<>();
+  private final Occupants<Object, Turn> laterSteps = new Occupants<>();
+  private boolean lastHadBegun;
   private long savedNanos = MOST_SAVED;
   private long countedUntil = System.nanoTime();
   private boolean dealing;
 
   /** Whether a step may run at once. If not, {@code turn} is run later, unless it is withdrawn. */
   synchronized boolean mayRunOrQueue(Object machine, Turn turn) {
-    if (waiting.size() == 0 && saved() > 0) {
+    if (nobodyWaits() && saved() > 0) {
       return true;
     }
-    waiting.add(machine, turn);
+    queueOf(turn.begun).add(machine, turn);
     if (!dealing) {
       dealing = true;
       turn.loop.execute(() -> deal(turn.loop));
@@ -46,7 +51,7 @@ final class HandshakeBudget {
   }
 
   synchronized void withdraw(Object machine, Turn turn) {
-    waiting.remove(machine, turn);
+    queueOf(turn.begun).remove(machine, turn);
   }
 
   /** Returns what was charged for a step that took so long. */
@@ -62,12 +67,15 @@ final class HandshakeBudget {
 
   /** One at a time, since what a step costs is known only afterwards. */
   private synchronized void deal(EventLoop loop) {
-    if (waiting.size() == 0) {
+    if (nobodyWaits()) {
       dealing = false;
     } else if (saved() <= 0) {
       loop.schedule(() -> deal(loop), SHARE * (LEAST_CHARGE - savedNanos), TimeUnit.NANOSECONDS);
     } else {
-      Turn turn = waiting.takeInTurn();
+      if (queueOf(!lastHadBegun).size() > 0) {
+        lastHadBegun = !lastHadBegun;
+      }
+      Turn turn = queueOf(lastHadBegun).takeInTurn();
       turn.loop.execute(
           () -> {
             try {
@@ -77,6 +85,14 @@ final class HandshakeBudget {
             }
           });
     }
+  }
+
+  private Occupants<Object, Turn> queueOf(boolean begun) {
+    return begun ? laterSteps : firstSteps;
+  }
+
+  private boolean nobodyWaits() {
+    return firstSteps.size() + laterSteps.size() == 0;
   }
 
   private long saved() {

@@ -63,7 +63,7 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
     if (awaited != null) {
       return;
     }
-    var turn = new Turn(context.channel().eventLoop(), () -> resume(context));
+    var turn = new Turn(context.channel().eventLoop(), passedBytes > 0, () -> resume(context));
     if (budget.mayRunOrQueue(machine, turn)) {
       pass(context);
     } else {
