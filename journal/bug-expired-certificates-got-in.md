@@ -22,3 +22,14 @@ We also ran a real cluster whose certificates all lasted 45 s, and renewed them 
 
 **Cost.** A node or client that does not renew now loses its connections at expiry. Calls that are still open on the old connection then, such as a log's stream of appends, break and are made again.
 gRPC may turn back, unsent, a call that begins in the very instant of the notice. Our client sends it again.
+
+## Attempts to break it
+
+An independent reviewer found one fault, and fixed it.
+
+**The notice could cut a node off from a peer that it reached through a relay.** A tunnel carries one connection, so after the notice no new call could pass. A busy stream on the old connection, such as a log's appends,
+still showed signs of life, so no other way was sought until the certificate expired, up to ten minutes later. A tunnel now closes as soon as its connection takes no more calls, and another is found.
+That breaks its open calls once. `PeerPathsTest.aBusyStreamDoesNotKeepATunnelInUseAfterThePeerHasAskedForANewConnection` got no answer for a minute without the fix.
+
+`CertificateExpiryTest` has our own client at the calling end, which hangs up by itself, and the JDK's TLS. `ExpiryOnEveryPortTest` now has a caller who does not hang up, and the native TLS that nodes use.
+An open stream on a gateway's kind of port and an idle HTTP connection both end at expiry, and the same HTTP client gets no page afterwards. A tunnel is such a stream, and has no test of its own.

@@ -52,6 +52,20 @@ final class PeerChannel implements AutoCloseable {
     this.tunnel = tunnel;
     if (tunnel != null) {
       tunnel.ended().thenRun(channel::shutdownNow);
+      closeWithItsConnection();
+    }
+  }
+
+  /**
+   * A tunnel carries one connection. Once the peer has asked for another, as it does before a
+   * certificate expires, no new call can pass. An old stream would hide that, by being heard.
+   */
+  private void closeWithItsConnection() {
+    ConnectivityState state = channel.getState(false);
+    if (state == ConnectivityState.READY) {
+      channel.notifyWhenStateChanged(state, this::close);
+    } else if (state != ConnectivityState.SHUTDOWN) {
+      channel.notifyWhenStateChanged(state, this::closeWithItsConnection);
     }
   }
 

@@ -7,11 +7,18 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.StatusRuntimeException;
+import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ClientCalls;
+import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
@@ -21,10 +28,13 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.control.FetchEditsReply;
 import io.refloat.protocol.control.FetchEditsRequest;
 import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.files.AppendReply;
+import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +43,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +130,28 @@ class PeerPathsTest {
     assertThat(failures).noneMatch(Network::neverSent);
   }
 
+  /** A port gives such notice before a certificate expires. A log's appends are such a stream. */
+  @Test
+  void aBusyStreamDoesNotKeepATunnelInUseAfterThePeerHasAskedForANewConnection()
+      throws IOException {
+    Address target = nodeThatGivesNoticeAfter(Duration.ofSeconds(2));
+    meet(node());
+    rejecting.add(target);
+    soon().until(() -> ping(target));
+    var stream = caller.to(target).newCall(CopiesGrpc.getAppendMethod(), CallOptions.DEFAULT);
+    stream.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(AppendReply reply) {
+            Environment.system().after(Duration.ofMillis(20), () -> stream.request(1));
+          }
+        },
+        new Metadata());
+    stream.request(1);
+
+    soon().pollDelay(Duration.ofSeconds(3)).until(() -> ping(target));
+  }
+
   @Test
   void aRelayCarriesNothingToWhatIsNotAMemberOfItsCluster() {
     var network = new GrpcNetwork();
@@ -184,6 +217,35 @@ class PeerPathsTest {
             request.build())
         .getGroups(0)
         .getContent();
+  }
+
+  private boolean ping(Address to) {
+    var stub = RelayGrpc.newBlockingStub(caller.to(to)).withDeadlineAfter(Duration.ofSeconds(5));
+    return stub.ping(PingMessage.getDefaultInstance()).isInitialized();
+  }
+
+  /** Its stream of appends has answers for minutes. */
+  private Address nodeThatGivesNoticeAfter(Duration age) throws IOException {
+    var appends =
+        ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
+            .addMethod(
+                CopiesGrpc.getAppendMethod(),
+                (call, headers) -> {
+                  call.sendHeaders(new Metadata());
+                  for (int i = 0; i < 5_000; i++) {
+                    call.sendMessage(AppendReply.getDefaultInstance());
+                  }
+                  return new ServerCall.Listener<>() {};
+                });
+    Server server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .maxConnectionAge(age.toMillis(), TimeUnit.MILLISECONDS)
+            .addService(caller.service())
+            .addService(appends.build())
+            .build()
+            .start();
+    toClose.add(server::shutdownNow);
+    return new Address("127.0.0.1", server.getPort());
   }
 
   private Network.Listener node() {
