@@ -25,7 +25,24 @@ Both forms of `RejectedLink` now hold, with no eviction. Chaos has the fault as 
 The failover table has twelve more cases, `rejected-by-ROLE`. All passed in one run, two at once on four cores: the longest wait was 2.2 s, and no healthy server was evicted.
 Those drills reject only nodes' calls, since clients do not run under their shim.
 
-**Cost.** A crash is believed one round trip later, or up to 125 ms later if one of the three who are asked is slow. With nobody to ask, as on HDFS when every server dies at once, it takes the limit on silence.
+**Cost.** A crash is believed one round trip later, or up to 125 ms later if one of the three who are asked is slow. With nobody to ask, the rules for silence decide.
+On HDFS a coordinator whose servers have all died, or whose only server has, therefore evicts nobody until some server has joined it. No shard could be opened before that.
 A relay now answers a ping whose target refuses it with `NOT_FOUND`.
 
 **What remains.** A server that rejects every other node cannot be told from a dead one, and is evicted once. When it has joined again it gets no shards until it can be called.
+
+## Attempts to break it
+
+An independent reviewer found three twins, each with no end to the outage, and fixed them. Each has a test in `FailureDetectionTest` that was seen to fail without its fix.
+
+| what happened | now |
+|---|---|
+| A server began to reject everybody during a takeover. It had never answered the new coordinator, and its heartbeats arrived, so nobody was asked about it and it kept its shards | If it has shards, others are asked after a dozen refusals, which take about a second |
+| A server's firewall *dropped* all calls to it and let its own calls out. It kept its shards, and could be given more | After a dozen failed calls it gets no shards. Ten seconds later, some 23 s in all, it is evicted if it has any, no other node reaches it, and half of the servers can be called |
+| The same firewall dropped all of a coordinator's calls to servers. It stayed active | A dozen failed calls count as no connection, so it gives way |
+
+Also, only the placing of orphans had passed over a server that cannot be called. The balancer still moved shards to it, where they could not be opened. It no longer does,
+and a server that has joined again gets no shards from the moment that its first call fails. A firewall that rejects with "no route to host" falls under the second rule.
+All this ran only in the simulation (`Links.ignore`), with no real firewall. If most servers drop everybody's calls, none is evicted, and the coordinators keep giving way to each other.
+
+By reading: only the coordinator and its standby take a refusal for a death. Between servers, file nodes and the catalog it is a failed call and starts the search for a relay, as the failover table's cases show.

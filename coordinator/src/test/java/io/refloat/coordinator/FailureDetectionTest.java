@@ -397,6 +397,75 @@ class FailureDetectionTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatRejectsEverybodyLosesItsShardsOnce(boolean duringATakeover) {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          SimulatedServer walled = cluster.servers.getFirst();
+          if (duringATakeover) {
+            cluster.active().node().kill();
+          }
+          List.of("c0", "c1").forEach(it -> cluster.simulation.links().reject(it, walled.name));
+          cluster.servers.forEach(it -> cluster.simulation.links().reject(it.name, walled.name));
+
+          cluster.sleep(Duration.ofSeconds(10));
+          assertThat(cluster.recoveries()).hasSize(1);
+          cluster.awaitRecovered(1);
+          cluster.sleep(Duration.ofMinutes(2));
+
+          assertThat(cluster.recoveries()).hasSize(1);
+          assertThat(walled.standIn().shardsServed()).isZero();
+        });
+  }
+
+  /** Its own calls pass, so its heartbeats go on. */
+  @Test
+  void aServerWhoseFirewallDropsEverybodysCallsLosesItsShardsOnce() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer walled = cluster.servers.getFirst();
+          cluster.simulation.links().ignore("c0", walled.name);
+          cluster.servers.forEach(it -> cluster.simulation.links().ignore(it.name, walled.name));
+
+          cluster.sleep(Duration.ofSeconds(30));
+          assertThat(cluster.recoveries()).hasSize(1);
+          cluster.awaitRecovered(1);
+          cluster.sleep(Duration.ofMinutes(2));
+
+          assertThat(cluster.recoveries()).hasSize(1);
+          assertThat(walled.standIn().shardsServed()).isZero();
+        });
+  }
+
+  @Test
+  void aCoordinatorWhoseCallsAreAllDroppedEvictsNobodyAndGivesWay() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          Member old = cluster.active();
+          cluster.sleep(Duration.ofSeconds(1));
+          cluster.servers.forEach(
+              it -> cluster.simulation.links().ignore(old.node().host(), it.name));
+          for (String each : List.of("c0", "c1")) {
+            cluster.simulation.links().ignore(old.node().host(), each);
+          }
+
+          cluster.sleep(Duration.ofMinutes(1));
+
+          assertThat(cluster.active()).isNotEqualTo(old);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
   @Test
   void aStandbyThatAFirewallRejectsLeavesTheActiveCoordinatorInPlace() {
     SimulatedCluster.run(

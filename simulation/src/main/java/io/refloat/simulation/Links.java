@@ -15,6 +15,7 @@ public final class Links {
   private final Scheduler scheduler;
   private final Set<Link> cut = new HashSet<>();
   private final Set<Link> rejected = new HashSet<>();
+  private final Set<Link> ignored = new HashSet<>();
   private final Set<String> isolated = new HashSet<>();
   private Weather weather = Weather.CALM;
 
@@ -45,6 +46,11 @@ public final class Links {
     rejected.add(new Link(caller, called));
   }
 
+  /** A firewall silently drops one host's calls to another. Calls the other way are answered. */
+  public void ignore(String caller, String called) {
+    ignored.add(new Link(caller, called));
+  }
+
   /** Silently loses all that a host sends or is sent. With a kill, this is a loss of power. */
   public void isolate(String host) {
     isolated.add(host);
@@ -54,6 +60,7 @@ public final class Links {
   public void reconnect(String host) {
     cut.removeIf(link -> link.from().equals(host) || link.to().equals(host));
     rejected.removeIf(link -> link.from().equals(host) || link.to().equals(host));
+    ignored.removeIf(link -> link.from().equals(host) || link.to().equals(host));
     isolated.remove(host);
   }
 
@@ -61,11 +68,16 @@ public final class Links {
   public void heal() {
     cut.clear();
     rejected.clear();
+    ignored.clear();
     isolated.clear();
   }
 
   boolean rejects(String caller, String called) {
     return rejected.contains(new Link(caller, called));
+  }
+
+  boolean ignores(String caller, String called) {
+    return ignored.contains(new Link(caller, called));
   }
 
   boolean duplicates() {

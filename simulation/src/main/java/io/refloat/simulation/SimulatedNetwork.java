@@ -111,6 +111,7 @@ final class SimulatedNetwork implements Network {
             .map(Address::host)
             .filter(it -> !it.equals(own) && !it.equals(target))
             .filter(it -> links.connects(own, it) && !links.rejects(own, it))
+            .filter(it -> !links.ignores(own, it) && !links.ignores(it, target))
             .filter(it -> links.connects(it, target))
             .toList();
     // A file node or a catalog member would say so, which most simulations do without.
@@ -151,6 +152,9 @@ final class SimulatedNetwork implements Network {
     }
 
     void arrive(Status ifNobodyListens) {
+      if (links.ignores(node.host(), to.host())) {
+        return;
+      }
       Port port = links.ports.get(to);
       if (port == null || isRejected()) {
         fail(ifNobodyListens);

@@ -169,6 +169,7 @@ public final class Assignments {
   public boolean isFit(ClusterState state, Incarnation server) {
     return state.servers().isLiving(server)
         && !detector.isSuspect(server)
+        && !detector.isOutOfReach(server)
         && !quarantine.isHost(server)
         && !state.directives().isDrained(state.servers().get(server).name());
   }

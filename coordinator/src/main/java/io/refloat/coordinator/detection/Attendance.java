@@ -22,9 +22,17 @@ import java.util.Optional;
  *
  * <p>The next is then refused. So it is behind a firewall that rejects, and a refusal is therefore
  * taken for a death only if other nodes are refused as well.
+ *
+ * <p>A firewall may also drop calls, and let the server's heartbeats out. If that lasts and no
+ * other node reaches it either, its shards serve nobody.
  */
 final class Attendance {
   private static final Backoff RETRY = new Backoff(Duration.ofMillis(2), Duration.ofMillis(200));
+
+  /**
+   * A second of refusals, or a dozen of silence. They are counted, so that a pause of ours is one.
+   */
+  private static final int LASTING_FAILURES = 12;
 
   private final Term term;
   private final FailureDetector detector;
@@ -73,9 +81,14 @@ final class Attendance {
 
   private void failed(Transaction<ClusterState, Change, Effect> transaction, Throwable cause) {
     boolean broken = Status.fromThrowable(cause).getCode() == Status.Code.UNAVAILABLE;
-    detector.setHungUp(server.incarnation(), broken);
-    // Until it has answered, a refusal may be left over from the process that had the address.
-    if (Network.refused(cause) && (hasAnswered || detector.isSuspect(server.incarnation()))) {
+    boolean lasts = failures >= LASTING_FAILURES;
+    detector.setHungUp(server.incarnation(), broken || lasts);
+    boolean strands = lasts && hasShards(transaction);
+    // Until it has answered, a brief refusal may be left over from the address's last process.
+    boolean refuses =
+        Network.refused(cause)
+            && (hasAnswered || strands || detector.isSuspect(server.incarnation()));
+    if (refuses || (strands && detector.isWalledOff(server.incarnation()))) {
       term.askOthersAbout(server, this::heardFromOthers);
     } else {
       retry(transaction);
@@ -86,9 +99,18 @@ final class Attendance {
       Transaction<ClusterState, Change, Effect> transaction, Answer<Network.Opinion> answer) {
     if (answer.equals(new Answer.Replied<>(Network.Opinion.REFUSED))) {
       evict(transaction, Cause.PROCESS_GONE);
+    } else if (answer.equals(new Answer.Replied<>(Network.Opinion.UNKNOWN))
+        && hasShards(transaction)
+        && detector.isWalledOff(server.incarnation())) {
+      evictions.evict(transaction, server.incarnation(), Cause.SILENT, "it answers nobody's calls");
     } else {
       retry(transaction);
     }
+  }
+
+  /** Without any, a server that cannot be called would only join and be evicted again. */
+  private boolean hasShards(Transaction<ClusterState, Change, Effect> transaction) {
+    return !transaction.state().shardsOn(server.incarnation()).isEmpty();
   }
 
   private void retry(Transaction<ClusterState, Change, Effect> transaction) {

@@ -121,8 +121,9 @@ public final class FailureDetector {
   }
 
   /**
-   * Says whether the last call to it found no connection. That proves nothing, but it may be dying,
-   * or behind a firewall. Whatever its heartbeats say, it could not be told of a shard.
+   * Says whether the last call to it found no connection, or was one of many that failed. That
+   * proves nothing, but it may be dying, or behind a firewall. Whatever its heartbeats say, it
+   * could not be told of a shard.
    */
   void setHungUp(Incarnation server, boolean hungUp) {
     update(server, health -> health.setHungUp(hungUp, clock));
@@ -150,14 +151,36 @@ public final class FailureDetector {
     update(server, health -> health.closing(shard, clock));
   }
 
-  /** Whether it has been heard from lately, and can use storage. Only such servers get work. */
+  /**
+   * Whether it has been heard from lately, can be called, and can use storage. Only such servers
+   * get work.
+   */
   public boolean isResponsive(Incarnation server) {
     ServerHealth health = servers.get(server);
     return health != null
         && !health.isJoining()
         && health.isHeard(clock)
-        && !health.hasHungUp()
+        && !health.isOutOfReach()
         && !isAiling(health);
+  }
+
+  /** Whether calls to it fail just now, so that it could not be told of a shard. */
+  public boolean isOutOfReach(Incarnation server) {
+    ServerHealth health = servers.get(server);
+    return health != null && health.isOutOfReach();
+  }
+
+  /** Whether its heartbeats come, but calls to it have long failed while those to most do not. */
+  boolean isWalledOff(Incarnation server) {
+    ServerHealth health = servers.get(server);
+    return health != null
+        && health.isHeard(clock)
+        && health.hasHungUpFor(timeouts.giveUp(), clock)
+        && 2 * countInTouch() >= liveServers();
+  }
+
+  private int countInTouch() {
+    return (int) servers.values().stream().filter(it -> it.isInTouch(clock)).count();
   }
 
   /** Whether it is gone, or well on its way to being declared dead. */
@@ -206,8 +229,7 @@ public final class FailureDetector {
     fatal.forEach(this::assess);
     warnings.forEach(this::assess);
     assess(silentWithItsRack);
-    int inTouch = (int) servers.values().stream().filter(it -> it.isInTouch(clock)).count();
-    return new Verdict(findDead(), isolation.isCutOff(inTouch, liveServers(), clock));
+    return new Verdict(findDead(), isolation.isCutOff(countInTouch(), liveServers(), clock));
   }
 
   /**

@@ -27,6 +27,7 @@ final class ServerHealth {
   private long hungUpSince = NEVER;
   private boolean everHeard;
   private boolean everAnswered;
+  private boolean everFailed;
 
   /** One that is still {@code joining} has no shards, and owes nothing but its first heartbeat. */
   ServerHealth(String rack, boolean joining, Timeouts timeouts, long now) {
@@ -51,6 +52,7 @@ final class ServerHealth {
   }
 
   void setHungUp(boolean hungUp, long now) {
+    everFailed = true;
     hungUpSince = hungUp ? Math.min(hungUpSince, now) : NEVER;
   }
 
@@ -99,8 +101,17 @@ final class ServerHealth {
     return now - lastHeard > late;
   }
 
-  boolean hasHungUp() {
+  private boolean hasHungUp() {
     return hungUpSince != NEVER;
+  }
+
+  boolean hasHungUpFor(Duration time, long now) {
+    return hasHungUp() && now - hungUpSince > time.toNanos();
+  }
+
+  /** Whether it has hung up, or has been called and never answered. */
+  boolean isOutOfReach() {
+    return hasHungUp() || (everFailed && !everAnswered);
   }
 
   /** Whether it is heard, and can be called. One that could be has a while to be found again. */
