@@ -35,3 +35,12 @@ Each small frame is copied once. We did not measure speed. The process of a dril
 
 **Where it is weakest.** The shares count the bytes of messages, and not the allocator's waste. A caller who pads its frames with care can still make each counted byte keep up to eight; we did not stage that.
 Replies on their way to a node, such as an heir's reads, are bounded only by what that node asks for.
+
+## Attempts to break it
+
+An independent reviewer read the limits for harm to honest traffic, staged nothing, and found no loss and no hang.
+
+- An heir whose reply is reset asks another splitter, or reads the log itself.
+- A file node stops reading a stream while its disk is behind. A file's writer then leaves up to about 2 MB unread, and a log's up to 8 MB. So some fifty files or thirteen full logs, at one stalled disk,
+  fill the 100 MB, and the node closes the whole connection of the server with the most. That server's log moves to a new segment. Its files go on with their other copies, and fail if all three nodes do so.
+  The room that this frees lets the others finish. Such a stall is the likeliest way in which honest traffic meets these limits.

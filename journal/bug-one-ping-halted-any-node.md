@@ -18,3 +18,9 @@ A caller could also take all 256 of a relay's places, and keep them. Pings and t
 and otherwise with a request that is cut short, since a valid order from a node's certificate would be obeyed. The drill has no gateway; `HostileCallerTest` attacks that. `RelayTarget` now holds.
 
 **Cost.** None.
+
+## Attempts to break it
+
+An independent reviewer read the relay, and the threads that a server, a gateway and the reads of the map start for a call, and found no request that ends one. Nothing more was run.
+On a server the catches are around each item and around the gathering of a group's answers, and not around the whole task. The code between them only counts sizes and builds the reply.
+An unforeseen exception in a write still ends the process, on purpose, since the change may be half made.

@@ -12,8 +12,16 @@ And the list of clients' methods had left out the console's, so a monitor's call
 An announcement counts in full only against its own connection. Against others it counts for a second, and for at most eight times the bytes that have followed it (`Intake`).
 Whether a method is a client's now comes from `AccessPolicy`, and such a method has the smallest limit on requests unless it is given another.
 
-**Tests.** Two in `IntakeTest`, and `StreamGuardTest`'s tests of unfinished requests and of limits, were seen to fail with those rules taken out again. The deadline has no test of its own.
+**Tests.** Two in `IntakeTest`, and `StreamGuardTest`'s tests of unfinished requests and of limits, were seen to fail with those rules taken out again. `HeldBytesTest` shows the deadline.
 Both forms of `HeldRequests`, and `MonitorHolds`, now hold. `drill hostile` has the attack `idle-announcements`.
 
 **Cost.** When many connections begin large requests in the same instant, a few are now reset where they were refused, and their callers send them again. A message that takes over 30 s to arrive is reset.
 A caller who really sends megabytes each second can still crowd out others' large requests. That is a flood, and ends when it stops sending.
+
+## Attempts to break it
+
+An independent reviewer added the test of the deadline, read the rest, and found nothing.
+
+- A reset can neither lose nor double a write. The client takes every failure but "never connected" and "denied" for "perhaps applied", and sends the change again under the same id.
+- The 30 s count for each message, so a long stream is safe. A node that wakes from a longer pause resets only messages whose callers have given up.
+- They do not bind our client, whose every try at a read or write has 5 s whatever its size. That older limit means that a value of 10 MB needs a link of about 2 MB a second.
