@@ -77,7 +77,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     var leases = new Leases(term.environment());
     vigil = new Vigil(term, detector, evictions);
     var tails = new TailPlans(detector, settings.shortTailBytes());
-    assignments = new Assignments(term, detector, muster, loads, leases, tails);
+    assignments = new Assignments(term, detector, muster, loads, leases, tails, time::nowMicros);
     balancer =
         new Balancer(
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);

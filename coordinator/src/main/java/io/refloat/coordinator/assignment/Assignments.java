@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Takes the next step for each shard that has changed: closes it, finds it a server, or waits out a
@@ -52,13 +53,14 @@ public final class Assignments {
       Muster muster,
       Loads loads,
       Leases leases,
-      TailPlans tails) {
+      TailPlans tails,
+      LongSupplier clusterMicros) {
     this.term = term;
     this.detector = detector;
     this.leases = leases;
     this.book = new OrderBook(loads);
     this.patience = new Patience(term, book, detector);
-    this.commands = new Commands(term, book, leases, patience, tails);
+    this.commands = new Commands(term, book, leases, patience, tails, clusterMicros);
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.probation = new Probation(term);

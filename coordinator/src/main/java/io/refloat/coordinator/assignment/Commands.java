@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,13 +57,21 @@ final class Commands {
   private final Leases leases;
   private final Patience patience;
   private final TailPlans tails;
+  private final LongSupplier clusterMicros;
 
-  Commands(Term term, OrderBook book, Leases leases, Patience patience, TailPlans tails) {
+  Commands(
+      Term term,
+      OrderBook book,
+      Leases leases,
+      Patience patience,
+      TailPlans tails,
+      LongSupplier clusterMicros) {
     this.term = term;
     this.book = book;
     this.leases = leases;
     this.patience = patience;
     this.tails = tails;
+    this.clusterMicros = clusterMicros;
   }
 
   /** Sends what is due, once the records that call for it are durable. */
@@ -93,6 +102,7 @@ final class Commands {
         CommandRequest.newBuilder()
             .setTo(term.addressee(server))
             .setSteps(state.time().steps().count())
+            .setNowMicros(clusterMicros.getAsLong())
             .setOpensSettledBelow(
                 book.firstEpochOpening(server).orElse(state.counters().epoch() + 1))
             .setWaitMillis((int) HOLD.after(batch.getFirst().calls + 1).toMillis())

@@ -94,6 +94,11 @@ public final class Timekeeping {
         : clock().time();
   }
 
+  /** The cluster's time, or 0 while there is none to give. */
+  public long nowMicros() {
+    return clock == null ? 0 : clock.time().getNowMicros();
+  }
+
   /** Whether a server that has joined must be told the time before it is given shards. */
   public boolean isAwaitedBy(ClockReport report) {
     return report.getWallMicros() != 0 && !clock().isFollowedBy(report);

@@ -118,6 +118,13 @@ final class Machines {
       coordinator = null;
     }
 
+    /** Stops its server and that server's clocks, and waits for as long. */
+    void suspendServer(Duration length) throws InterruptedException {
+      Stream.ofNullable(server).forEach(SimulatedNode::suspend);
+      simulation.driver().sleep(length);
+      Stream.ofNullable(server).forEach(SimulatedNode::resume);
+    }
+
     void cutPower() {
       killCoordinator();
       Stream.ofNullable(server).forEach(SimulatedNode::kill);

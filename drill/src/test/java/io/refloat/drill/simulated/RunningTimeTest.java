@@ -410,6 +410,39 @@ class RunningTimeTest {
     return machine.server().metrics().value("refloat_clock_skew_seconds");
   }
 
+  @Test
+  void aServerThatWasSuspendedDoesNotBringBackWhatExpiredOnAnother() {
+    run(
+        3,
+        ofSeconds(1),
+        cluster -> {
+          cluster.moveTo(cluster.machines.all.getFirst());
+          cluster.put("r");
+          cluster.machines.loseRepliesToHeartbeats = true;
+          cluster.machines.all.getLast().suspendServer(Duration.ofMillis(1_200));
+          assertThat(cluster.has("r")).isFalse();
+
+          cluster.moveTo(cluster.machines.all.getLast());
+
+          assertThat(cluster.has("r")).as("on the server that was suspended").isFalse();
+        });
+  }
+
+  @Test
+  @KnownBug("S11")
+  void aServerThatWasSuspendedHidesWhatExpiredMeanwhile() {
+    run(
+        1,
+        ofSeconds(1),
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.loseRepliesToHeartbeats = true;
+          cluster.machines.all.getFirst().suspendServer(Duration.ofMillis(1_200));
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }
@@ -436,6 +469,11 @@ class RunningTimeTest {
 
     void limitAge(Duration maxAge) {
       machines.client.admin().run(OperationRequest.alterTable("t", family(maxAge), List.of()));
+    }
+
+    void moveTo(Machine machine) {
+      var move = OperationRequest.moveShard("t", copyFromUtf8("r"), machine.toString());
+      machines.client.admin().run(move);
     }
 
     void cutPower(Duration length) throws InterruptedException {

@@ -52,6 +52,7 @@ public final class Commands {
    */
   public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
       throws InterruptedException, ExecutionException {
+    host.clock().catchUp(request.getSteps(), request.getNowMicros());
     long steps = host.clock().steps().count();
     boolean awaitsTime = steps < request.getSteps();
     List<CompletableFuture<Result>> results = begin(request, awaitsTime);

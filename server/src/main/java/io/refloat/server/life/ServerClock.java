@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 public final class ServerClock {
   private static final Logger log = LoggerFactory.getLogger(ServerClock.class);
 
+  /** A copy that is behind by no more than this was merely set by a slow answer. */
+  private static final long USUAL_LAG_MICROS = 20_000;
+
   /**
    * The running time is the monotonic clock plus an offset, but stands still while below the floor.
    * All of this changes at once, so that no reader has the time of a step without the step.
@@ -108,6 +111,23 @@ public final class ServerClock {
     setting = new Setting(offset, wasFarAhead ? 0 : before, steps, agreed, true);
     recordedRunningMicros = time.getRecordedRunningMicros();
     sayIfWallIsOff();
+  }
+
+  /**
+   * Takes in a time that has passed, under so many steps. Only a process whose clocks stood still
+   * is far behind that. Answers to the calls that it had sent by now would set it back again.
+   */
+  public synchronized void catchUp(long steps, long passedMicros) {
+    Setting old = setting;
+    long nanos = environment.nanos();
+    long offset = passedMicros - old.steps().shiftMicros() - micros(nanos);
+    if (passedMicros != 0
+        && old.told()
+        && steps == old.steps().count()
+        && offset - old.offsetMicros() > USUAL_LAG_MICROS) {
+      lastSentNanos = nanos;
+      setting = new Setting(offset, old.floorMicros(), old.steps(), old.agreedMicros(), true);
+    }
   }
 
   private ClusterInstant nowBy(Setting given) {
