@@ -20,3 +20,7 @@ The 1,500 disturbed reads of that class now run both with and without room to ke
 **Cost.** Memory, within the limit on memory tables.
 
 **What is left.** A try still fails if the row changes and its shard is also compacted or moved during the read, or if the server is short of memory. A reader so slow that this happens ten times in a row gets the same clear error.
+
+## Attempts to break it
+
+An independent reviewer found that [a second reader could tear the first one's row](bug-later-reader-tore-a-wide-row.md). That is fixed. `BusyWideRowTest` reads a row in pieces beside real writers, flushes and compactions, and found nothing more.

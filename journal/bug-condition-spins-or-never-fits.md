@@ -11,8 +11,8 @@ went round for ever, on a thread that is never preempted. And a rehearsal kept e
 
 **Fix.** A change now rehearses at most once, both reads together, and keeps at most 2 MB of blocks. If the read under the lock still cannot be made, the change
 *claims* its row (`RowClaims`). It reads the row without the lock, one block at a time as a get does, and then makes its edit under the lock. Other changes of that row wait
-their turn meanwhile, in order, each until its own deadline and with its memory given back. Other rows, and all reads, go on.
-The read is repeated only if the table was altered or a cell that it found has expired since (`Premises`), with a pause and a look at the deadline.
+their turn meanwhile, in order, each until its own deadline and with its memory given back. Other rows, and all reads, go on. But each waiting change holds one of its table's slots for storage, so many of them delay that table's reads from files.
+The read is repeated only if the table was altered or too many of the columns that it found have expired since (`Premises`), with a pause and a look at the deadline.
 
 We decided against reading without a claim and starting again if the row had changed. A slow condition on a busy row, such as a queue, would never have finished.
 
@@ -23,3 +23,9 @@ All five were seen to fail with the old code.
 
 **Cost.** A put can now wait for a slow condition on its own row. Such a condition reads its row twice.
 A change whose two reads together exceed the budget, such as an append to a value of 10 MB on a heap of 256 MB, is refused at once as too large.
+
+## Attempts to break it
+
+An independent reviewer found [two ways in which a claimed row stayed shut](bug-claimed-row-never-freed.md). Both are fixed.
+No change was found that is not atomic. A change holds one claim at a time, so the rows of a batch cannot deadlock.
+The new `BusyWideRowTest` has eight real threads change, read, flush and compact one wide row while memory is short. It passed with 3,000 slow conditions, and fails within a second if claims are ignored.

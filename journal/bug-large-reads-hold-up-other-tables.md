@@ -13,8 +13,13 @@ In it, 150 readers on a slow link ask for a value of 3 MB.
 3. Large reads got their memory in the order in which they came. Tables now take turns (`MemoryBudget`).
 
 **Tests.** `FairQueueTest.aTableThatHoldsTooManySlotsAfterAResizeShutsNoOtherOut`, `CostlyReadTest.aLargeReadThatWaitsHoldsNoneOfTheMemoryOfSmallOnes` and
-`SchedulingTest.aLargeReadDoesNotWaitOutAnotherTablesBacklogOfLargeReads`. They pass. They have not yet been run without their fixes.
+`SchedulingTest.aLargeReadDoesNotWaitOutAnotherTablesBacklogOfLargeReads`. All three were seen to fail, in one run with the three fixes taken out.
 
 **Rerun.** The drill still failed with only the second and third cured. With all three it passed, in one run. An earlier run that was disturbed by a dump of its threads may have passed too, so one run is weak evidence.
 
 **Cost.** A large read fetches its index blocks again after its wait. For a while after the slots shrink, up to half of the new number may run on top of the old.
+
+## Attempts to break it
+
+An independent reviewer read the new order of waiters for deadlock and starvation, and found neither: work that holds memory still goes first, and the oldest of it may still overdraw.
+`BusyWideRowTest` has three parties wait for a small budget on real threads. The simulation passed 150 fresh seeds with these fixes.

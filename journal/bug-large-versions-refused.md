@@ -16,3 +16,7 @@ and returns what is older. The client puts the pieces together, and counts the c
 A scan in pieces can now give one column in several pieces. Each piece passes over the column's earlier versions again.
 
 **What stays.** The client holds a whole row in memory, so a plain get or scan still ends at a row of over 256 MB, with an error that says to read it in pieces. That now works for any row.
+
+## Attempts to break it
+
+An independent reviewer read how a cut column meets later puts, deletes, the limits on versions and columns, and the loss of what was kept. Nothing was found. `FloodTest` passed again.

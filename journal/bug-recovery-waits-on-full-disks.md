@@ -22,3 +22,7 @@ memory then. It also waits for other replays to end, rather than write a file (`
 
 Edits that fit neither in memory nor on disk can be served only from the dead log itself, which has no index. That was not built.
 `RecoveryTest.onFullDisksALogThatIsLargerThanTheHeirsMemoryIsRecovered` shows it, and is expected to fail.
+
+## Attempts to break it
+
+An independent reviewer read the change to the memory for replays, and found nothing. It was not tried on real full disks again.

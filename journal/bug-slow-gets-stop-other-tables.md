@@ -15,3 +15,7 @@ There it pauses every 4,096 cells, and ends if its deadline has passed. The same
 **Rerun.** `SlowGetsStopOtherTables` held in one run: the get of the other table took under a second.
 
 **Cost.** A long read does its first 100,000 cells twice, and pauses. Long reads share the processors, so hundreds of them still add some hundreds of milliseconds to other requests.
+
+## Attempts to break it
+
+An independent reviewer read the fix, and ran `FloodTest` and `BusyWideRowTest`. Nothing was found.

@@ -24,7 +24,7 @@ Reads that come while one such question is under way share the next (`Confirmati
 The waits of heirs and of closed shards are for a dead owner's lease, and there is none to wait for now. The coordinator answers only after an append
 that followed its work, and the catalog's leader only after a poll of its members. Neither uses a clock for that.
 One use remains: a woken server that was not replaced has the cluster's time too early, until its next heartbeat is answered. Meanwhile it may
-return cells that expired while it slept.
+[return cells that expired while it slept](bug-suspended-server-has-an-old-time.md).
 
 **Tests.** `ReadLeaseTest.asShippedAServerWhoseClocksStoodStillAnswersNoStaleRead`, and the three after it.
 `SharedStorageContract.aFencedWriterIsNeverConfirmed`. `LogWriterFaultsTest.aWriterIsConfirmedWithoutAnyDiskButOnlyByEveryCopy`.
@@ -42,3 +42,11 @@ Gets of one small row, with all nodes and the client on four cores of a busy mac
 |---|---|---|
 | one thread | 2,300 to 2,400 (0.4 ms each) | 810 (1.2 ms each) |
 | 64 threads | 45,000 to 47,000 | 20,000 to 21,000 |
+
+## Attempts to break it
+
+An independent reviewer read every path that answers a client, and every way in which a segment is sealed: by a fence, by repair, by its writer, as an unused spare, and by `lost abandon`.
+Each answer that a client believes is confirmed after it was read, or is itself a durable edit. A restarted file node has no tokens, whatever its disk holds. No stale value was found.
+`lost abandon` can end a segment without reaching any copy, if all of their nodes count as dead. A server that still reaches them all could then confirm, just as it could append. That is beyond the fault model.
+
+The simulation passed 150 fresh seeds from 88100000, and [the planted bugs of leases](changed-checks-server.md) are all still caught. Seed 37 failed: a woken server [brought an expired cell back](bug-suspended-server-has-an-old-time.md).

@@ -24,3 +24,7 @@ Both were seen to fail without the fix. `FloodTest` has a heap of 256 MB again, 
 may wait takes one more lock, twice. `FloodTest` takes about twice as long.
 
 **What is left.** A read that fetches from several files side by side still holds those files while it waits for memory. That can delay the end of a compaction until the read's deadline.
+
+## Attempts to break it
+
+An independent reviewer read the fix, and ran `FloodTest` and `BusyWideRowTest`. Nothing was found.

@@ -12,3 +12,7 @@ which the read did not hold. The first piece lacked those edits, but told the cl
 **Test.** `CutRowTest.anEditThatComesWhileTheFirstPieceWaitsForStorageIsInEveryPieceOrInNone`. With the old code it gives `[g:1=old, g:2=new]`.
 
 **Cost.** None to speak of.
+
+## Attempts to break it
+
+An independent reviewer read the fix, and ran `BusyWideRowTest`, which seals and flushes on real threads while a row is read in pieces. Nothing was found.
