@@ -117,6 +117,12 @@ class QuarantineTest {
     aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(6, 5, false);
   }
 
+  @Test
+  @KnownBug("K27")
+  void aHarmlessShardIsBackInTimeEvenIfSevenHeirsCrashAndOnlyOneServerIsLeft() {
+    aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(8, 7, false);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "4, 3, false",
@@ -124,6 +130,7 @@ class QuarantineTest {
     "5, 4, false",
     "8, 5, false",
     "8, 6, false",
+    "14, 11, false",
     "14, 12, false"
   })
   void aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime(
