@@ -21,4 +21,4 @@ The case of two servers could be cured, and was not tried. A shard is singled ou
 The coordinator would have to divide them on purpose once the victim is back.
 
 **Tests.** In `QuarantineTest`, `evenWithTwoServersAShardThatKillsThemAfterItHasOpenedSoonKillsThemAlone` and
-`aHarmlessShardIsBackInTimeEvenIfFiveHeirsCrashAndOnlyOneServerIsLeft` are marked as known bugs.
+`aHarmlessShardIsBackInTimeEvenIfFiveHeirsCrashAndOnlyOneServerIsLeft`, with its twin for seven heirs, are marked as known bugs.

@@ -19,3 +19,7 @@ An independent reviewer attacked [the cure for wrong clocks](bug-wrong-clocks-er
 - Formats: a server's report of its clocks has one more field. The upper half of the count of steps counts cold starts, and the folders under `time/` are named for that.
 
 A server that is told nothing for over a minute after a merger can still see the last case. [Two](bug-stopped-clocks-expire-cells-early.md) [more](bug-unrecorded-time-brings-cells-back.md) pages tell what stays open.
+
+## Attempts to break it
+
+A [second reviewer](changed-checks-second-round.md) broke the fix for a suspended coordinator. It could [expire a put early](bug-catching-up-expired-a-put.md), which is fixed, and [one odd server defeats it](bug-woken-coordinator-takes-the-time-back.md), which is open.

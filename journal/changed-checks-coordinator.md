@@ -1,6 +1,6 @@
 # Checks that changed with the coordinator's fixes
 
-An independent reviewer judged the first four. The last is that reviewer's own change, and nobody else has judged it.
+An independent reviewer judged the first four. The last is that reviewer's own change, and [a second reviewer has judged it](changed-checks-second-round.md).
 
 | check | what it was | what it is now | who was right |
 |---|---|---|---|

@@ -3,8 +3,10 @@ package io.refloat.coordinator.time;
 import io.refloat.coordinator.state.Incarnation;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The servers whose running time is far ahead of this coordinator's. If all are, its own clock has
@@ -15,6 +17,10 @@ final class Leads {
   private record Lead(long micros, long sinceNanos) {}
 
   private final Map<Incarnation, Lead> leads = new HashMap<>();
+
+  /** Those that went by our time while others led. What they stamped outlives them. */
+  private final Set<Incarnation> followers = new HashSet<>();
+
   private final long patienceNanos;
 
   /** Within {@code patience}, every other server is heard or evicted. */
@@ -22,12 +28,19 @@ final class Leads {
     patienceNanos = patience.toNanos();
   }
 
-  /** Takes in a server's lead, or 0. Returns whether it is too soon to tell it to go back. */
+  /** Takes in a live server's lead, or 0. Returns whether it is too soon to tell it to go back. */
   boolean isUndecidedAfter(Incarnation server, long leadMicros, long nowNanos) {
     if (leadMicros == 0) {
       leads.remove(server);
+      if (!leads.isEmpty()) {
+        followers.add(server);
+      }
       return false;
     }
+    if (leads.isEmpty()) {
+      followers.clear();
+    }
+    followers.remove(server); // its last report may have waited since before the stop
     Lead lead =
         leads.merge(
             server,
@@ -43,7 +56,7 @@ final class Leads {
   /** Returns the lead that all of the {@code live} servers have, or 0, and forgets it. */
   long takeCommonMicros(List<Incarnation> live) {
     leads.keySet().retainAll(live);
-    if (leads.size() < live.size()) {
+    if (leads.size() < live.size() || !followers.isEmpty()) {
       return 0;
     }
     long least = leads.values().stream().mapToLong(Lead::micros).min().orElse(0);

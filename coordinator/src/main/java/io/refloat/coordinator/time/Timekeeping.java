@@ -88,8 +88,9 @@ public final class Timekeeping {
     if (state.time().steps().isUnderWay()) {
       stepsKnown.put(server.incarnation(), report.getSteps());
     }
-    long lead = server.stage() == Server.Stage.LIVE ? clock().leadMicros(report) : 0;
-    return leads.isUndecidedAfter(server.incarnation(), lead, term.nanos())
+    return server.stage() == Server.Stage.LIVE
+            && leads.isUndecidedAfter(
+                server.incarnation(), clock().leadMicros(report), term.nanos())
         ? ClusterTime.getDefaultInstance()
         : clock().time();
   }

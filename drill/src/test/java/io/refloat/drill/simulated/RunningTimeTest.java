@@ -20,6 +20,7 @@ import io.refloat.simulation.Simulation;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -264,6 +265,65 @@ class RunningTimeTest {
             assertThat(cluster.has("r")).isFalse();
           }
           assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug("C20")
+  void aCoordinatorWhoseClocksStoodStillCatchesUpThoughOneWallClockIsBehind() {
+    staysHiddenWhenTheCoordinatorWakes(machine -> machine.setClockError(ofSeconds(-5)));
+  }
+
+  @Test
+  @KnownBug("C20")
+  void aCoordinatorWhoseClocksStoodStillCatchesUpThoughOneServerHasRestarted() {
+    staysHiddenWhenTheCoordinatorWakes(
+        machine -> {
+          machine.cutPower();
+          machine.start();
+        });
+  }
+
+  @Test
+  void aCoordinatorWhoseClocksStoodStillDoesNotCatchUpPastWhatADeadServerHasStamped() {
+    run(
+        3,
+        ofMinutes(1),
+        cluster -> {
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          SimulatedNode owner = cluster.ownerOfTheTable();
+          owner.jumpClock(ofSeconds(-5));
+          coordinator.suspend();
+          cluster.sleep(ofMinutes(2));
+          coordinator.resume();
+          cluster.sleep(ofSeconds(3));
+          cluster.put("r");
+          owner.kill();
+
+          cluster.sleep(ofSeconds(10));
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  /** The mishap befalls a machine that has neither the table nor a coordinator. */
+  private static void staysHiddenWhenTheCoordinatorWakes(Consumer<Machine> mishap) {
+    run(
+        5,
+        ofMinutes(1),
+        cluster -> {
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.put("r");
+          SimulatedNode owner = cluster.ownerOfTheTable();
+          coordinator.suspend();
+          cluster.sleep(ofMinutes(2));
+          List<Machine> all = cluster.machines.all;
+          mishap.accept(all.get(all.get(4).server().equals(owner) ? 3 : 4));
+          cluster.sleep(ofSeconds(1));
+          assertThat(cluster.has("r")).isFalse();
+          coordinator.resume();
+
+          cluster.sleep(ofSeconds(20));
+          assertThat(cluster.has("r")).isFalse();
         });
   }
 
