@@ -11,7 +11,7 @@ Judged by an independent reviewer, who had not written them.
 | The shim | Always built with `links.c` | Built without it on HDFS | The change. On HDFS it kept the cluster from starting, so nothing was checked there before. The file service gets the same shim |
 | `ChaosDrill.TUNING` | One list of options | The same list, built in two steps so that HDFS can leave out the catalog's | The change. Chaos gets the same options |
 
-The reviewer changed these while [fixing E13](bug-hdfs-closes-an-abandoned-log-by-itself.md), and nobody else has judged them yet.
+The reviewer changed these while [fixing E13](bug-hdfs-closes-an-abandoned-log-by-itself.md), and [a second reviewer has judged them](changed-checks-second-round.md).
 
 | check | what it was | what it is now | why |
 |---|---|---|---|
