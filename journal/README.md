@@ -160,7 +160,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 - [What was promised then](promises-at-0c425d1a.md), and [the independent check against it](promise-check-last-round.md)
 - [The requests and faults that chaos lacked](chaos-extras.md)
 - [What the fixes cost](cost-of-the-fixes.md)
-- The checks that changed with the fixes, as others judged them: [client](changed-checks-client.md), [coordinator](changed-checks-coordinator.md), [files](changed-checks-files.md), [time](changed-checks-time.md)
+- The checks that changed with the fixes, as others judged them: [client](changed-checks-client.md), [coordinator](changed-checks-coordinator.md), [files](changed-checks-files.md), [hdfs](changed-checks-hdfs.md), [protocol](changed-checks-protocol.md), [server](changed-checks-server.md), [time](changed-checks-time.md)
 
 | id | what happened | status |
 |---|---|---|
@@ -168,6 +168,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C11, C13 | [A monotonic clock that stands still, or leaps, can expire cells early](bug-stopped-clocks-expire-cells-early.md) | open |
 | C12 | [Cells that expired while the time could not be recorded come back at a cold start](bug-unrecorded-time-brings-cells-back.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
+| F8 | [On three file nodes, writers keep returning to a slow disk](bug-writers-return-to-a-slow-disk.md) | open |
 | K13 | [On full disks, a recovery that must write files waits for room](bug-recovery-waits-on-full-disks.md) | open |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
@@ -180,6 +181,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
 | K36 | [Some losses of all three copies cost more than was lost](bug-some-losses-cost-more-than-was-lost.md) | open |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
+| S11 | [A server that was suspended returns cells that have expired](bug-suspended-server-has-an-old-time.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed in part |
 | K39 | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed in part |
@@ -226,6 +228,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | S5, K16 | [A wide row that was being written could not be read](bug-busy-wide-row-unreadable.md) | fixed |
 | S6 | [A wide row could be returned with half of a change](bug-wide-row-torn-by-a-seal.md) | fixed |
 | S7 | [One table's backlog of large reads held up other tables](bug-large-reads-hold-up-other-tables.md) | fixed |
+| S8 | [A second reader made the first get half of a wide row](bug-later-reader-tore-a-wide-row.md) | fixed |
+| S9, S10 | [A row that a slow condition had claimed could stay shut](bug-claimed-row-never-freed.md) | fixed |
 | T2, K20 | [An overload outlasted its cause by more than 10 s](bug-overload-outlasted-its-cause.md) | fixed |
 | X1 | [One ping halted any node](bug-one-ping-halted-any-node.md) | fixed |
 | X2, X4 | [A silent caller kept others' requests out](bug-silent-callers-kept-others-out.md) | fixed |
