@@ -35,4 +35,6 @@ All by reading, except the time and the quarantine, which were also run in virtu
 | The last server, and drains | The removed case; drains during a recovery that does not end | Only what the table above says |
 | Mounts, and read-only disks | A mount between the look and the record of the format; a survey of a copy that cannot be opened for writing | Nothing. The first needs a mount within one short sync, and the second fails rather than give a length |
 
+Four later fixes were read once, and quickly: the time in commands, servers that nobody can call, tunnels that are given notice, and the turns of handshakes. Nothing was found, and they removed or altered no line of an existing check.
+
 The second reviewer's own fix, in `Leads`, has been attacked by nobody else.
