@@ -9,7 +9,8 @@ It uses none of the project's checkers. The kinds of request and fault that it l
 ## The verdict
 
 **At `d4d8bdc4`, 14 of the 15 scenarios held, and promise 21 is broken.** No run after the cure for wrong clocks lost a write, applied one twice, gave a stale read, expired a cell early or kept a shard away for over 60 s.
-Seven scenarios were run again at `3199c45a`, after more fixes, with the same result. Later commits were not checked here.
+Seven scenarios were run again at `3199c45a`, after more fixes, with the same result.
+Another reviewer ran eight at `d81606af`, after the fixes to failure detection, handshakes and the time, and all held. `few-clocks` was not among them. Later commits were not checked here.
 
 - **Timestamps are behind while most right clocks are missing (21).** In `few-clocks`, after a power cut, two of five machines have wrong clocks and a third stays away. Timestamps were then up to 15.9 s behind,
   and 11.6 s in the second run. All such answers came between that start and half a second after the clocks were mended. It is [an open bug](bug-timestamps-without-right-clocks.md). The check calls 22 broken whenever 21 is, but nothing expired early.
@@ -17,7 +18,7 @@ Seven scenarios were run again at `3199c45a`, after more fixes, with the same re
 
 ## Every run
 
-Each scenario had a fresh seed and three or four cores, on a machine that was busy with other work. No run was repeated with its seed, and none was stopped. The check itself ran unchanged.
+Each scenario had a fresh seed and three or four cores, on a machine that was busy with other work. Only one run, which had held, was repeated with its seed, and none was stopped. The check itself ran unchanged.
 `7629735b` is from before the cure for wrong clocks, which is why `one-host` broke there.
 
 | commit | scenario | seed | acknowledged writes | faults | longest outage | expiry late by | verdict |
@@ -49,6 +50,21 @@ Each scenario had a fresh seed and three or four cores, on a machine that was bu
 | `3199c45a` | power | 822562376 | 102,577 | 5 | 22.7 s | 54.7 s | all held |
 | `3199c45a` | few-clocks | 548965376 | 133,477 | 5 | 29.7 s | 23.2 s | **broken: 21, 22** |
 | `3199c45a` | mixed | 288028459 | 108,204 | 22 | 26.4 s | 37.5 s | all held |
+| `d81606af` | partitions | 476360365 | 131,901 | 16 | 10.1 s |  | all held |
+| `d81606af` | racks | 48786073 | 113,286 | 25 | 46.2 s |  | all held |
+| `d81606af` | storms | 124907024 | 121,023 | 142 | 11.4 s |  | all held |
+| `d81606af` | clocks | 679215066 | 116,386 | 25 | 9.8 s | 22.5 s | all held |
+| `d81606af` | power | 338595797 | 103,618 | 5 | 30.4 s | 55.6 s | all held |
+| `d81606af` | pairs | 904441378 | 125,001 | 34 | 8.1 s |  | all held |
+| `d81606af` | big | 629173077 | 56,646 | 22 | 25.9 s | 31.1 s | all held |
+| `d81606af` | one-host | 914824833 | 138,717 | 14 | 10.2 s | 21.4 s | all held |
+| `d81606af` | racks, again | 48786073 | 147,000 | 31 | 5.0 s |  | all held |
+
+The runs at `d81606af` shared the machine with the whole of CI. **The outage of 46.2 s in `racks` is not explained.** It is within the promise, but that scenario's longest had been 21.2 s.
+A run that holds keeps no record, so its seed was run again to get one. The timing differed, and so did the faults, and the outage did not recur.
+
+Five of the hunt's reproductions also ran once each at `d81606af`, with real processes, and held: `rejected-link.sh` for the coordinator and for the client (K7), `ExpiredCertificate` (X5), `HelloFlood` (R1) and `SuspendedServer` (K6).
+None of these runs suspends the only coordinator, so they do not try its [catching up](bug-catching-up-expired-a-put.md#attempts-to-break-it), which can still lose a put.
 
 These are runs of `refloat drill chaos`, on four cores unless it says otherwise. Only 993923699 was a chosen seed: it is the one that once gave wrong answers.
 The nine runs on the old product are in [chaos-extras.md](chaos-extras.md#each-catches-its-bug).
