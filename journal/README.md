@@ -168,6 +168,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C11, C13 | [A monotonic clock that stands still, or leaps, can expire cells early](bug-stopped-clocks-expire-cells-early.md) | open |
 | C12 | [Cells that expired while the time could not be recorded come back at a cold start](bug-unrecorded-time-brings-cells-back.md) | open |
 | C20 | [A suspended coordinator can still take the time back when it wakes](bug-woken-coordinator-takes-the-time-back.md) | open |
+| C21 | [A woken coordinator caught up, and so expired a put that had just been acknowledged](bug-catching-up-expired-a-put.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
 | F8 | [On three file nodes, writers keep returning to a slow disk](bug-writers-return-to-a-slow-disk.md) | open |
 | K13 | [On full disks, a recovery that must write files waits for room](bug-recovery-waits-on-full-disks.md) | open |
@@ -192,7 +193,6 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C10, K15, K12 | [Operations that never ended, and held up the drop](bug-operations-that-never-ended.md) | fixed |
 | C14 | [Five ways in which the running time still hid a put, or brought cells back](bug-running-time-went-wrong.md) | fixed |
 | C15 | [A family's former limits grew without bound](bug-former-limits-grew-without-bound.md) | fixed |
-| C21 | [A woken coordinator caught up, and so expired a put that had just been acknowledged](bug-catching-up-expired-a-put.md) | fixed |
 | E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
 | E2 | [On HDFS, writes were acknowledged from one rack](bug-hdfs-acknowledges-from-one-rack.md) | fixed |
 | E4 | [A queued alteration undid the one before it](bug-queued-alter-undid-the-one-before.md) | fixed |

@@ -1,6 +1,15 @@
 # A woken coordinator caught up, and so expired a put that had just been acknowledged
 
-Id: C21. Status: fixed.
+Id: C21. Status: open.
+
+## What a user sees
+
+If the only coordinator's machine is suspended, a put that is acknowledged in the seconds after it wakes can expire early, by as long as the stop. It takes a family with a limit on age, a server that was suspended too or whose wall clock is behind,
+and a crash of that server or of the coordinator just then. Keep a standby coordinator running on another machine.
+
+The fix below cures only the first case that was found. `RunningTimeTest.norDoesItsSuccessorCatchUpPastWhatWasStampedByItsTime` shows one that is left, and is expected to fail.
+
+## The first case
 
 It came with [the fix for a suspended coordinator](bug-running-time-went-wrong.md). An independent reviewer found it by reading, and reproduced it in virtual time. It was not run with real processes.
 

@@ -4,7 +4,7 @@ Id: C20. Status: open.
 
 ## What a user sees
 
-If the only coordinator's machine is suspended, cells that expire meanwhile show again within about ten seconds of its waking, provided that one server was restarted in that time, or has a wall clock that is over 2 s behind.
+If the only coordinator's machine is suspended, cells that expire meanwhile show again within about ten seconds of its waking, provided that one server was restarted or [died](bug-catching-up-expired-a-put.md#attempts-to-break-it) in that time, or has a wall clock that is over 2 s behind.
 Expiry is then late by the length of the stop, and timestamps are behind by as much until the time steps. Keep a standby coordinator running, which takes over instead.
 
 ## The cause

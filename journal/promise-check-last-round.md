@@ -106,3 +106,7 @@ The brief and the documents at `0c425d1a` also promise these. They count as prom
 | o | A drill that is stopped gives no verdict, and every other gives one | promises.md | the tests of `cli` |
 
 The "checked by" column is taken from the documents. Only the runs above were made for this check.
+
+## The hunt's reproductions
+
+All 65 cases were run once at `dc065c27`, beside a full test run. 64 held. The other is K11's, which names [the old default layout](bug-lost-rack-and-restart-stopped-the-catalog.md) itself.

@@ -305,6 +305,30 @@ class RunningTimeTest {
         });
   }
 
+  @Test
+  @KnownBug("C21")
+  void norDoesItsSuccessorCatchUpPastWhatWasStampedByItsTime() {
+    run(
+        3,
+        ofMinutes(1),
+        cluster -> {
+          cluster.moveTo(cluster.machines.all.getLast());
+          cluster.put("first");
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.ownerOfTheTable().jumpClock(ofSeconds(-5));
+          coordinator.suspend();
+          cluster.sleep(ofMinutes(2));
+          coordinator.resume();
+          cluster.sleep(ofSeconds(3));
+          cluster.put("r");
+          cluster.machines.all.getFirst().killCoordinator();
+          cluster.machines.all.getFirst().startCoordinator();
+
+          cluster.sleep(ofSeconds(10));
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
   /** The mishap befalls a machine that has neither the table nor a coordinator. */
   private static void staysHiddenWhenTheCoordinatorWakes(Consumer<Machine> mishap) {
     run(
