@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -60,6 +61,17 @@ public final class MonthsSimulation implements Drill {
       Pattern.compile(
           "\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point|ImmutableCollections.List.*)");
 
+  /**
+   * How many of these each sorted file needs, on its server and both coordinators. The files have a
+   * check of their own, and their ups and downs would show here several times as large, so only
+   * what is beyond them is counted.
+   */
+  private static final Map<String, Integer> FOR_EACH_FILE =
+      Map.of(
+          "io.refloat.storage.Locator", 3,
+          "io.refloat.coordinator.state.SortedFile", 2,
+          "io.refloat.shard.file.Extent", 2);
+
   private final int days;
 
   /** The trends leave out the counts of objects, which show only if they grow. */
@@ -98,8 +110,9 @@ public final class MonthsSimulation implements Drill {
                 use.operate(operator.admin(), simulation.random());
                 simulation.driver().sleep(Duration.ofSeconds(3));
                 operator.admin().check().getViolationsList().forEach(run.violations()::add);
-                measureStorage(day, store, storage, operator.admin().status(), growth);
-                measureHeap(day, store, growth);
+                ClusterStatus status = operator.admin().status();
+                measureStorage(day, store, storage, status, growth);
+                measureHeap(day, store, status.getFiles(), growth);
               }
             }
           });
@@ -159,13 +172,15 @@ public final class MonthsSimulation implements Drill {
     growth.note(day, "bytes on disks, but for open segments", listed, 0);
   }
 
-  private static void measureHeap(int day, StoreOnFileService store, Growth growth) {
+  private static void measureHeap(int day, StoreOnFileService store, long files, Growth growth) {
     HeapCensus heap = HeapCensus.take();
     growth.note(day, "bytes of heap", heap.bytes() - store.modelHeapBytes(), 0);
     heap.instancesByClass()
         .forEach(
-            (name, count) ->
-                growth.note(
-                    day, INSTANCES + name, NOT_COUNTED.matcher(name).matches() ? 0 : count, 5));
+            (name, count) -> {
+              long beyondFiles = count - files * FOR_EACH_FILE.getOrDefault(name, 0);
+              growth.note(
+                  day, INSTANCES + name, NOT_COUNTED.matcher(name).matches() ? 0 : beyondFiles, 5);
+            });
   }
 }
