@@ -242,3 +242,4 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 |  | [A drill's pause waited for a process that was not its own](bug-pause-waited-for-a-stranger.md) | fixed |
 |  | [One exception would have stopped the coordinator's tick for good](bug-tick-stopped-for-good.md) | fixed |
 |  | [Stored control characters reached the terminal](bug-control-characters-reached-the-terminal.md) | fixed |
+|  | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | fixed |

@@ -17,8 +17,11 @@ record HeapCensus(Map<String, Long> instancesByClass, long bytes) {
     var instances = new HashMap<String, Long>();
     long bytes = 0;
     for (Matcher row = ROW.matcher(histogram()); row.find(); ) {
-      instances.merge(row.group(3), Long.parseLong(row.group(1)), Long::sum);
-      bytes += row.group(3).contains("Filler") ? 0 : Long.parseLong(row.group(2));
+      // Fillers are no objects, but how the collector marks the gaps between them.
+      if (!row.group(3).contains("jdk.internal.vm.Filler")) {
+        instances.merge(row.group(3), Long.parseLong(row.group(1)), Long::sum);
+        bytes += Long.parseLong(row.group(2));
+      }
     }
     return new HeapCensus(instances, bytes);
   }
