@@ -9,11 +9,12 @@ The rise that the check allows the files is about 16 locators, but it allowed th
 
 The run does not repeat from its seed after the fifth day, and did not at `0c425d1a` either. That is when the block cache fills, and we suspect its library's own random numbers. **That is not shown, and not cured.**
 
-**Fix.** For the three classes of which each file needs several, the check now counts only the instances beyond those that the files need. The limits, the workload and the seed are the same, and the files keep their own check.
+**Fix.** For the five classes of which each file needs several, the check now counts only the instances beyond those that the files need. The limits, the workload and the seed are the same, and the files keep their own check.
 A leak of such objects now stands out from a smaller and steadier count.
 One of the longer runs failed on the collector's fillers, which mark gaps in the heap. They were already left out of its bytes, and are now left out of the counts too.
 
 **An independent reviewer** found the old check wrong, and the new one tighter for objects that leak apart from files. **It is weaker in one respect:** a growth of the files themselves now meets only their own limit.
 That catches about six more files, where their locators used to catch four.
 
-**What did not help.** A longer run: the count follows how far the time series has moved through its shards, and not the days.
+**What did not help.** The first form of this fix named three classes, and the next full run failed on a fourth, `Copy`. We then compared every class with the number of files over four runs, which also found `Sequence`.
+A longer run: the count follows how far the time series has moved through its shards, and not the days.

@@ -69,6 +69,8 @@ public final class MonthsSimulation implements Drill {
   private static final Map<String, Integer> FOR_EACH_FILE =
       Map.of(
           "io.refloat.storage.Locator", 3,
+          "io.refloat.protocol.files.Copy", 3,
+          "io.refloat.shard.cells.Sequence", 2,
           "io.refloat.coordinator.state.SortedFile", 2,
           "io.refloat.shard.file.Extent", 2);
 
