@@ -185,6 +185,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | S11 | [A server that was suspended returns cells that have expired](bug-suspended-server-has-an-old-time.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
+|  | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | open |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed in part |
 | K39 | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed in part |
 | C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](bug-wrong-clocks-erased-cells.md) | fixed |
@@ -242,4 +243,3 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 |  | [A drill's pause waited for a process that was not its own](bug-pause-waited-for-a-stranger.md) | fixed |
 |  | [One exception would have stopped the coordinator's tick for good](bug-tick-stopped-for-good.md) | fixed |
 |  | [Stored control characters reached the terminal](bug-control-characters-reached-the-terminal.md) | fixed |
-|  | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | fixed |

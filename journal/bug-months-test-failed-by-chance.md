@@ -1,13 +1,21 @@
 # The simulated months failed by chance
 
-Id: none (a fault of a test). Status: fixed.
+Id: none (a fault of a test). Status: open.
+
+## What a user sees
+
+`MonthsSimulationTest` fails about one run in twenty with "it keeps growing", for a class of which there are some dozens. With the fix below, 2 runs of 40 still did, on `Copy` and on `FileRef`.
+The cure that is left is to make the run repeat from its seed.
+
+## What is known
 
 **How it showed.** In one full test run `MonthsSimulationTest` said that instances of `Locator` kept growing: at most 65 in the second quarter, and at least 80 in the last. Some twenty other runs of the same seed passed.
 
 **Cause.** We found no leak. Runs of 16, 32 and 64 days all end between 68 and 90, and 16 days at `0c425d1a` do too, though that does not rule out a very slow one. Each sorted file has three locators, on its server and both coordinators, and the number of files goes up and down between 10 and 21.
 The rise that the check allows the files is about 16 locators, but it allowed the locators only about 12.
 
-The run does not repeat from its seed after the fifth day, and did not at `0c425d1a` either. That is when the block cache fills, and we suspect its library's own random numbers. **That is not shown, and not cured.**
+The run does not repeat from its seed after the fifth day, and did not at `0c425d1a` either. That is when the block cache fills. With a cache that never evicts, four runs gave the same log, line for line, so the cause is in its eviction:
+most likely the random numbers with which its library admits a block. **That is not cured.**
 
 **Fix.** For the five classes of which each file needs several, the check now counts only the instances beyond those that the files need. The limits, the workload and the seed are the same, and the files keep their own check.
 A leak of such objects now stands out from a smaller and steadier count.
