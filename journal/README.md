@@ -185,7 +185,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | S11 | [A server that was suspended returns cells that have expired](bug-suspended-server-has-an-old-time.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
-|  | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | open |
+|  | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | fixed |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed in part |
 | K39 | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed in part |
 | C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](bug-wrong-clocks-erased-cells.md) | fixed |

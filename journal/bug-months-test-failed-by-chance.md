@@ -1,13 +1,8 @@
 # The simulated months failed by chance
 
-Id: none (a fault of a test). Status: open.
+Id: none (a fault of a test). Status: fixed.
 
-## What a user sees
-
-`MonthsSimulationTest` fails about one run in twenty with "it keeps growing", for a class of which there are some dozens. With the fix below, 2 runs of 40 still did, on `Copy` and on `FileRef`.
-The cure that is left is to make the run repeat from its seed.
-
-## What is known
+Found by: a full run of the tests.
 
 **How it showed.** In one full test run `MonthsSimulationTest` said that instances of `Locator` kept growing: at most 65 in the second quarter, and at least 80 in the last. Some twenty other runs of the same seed passed.
 
@@ -15,9 +10,14 @@ The cure that is left is to make the run repeat from its seed.
 The rise that the check allows the files is about 16 locators, but it allowed the locators only about 12.
 
 The run does not repeat from its seed after the fifth day, and did not at `0c425d1a` either. That is when the block cache fills. With a cache that never evicts, four runs gave the same log, line for line, so the cause is in its eviction:
-most likely the random numbers with which its library admits a block. **That is not cured.**
+its library, Caffeine, admits a block by chance now and then, and takes that chance from `ThreadLocalRandom`, which no seed can set.
 
-**Fix.** For the five classes of which each file needs several, the check now counts only the instances beyond those that the files need. The limits, the workload and the seed are the same, and the files keep their own check.
+**Fix.** An `Environment` now says whether its run must repeat from a seed. If so, the block cache evicts what was read longest ago (`RecentBlocks`). Three runs of the months then gave the same log, line for line.
+`BlockCacheTest.inARunThatRepeatsFromItsSeedTheSameReadsMissTheSameBlocks` fails without it.
+
+**Cost.** None for real nodes, whose cache is as it was. The simulation no longer runs Caffeine's eviction; the other tests still do.
+
+**An earlier change, which stays.** It left 2 runs of 40 failing. For the five classes of which each file needs several, the check now counts only the instances beyond those that the files need. The limits, the workload and the seed are the same, and the files keep their own check.
 A leak of such objects now stands out from a smaller and steadier count.
 One of the longer runs failed on the collector's fillers, which mark gaps in the heap. They were already left out of its bytes, and are now left out of the counts too.
 

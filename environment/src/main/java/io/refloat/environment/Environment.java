@@ -51,6 +51,11 @@ public interface Environment {
   /** Randomness for the calling thread. Use it at once rather than keeping it. */
   RandomGenerator random();
 
+  /** Whether the run must repeat from a seed, so that nothing may use randomness of its own. */
+  default boolean repeatsFromSeed() {
+    return false;
+  }
+
   /** Randomness for ids and tokens, which no other process may repeat or guess. Thread-safe. */
   default RandomGenerator secureRandom() {
     return new SecureRandom();

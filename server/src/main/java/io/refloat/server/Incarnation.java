@@ -69,7 +69,7 @@ final class Incarnation {
             process.clock(),
             log,
             new FileReports(number, process.coordinator(), settings.timeouts().call(), lifetime));
-    var cache = new BlockCache(settings.blockCacheBytes(0));
+    var cache = new BlockCache(settings.blockCacheBytes(0), process.environment());
     var heldTables = new HeldTables(process.environment());
     var context =
         new ShardContext(

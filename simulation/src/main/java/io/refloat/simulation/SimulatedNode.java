@@ -130,6 +130,11 @@ public final class SimulatedNode implements Environment {
   }
 
   @Override
+  public boolean repeatsFromSeed() {
+    return true;
+  }
+
+  @Override
   public RandomGenerator random() {
     return scheduler.random();
   }

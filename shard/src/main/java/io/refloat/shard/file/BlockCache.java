@@ -1,8 +1,6 @@
 package io.refloat.shard.file;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Policy;
+import io.refloat.environment.Environment;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Uncompressed blocks of sorted files, indexes and filters included. One serves a whole server. */
 public final class BlockCache {
-  private static final int BYTES_PER_ENTRY = 128;
-
   /** So often a prefetched block counts as read, or a full cache would turn it away. */
   private static final int READS_OF_A_HOT_BLOCK = 3;
 
@@ -35,28 +31,30 @@ public final class BlockCache {
     }
   }
 
-  private final Cache<Key, byte[]> blocks;
+  private final Blocks<Key> blocks;
   private final Map<Key, CompletableFuture<byte @Nullable []>> loading = new ConcurrentHashMap<>();
   private volatile boolean wasRead;
 
   public BlockCache(long capacityBytes) {
+    blocks = new FrequentBlocks<>(capacityBytes);
+  }
+
+  public BlockCache(long capacityBytes, Environment environment) {
     blocks =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(capacityBytes)
-            .weigher((Key key, byte[] block) -> block.length + BYTES_PER_ENTRY)
-            .build();
+        environment.repeatsFromSeed()
+            ? new RecentBlocks<>(capacityBytes)
+            : new FrequentBlocks<>(capacityBytes);
   }
 
   /** What the blocks that are here take. */
   public long bytes() {
-    return eviction().weightedSize().orElseThrow();
+    return blocks.bytes();
   }
 
   /** Evicts on the calling thread. A small change is not worth that, and is ignored. */
   public void resize(long capacityBytes) {
-    if (Math.abs(capacityBytes - eviction().getMaximum()) > capacityBytes / 32) {
-      eviction().setMaximum(capacityBytes);
+    if (Math.abs(capacityBytes - blocks.capacity()) > capacityBytes / 32) {
+      blocks.resize(capacityBytes);
     }
   }
 
@@ -70,7 +68,7 @@ public final class BlockCache {
   /** Up to so many of the blocks that are the least likely to be evicted. */
   public HotBlocks hottest(int count) {
     var byFile = new HashMap<StoragePath, List<Extent>>();
-    for (Key key : eviction().hottest(count).keySet()) {
+    for (Key key : blocks.hottest(count)) {
       if (key.storedBytes > 0) {
         byFile
             .computeIfAbsent(key.file, _ -> new ArrayList<>())
@@ -80,10 +78,6 @@ public final class BlockCache {
     return new HotBlocks(byFile);
   }
 
-  private Policy.Eviction<Key, byte[]> eviction() {
-    return blocks.policy().eviction().orElseThrow();
-  }
-
   void markHot(StoragePath file, long offset) {
     for (int read = 0; read < READS_OF_A_HOT_BLOCK; read++) {
       var _ = getIfPresent(file, offset);
@@ -91,7 +85,7 @@ public final class BlockCache {
   }
 
   /**
-   * * A block, which {@code load} reads if it is not here, or null if {@code load} declines. Those
+   * A block, which {@code load} reads if it is not here, or null if {@code load} declines. Those
    * who miss it at the same time share one read: a shard that has just opened meets its clients'
    * whole backlog with nothing cached.
    */
@@ -126,7 +120,7 @@ public final class BlockCache {
     if (!wasRead) {
       wasRead = true;
     }
-    return blocks.getIfPresent(new Key(file, offset, 0));
+    return blocks.get(new Key(file, offset, 0));
   }
 
   void put(StoragePath file, Extent extent, byte[] block) {
@@ -135,7 +129,7 @@ public final class BlockCache {
 
   // Looking and adding are apart so that storage is never read under one of the cache's locks.
   private byte @Nullable [] loadUnlessPresent(Key key, Supplier<byte @Nullable []> load) {
-    byte[] block = blocks.getIfPresent(key);
+    byte[] block = blocks.get(key);
     if (block == null && (block = load.get()) != null) {
       blocks.put(key, block);
     }
