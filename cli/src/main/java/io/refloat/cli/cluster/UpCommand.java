@@ -58,11 +58,22 @@ final class UpCommand extends Subcommand {
       description = "file-service, or hdfs for a NameNode and DataNodes. Default: file-service.")
   private @Nullable StorageKind storage;
 
+  /**
+   * Off by default. It gains secrecy and roles, which keep out this machine's other users. It is
+   * off because a local cluster listens only on loopback, every client would need a certificate,
+   * and it adds 0.2 to 0.6 s to a blackout. Turn it on to try TLS, or on a shared machine. See
+   * journal/security.md.
+   */
   @Option(
       names = "--tls",
       description = "Make a new cluster use mutual TLS, with certificates in its folder tls.")
   private boolean tls;
 
+  /**
+   * Off by default. It gains Cloud Bigtable's clients and HBase's API, and no speed. It is off
+   * because it is one more process, which Refloat's own client does not need. Turn it on for
+   * programs that use those. See journal/gateway-atomic-rows.md and journal/gateway-bounds.md.
+   */
   @Option(
       names = "--gateway",
       description = "Give the cluster, new or not, a gateway for Cloud Bigtable's clients.")

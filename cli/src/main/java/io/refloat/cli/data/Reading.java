@@ -33,6 +33,11 @@ final class Reading {
           "Row, F:Q and value, as 'refloat import' reads them. With several --versions, also @MICROS.")
   private boolean tsv;
 
+  /**
+   * Off by default. It gains rows that are too large for one reply; its speed was not measured. It
+   * is off because each piece is read at its own instant, so that half of a change can show. Turn
+   * it on only for a row that is refused as too large. See journal/wide-rows.md.
+   */
   @Option(
       names = "--in-pieces",
       description = "Read rows of any size. One over 1 MB may then show only part of a change.")

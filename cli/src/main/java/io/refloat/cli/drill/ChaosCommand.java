@@ -26,11 +26,22 @@ final class ChaosCommand extends DrillSubcommand {
       description = "For how long faults keep coming. Default: 5.")
   private double minutes = 5;
 
+  /**
+   * Off by default. It holds the gateway to the same promises; how many more bugs that finds was
+   * not measured. It is off because the plain run checks our own client. Turn it on after a change
+   * to the gateway, and before a release. See journal/gateway-bounds.md.
+   */
   @Option(
       names = "--gateway",
       description = "Send the recorded load through two Bigtable gateways, which no fault hits.")
   private boolean gateway;
 
+  /**
+   * Off by default. It puts the cluster's own moves, splits and merges among the faults; how many
+   * more bugs that finds was not measured. It is off so that the plain run keeps the load of
+   * earlier ones, and because three runs of eight failed with it on two cores. Turn it on wherever
+   * there are more cores. See journal/starved-restart.md.
+   */
   @Option(
       names = "--eager-balancer",
       description = "Have the cluster itself move, split and merge shards all the time.")
@@ -39,6 +50,12 @@ final class ChaosCommand extends DrillSubcommand {
   @Option(names = "--racks", paramLabel = "N", description = "Each has one file node. Default: 5.")
   private int racks = 5;
 
+  /**
+   * Off by default. It adds the requests and faults behind bugs that plain chaos missed; the
+   * journal lists which kind catches which. It is off because it takes minutes longer, and so that
+   * a seed means the run that it did before. Turn it on before a release. See
+   * journal/chaos-extras.md.
+   */
   @Option(
       names = "--extras",
       arity = "0..1",

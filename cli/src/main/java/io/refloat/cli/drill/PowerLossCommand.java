@@ -50,6 +50,11 @@ final class PowerLossCommand extends MeasuringSubcommand {
           "One disk of storage comes back old, cut or empty from each loss. Default: none.")
   private BadDisk badDisk = BadDisk.NONE;
 
+  /**
+   * Off by default. It repeats the power cuts of chaos alone, in about four minutes. It is off
+   * because a shape is closer to a real cluster. Turn it on to study a slow start that chaos has
+   * shown. See journal/cold-start.md and journal/starved-restart.md.
+   */
   @Option(
       names = "--like-chaos",
       description = "Use the cluster, settings and traffic of 'drill chaos' instead of a shape.")

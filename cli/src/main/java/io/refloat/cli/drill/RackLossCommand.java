@@ -90,14 +90,29 @@ final class RackLossCommand extends MeasuringSubcommand {
       description = "silent, kill or outside. Default: silent.")
   private Fault fault = Fault.SILENT;
 
+  /**
+   * Off by default. It adds a takeover to the blackout, and gains no speed. It is off because most
+   * racks hold no active coordinator. Turn it on to time the worse case. See
+   * journal/recovery-baseline.md.
+   */
   @Option(names = "--with-coordinator", description = "The rack holds the active coordinator.")
   private boolean withCoordinator;
 
+  /**
+   * Off by default. It shows that a standby finishes a recovery that has begun; the journal has no
+   * figure for it. It is off because it is a second fault. Turn it on after a change to recovery or
+   * takeover. See journal/procedure-takeover.md.
+   */
   @Option(
       names = "--kill-coordinator",
       description = "Kill the active coordinator as soon as it has begun the recovery.")
   private boolean killCoordinator;
 
+  /**
+   * Off by default. It times the worst case, in which whole logs must be split: 7.7 s for 4.5 GB.
+   * It is off because servers split ahead as shipped. Turn it on after a change to splitting or
+   * replay. See journal/recovery-unsplit.md.
+   */
   @Option(names = "--unsplit", description = "Nothing is split ahead of the fault.")
   private boolean unsplit;
 
@@ -113,6 +128,11 @@ final class RackLossCommand extends MeasuringSubcommand {
       description = "Of live load after the blackout. Default: 15s, and 4s for tiny.")
   private @Nullable Duration observe;
 
+  /**
+   * Off by default. It lets repair compete with the recovery: 41 segments had their copies again 7
+   * s after the fault. It is off because, as shipped, repair waits a minute for a node to return.
+   * Turn it on to see what repair costs clients. See journal/client-bystanders-and-backlog.md.
+   */
   @Option(
       names = "--repair",
       description = "Replace a dead file node's copies after a second, and not after a minute.")

@@ -33,6 +33,11 @@ final class SimulationCommand extends DrillSubcommand {
       description = "Stop when this many seeds have failed. Default: 10.")
   private int failures = 10;
 
+  /**
+   * Off by default. It gains faults of the file service that repeat from a seed, and no speed. It
+   * is off because it replaces the simulation of the store. Turn it on after a change to the file
+   * service. See journal/storage-simulation.md.
+   */
   @Option(
       names = "--file-service",
       description = "Simulate the file service instead: its client, file nodes and catalog.")

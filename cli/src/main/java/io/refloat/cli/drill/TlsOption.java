@@ -15,6 +15,11 @@ import picocli.CommandLine.Option;
 
 /** {@code --tls}, for a drill that starts its own cluster. */
 final class TlsOption {
+  /**
+   * Off by default. It puts handshakes and roles under the faults of a drill. It is off because it
+   * adds 0.2 to 0.6 s to a blackout, and the recorded figures are without it. Turn it on after a
+   * change to connections, and before a release. See journal/security.md.
+   */
   @Option(
       names = "--tls",
       description = "Use mutual TLS on every connection, with throwaway certificates.")

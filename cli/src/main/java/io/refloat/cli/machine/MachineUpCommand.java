@@ -73,6 +73,11 @@ final class MachineUpCommand extends MachineSubcommand {
   @Option(names = "--coordinator", description = "Run a coordinator, on port 7300.")
   private boolean coordinator;
 
+  /**
+   * Off by default. It gains Cloud Bigtable's clients and HBase's API, and no speed. It is off
+   * because it is one more process, which Refloat's own client does not need. Turn it on for
+   * programs that use those. See journal/gateway-atomic-rows.md and journal/gateway-bounds.md.
+   */
   @Option(names = "--gateway", description = "Run a gateway for Bigtable's clients, on port 7500.")
   private boolean gateway;
 
@@ -104,6 +109,12 @@ final class MachineUpCommand extends MachineSubcommand {
       description = "Default: at most 4g.")
   private @Nullable HeapSize coordinatorHeap;
 
+  /**
+   * Off by default. It gains a cluster across machines with no certificates, and none of the cost
+   * of TLS: 0.2 to 0.6 s of a blackout, and about a quarter of the processor time of single writes.
+   * It is off because whoever reaches a port can then read or destroy everything. Turn it on only
+   * in a network that nobody else can reach. See journal/security.md.
+   */
   @Option(
       names = "--insecure",
       description = "Listen beyond loopback without TLS, so that whoever connects may do anything.")

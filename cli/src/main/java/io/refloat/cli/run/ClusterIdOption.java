@@ -17,6 +17,11 @@ import picocli.CommandLine.Option;
 final class ClusterIdOption {
   private static final Logger log = LoggerFactory.getLogger(ClusterIdOption.class);
 
+  /**
+   * Off by default. It gains a refusal to start on another cluster's storage; there is no gain in
+   * speed to measure. It is off because the id is not known before a cluster's first start. Give it
+   * from then on. See journal/storage-cluster-identity.md.
+   */
   @Option(
       names = "--cluster-id",
       paramLabel = "ID",

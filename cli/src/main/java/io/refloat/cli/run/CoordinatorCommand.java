@@ -32,6 +32,12 @@ final class CoordinatorCommand extends NodeCommand {
           "The records of the procedure log between two snapshots, or for each 64 MiB of a larger one (${DEFAULT-VALUE}).")
   private long snapshotEvery = RunnerSettings.USUAL_SNAPSHOT_EVERY;
 
+  /**
+   * Off by default. It gains a restart that reads the whole log, which is what {@code drill
+   * coordinator-restart} times; what it saves in writing was not measured. It is off because the
+   * log then grows for ever: ten million entries took 16.2 s to read, against 2.7 s from a snapshot
+   * (docs/benchmarks.md). Turn it on only to measure that. See journal/coordinator-restart.md.
+   */
   @Option(
       names = "--no-snapshots",
       description = "Keep the whole procedure log, so that a restart reads all of it.")
@@ -45,6 +51,13 @@ final class CoordinatorCommand extends NodeCommand {
               + " one for it (${DEFAULT-VALUE}).")
   private int shortTailKib = (int) (CoordinatorSettings.USUAL_SHORT_TAIL_BYTES >> 10);
 
+  /**
+   * Off by default. It gains true timestamps when most machines are gone, where they would stay
+   * behind by the length of the outage; there is no gain in speed to measure. It is off because a
+   * few wrong clocks could then set the time ahead, which does not heal. Turn it on for one start,
+   * after most machines are lost for good and the clocks of the rest have been checked. See
+   * journal/bug-timestamps-without-right-clocks.md.
+   */
   @Option(
       names = "--trust-clocks",
       description =

@@ -73,17 +73,35 @@ abstract class NodeCommand extends Subcommand {
       description = "Check the options, the file and the certificate, and start nothing.")
   private boolean checkOnly;
 
+  /**
+   * Off by default. It gains a cluster across machines with no certificates, and none of the cost
+   * of TLS: 0.2 to 0.6 s of a blackout, and about a quarter of the processor time of single writes.
+   * It is off because whoever reaches a port can then read or destroy everything. Turn it on only
+   * in a network that nobody else can reach. See journal/security.md.
+   */
   @Option(
       names = "--insecure",
       description = "Listen beyond loopback without TLS, so that whoever connects may do anything.")
   private boolean insecure;
 
+  /**
+   * Off by default. It gains one port and one thread; the time and memory that it saves were not
+   * measured. It is off because metrics, alerts, probes of health and the console all need that
+   * port. Turn it on if the port cannot be had. See journal/metrics.md.
+   */
   @Option(
       names = "--no-http",
       description =
           "Do not serve /metrics, /health, /ready and the console on the port 1000 above its own.")
   private boolean noHttp;
 
+  /**
+   * Off by default, though {@code machine up} and the systemd unit give it. It keeps the first
+   * touch of memory out of a recovery: heaps touched at the start, with a quicker client, took one
+   * from 12.1 to 7.7 s. This option alone was not measured. It is off because it takes the whole
+   * heap at once, and needs -Xms equal to -Xmx and Linux 5.14. Turn it on for a node that has its
+   * memory to itself. See journal/cold-start.md and journal/recovery-unsplit.md.
+   */
   @Option(
       names = "--touch-heap",
       description =
