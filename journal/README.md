@@ -160,7 +160,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 - [What was promised then](promises-at-0c425d1a.md), and [the independent check against it](promise-check-last-round.md)
 - [The requests and faults that chaos lacked](chaos-extras.md)
 - [What the fixes cost](cost-of-the-fixes.md)
-- The checks that changed with the fixes, as others judged them: [client](changed-checks-client.md), [coordinator](changed-checks-coordinator.md), [files](changed-checks-files.md), [hdfs](changed-checks-hdfs.md), [protocol](changed-checks-protocol.md), [second round](changed-checks-second-round.md), [server](changed-checks-server.md), [time](changed-checks-time.md)
+- [Every check that was changed, and who was right](changed-checks.md)
+- [The reviewers' own fixes, attacked](review-of-the-reviewers-fixes.md)
 
 | id | what happened | status |
 |---|---|---|

@@ -7,7 +7,7 @@ Its scans meet the old rows in every file. The blackout is measured by `rack-los
 
 ## Choices
 
-**Targets are not violations.** A wrong answer, a shard away for 60 s or copies that stay missing fail the drill. A blackout over 1.5 times the first, a bystander's wait of over 1 s or a slow balance
+**A missed target fails the run.** At first it did not, and the runs below are from that time: both whole ones would fail now. A wrong answer, a shard away for 60 s or copies that stay missing always did. A blackout over 1.5 times the first, a bystander's wait of over 1 s or a slow balance
 go into `targets_missed`, as does a cluster that was not as old as intended. The first loss with data is held against the empty cluster's, which is also those JVMs' first recovery, and so a lenient yardstick.
 
 **The files of an old shard are made, not waited for.** Size tiers leave one large file and several ever smaller ones, so the data comes in seven ever smaller fills with a `table flush` after each.

@@ -19,4 +19,4 @@ a thread and paused it. That gave the same message after 60 s, and with the fix 
 
 ## Attempts to break it
 
-An independent reviewer read the change, and found it [as strict as before](changed-checks-client.md).
+An independent reviewer read the change, and found it [as strict as before](changed-checks.md).

@@ -22,4 +22,4 @@ A server that is told nothing for over a minute after a merger can still see the
 
 ## Attempts to break it
 
-A [second reviewer](changed-checks-second-round.md) broke the fix for a suspended coordinator. It could [expire a put early](bug-catching-up-expired-a-put.md), which is fixed, and [one odd server defeats it](bug-woken-coordinator-takes-the-time-back.md), which is open.
+A [second reviewer](changed-checks.md) broke the fix for a suspended coordinator. It could [expire a put early](bug-catching-up-expired-a-put.md), which is fixed, and [one odd server defeats it](bug-woken-coordinator-takes-the-time-back.md), which is open.

@@ -49,4 +49,4 @@ An independent reviewer read every path that answers a client, and every way in 
 Each answer that a client believes is confirmed after it was read, or is itself a durable edit. A restarted file node has no tokens, whatever its disk holds. No stale value was found.
 `lost abandon` can end a segment without reaching any copy, if all of their nodes count as dead. A server that still reaches them all could then confirm, just as it could append. That is beyond the fault model.
 
-The simulation passed 150 fresh seeds from 88100000, and [the planted bugs of leases](changed-checks-server.md) are all still caught. Seed 37 failed: a woken server [brought an expired cell back](bug-suspended-server-has-an-old-time.md).
+The simulation passed 150 fresh seeds from 88100000, and the planted bugs of leases are all still caught, the last at seed 131. Seed 37 failed: a woken server [brought an expired cell back](bug-suspended-server-has-an-old-time.md).

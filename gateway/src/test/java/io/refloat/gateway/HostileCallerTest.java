@@ -234,6 +234,18 @@ class HostileCallerTest extends BigtableTestCase {
   }
 
   @Test
+  void aPatternThatWouldTakeHoursEndsAtItsDeadline() throws IOException {
+    fill(1, 2 << 20);
+    Empty costly = untyped(scan(FILTERS.value().regex("(?:.*a){1000}b")));
+
+    Throwable ending =
+        catchThrowable(() -> call(READ, costly, CallOptions.DEFAULT.withDeadlineAfter(1, SECONDS)));
+
+    assertThat(Status.fromThrowable(ending).getCode()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+    await().atMost(PATIENCE).until(() -> metric("refloat_gateway_memory_bytes") == 0);
+  }
+
+  @Test
   void patternsThatWouldTakeHoursShareTheProcessorsAndEndWithTheirCallers() throws IOException {
     fill(1, 2 << 20);
     Empty costly = untyped(scan(FILTERS.value().regex("(?:.*a){1000}b")));

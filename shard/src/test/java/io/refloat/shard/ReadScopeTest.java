@@ -97,14 +97,23 @@ class ReadScopeTest {
   }
 
   @Test
-  void aReadThatCouldNeverFitIsStopped() {
+  void aReadThatCouldNeverFitIsStopped() throws InterruptedException {
     for (int i = 0; i < 2; i++) {
       shard.write("r", put("f:a", "v".repeat(9 << 20)));
     }
-    ReadScope scope = ReadScope.waiting(meter(budget(SMALL_BUDGET)));
 
-    assertThatThrownBy(() -> shard.shard().get(bytes("r"), EVERYTHING, 1 << 20, scope))
-        .isInstanceOf(MemoryMeter.TooLargeException.class);
+    assertItIsStopped(shard);
+    assertItIsStopped(reopenCold(1 << 20));
+  }
+
+  @Test
+  void aReadOfSmallColumnsThatCouldNeverFitIsStopped() throws InterruptedException {
+    for (int i = 0; i < 4_000; i++) {
+      shard.write("r", put("f:" + i, "v".repeat(10_000)));
+    }
+
+    assertItIsStopped(shard);
+    assertItIsStopped(reopenCold(1 << 20));
   }
 
   @Test
@@ -144,6 +153,13 @@ class ReadScopeTest {
 
     assertThat(page.rows()).hasSize(1);
     assertThat(page.resumeAt()).isEqualTo(bytes("s"));
+  }
+
+  private void assertItIsStopped(HostedShard shard) {
+    ReadScope scope = ReadScope.waiting(meter(budget(SMALL_BUDGET)));
+
+    assertThatThrownBy(() -> shard.shard().get(bytes("r"), EVERYTHING, 64 << 20, scope))
+        .isInstanceOf(MemoryMeter.TooLargeException.class);
   }
 
   private void assertItNeedsALargeBudget(HostedShard shard, int cells) {

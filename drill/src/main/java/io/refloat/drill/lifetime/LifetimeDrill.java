@@ -144,6 +144,7 @@ public final class LifetimeDrill implements Drill {
     var figures =
         LifetimeFigures.of(
             bytesAtRest, cacheBytes, losses, LatencyPoint.over(team, own, endNanos), samples);
+    figures.targetsMissed().forEach(it -> run.violations().add("a target was missed: " + it));
     return new Findings(session.verify().acknowledgedWrites(), figures);
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param cacheBytes of all servers together
  * @param filesPerShard the mean, from the first of the losses to the end
  * @param compactions in the same time
- * @param targetsMissed these are not promises, and so not violations
+ * @param targetsMissed each of these fails the run
  * @param emptyLoss the loss that came before any data was put at rest
  */
 record LifetimeFigures(

@@ -1,0 +1,118 @@
+# Every check that was changed since `8b81dd5`
+
+When a fault test fails, the system must change. If the test was wrong, its replacement must be as strict, and somebody who did not write the change must say so. This table has their verdicts.
+[The first two reviews](review-of-changed-checks.md) have the evidence for its first part, and list the changes of that time that only followed the code or added cases.
+
+| check | what it was | what it is now | who was right |
+|---|---|---|---|
+| **Before `0c425d1a`** | | | |
+| `FloodTest`'s heap | 256 MB, and then 512 MB after failures | 256 MB | The old check. The larger heap hid S1 |
+| The wide simulation's smallest heap | 32 MB, then 48 and 56 | 32 MB | The old check |
+| `SchedulingTest`'s large value | 2 MB, then 1.5 | 2 MB | The old check |
+| How long a hostile client holds its calls | 5 s, then half of the attack | At least 5 s | The old check |
+| The hostile drill's largest changes | 16 MB, then half of them 10 | 16 MB | The old check |
+| Buffers outside the heap | As much as the heap, then 4 GB | 600 MB as shipped, and no more than the heap in `drill hostile` | The old check. The 4 GB hid X7 |
+| The file service's waits after an outage | Judged from 5 s, then from 4 or 6 | From 4 or 5 s | The old check |
+| Bad disks in the file service's simulation | A whole rack's, then one | A whole rack's are emptied | The old check. It found segments that lay in one rack |
+| A newly opened shard holds up no other | Tested for reads and writes, then only writes | Both | The old check |
+| The planted `timestamp-forgotten` | Caught, and then missed | Caught, by the fault `ClocksSetBack` | The old check |
+| The fuzzers' samples, and `RequestScreenFuzz` | Of old formats; malformed inputs were skipped | Renewed; none is skipped | The old check. It found a read that allocated 32 MB |
+| `BalancingTest`'s copysets | 20, while 10 were shipped | Both | The old check |
+| `NewOwnerTest`, the end of a backlog | 200 ms, then 1 s | 200 ms | The old check |
+| The simulation's clocks | Mended, to get a table back | Never mended | The old check. Mending hid C5 |
+| A request that the client refuses at once | Counted as no wait | Waits until a later request to its rows is answered | The old check |
+| Chaos's racks | Five, with the states behind F3 and K11 excused | Also `--racks 3` and `4`, with a narrower excuse | The hunt. What is still excused is what is left of F3 and K11, which are known bugs |
+| Fences under a fault that begins before repair has dealt with a restart | Timed, and then not | Timed, unless a segment in under three racks is in use | The old check, but for what is left of F3 |
+| `ReadScopeTest`, a read that can never fit | Stopped in three cases, then in one | Stopped in four: large values and small columns, each in memory and in files | The old check. The rows are larger, since any read may now have 32 MB |
+| The gateway's `HostileCallerTest`, a costly read | Had to end at its deadline, and then could also be refused | Alone it must end at its deadline and give its memory back. Amid a flood it may be refused | Both. A full gateway may rightly refuse |
+| `drill lifetime`'s targets | A miss was listed, and failed nothing | A miss fails the run | The hunt. Both recorded runs missed targets, and it has not been run since |
+| `drill lifetime`'s orphans for each heir | 29 | 8 on one machine, 29 on several | UNJUDGED. With 29, shards that fit one disk are too small to keep the five files that the drill also demands |
+| `ReadBacklogTest`, 800 cold gets | Done in 2.3 s, and some *had* to be refused | Done in 5.1 s, and all must be answered | UNJUDGED. Both allow 1.2 s for each wave of reads; there were two waves, and are four |
+| `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | UNJUDGED |
+| `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | UNJUDGED. The coordinator now waits on purpose, since late reports look like slow clocks |
+| `UpkeepTest`, old edits | Flushed in 12 s | In 13 s, and they must be spread | UNJUDGED. Flushes are spread on purpose |
+| `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch | UNJUDGED. It times that stretch, to learn whether it would be quicker |
+| `FloodTest`'s widest rows | 60 MB | 30 MB, with twice the scans | UNJUDGED. No read may take 60 MB of that heap |
+| The classes that the simulated months count | All but arrays of bytes | Not remembered recoveries, two kinds of id, or immutable lists | UNJUDGED. Those fill up to a limit that 16 days do not reach |
+| The months' objects that belong to files | Counted with the files' ups and downs | Only those beyond what the files need | UNJUDGED. [The old check failed with no leak](bug-months-test-failed-by-chance.md). The new one notices six more files, where it noticed four |
+| A move that the load asked for | Always checked | Not if the balancer may have touched its shard before the next look | UNJUDGED |
+| Chaos through a gateway | Any refusal counted as an error | A call that a full gateway has not begun is sent again, within its first deadline | UNJUDGED |
+| Chaos's eager balancer | Always on, for an hour | The option `--eager-balancer` | UNJUDGED. It failed on two cores, which is [T1](bug-chaos-on-two-cores-has-no-slack.md) |
+| Local nodes on a starved machine | The JVM's usual collector | The serial one, and other options | UNJUDGED. Every local cluster gets them, but no deployed node |
+| The run on separate machines | With automatic splits | Without, after the checker gave up | UNJUDGED. The checker was mended, and that run has not been repeated |
+| **The cluster's time** | | | |
+| `GONE_FOR_GOOD` in the model (`TimeOff`) | A cell is gone 5 s after it expired | Later by each outage with a cold start, from the last answer before it to the first after it | **Weaker, as it must be.** It excuses nothing early, nothing that was found gone, and no step without a cold start. It allows two things beyond the time off: the seconds until shards serve, which a client cannot tell from it, and one more minute in which that lateness may last, for the fencing of logs. `promises.md` says both |
+| `TRUE_TIME` in the model | A timestamp is within 5 s | It may be behind by such an outage, until 5 s after most right clocks are up | **Weaker**, only in [the case that has no cure](bug-timestamps-without-right-clocks.md). Never ahead |
+| Chaos's guess of a cold start (`ClockWatch`) | None | Every server and some coordinator were out within 15 s | It excused too much: pauses and partitions alone make nobody forget the time. It now also needs a server to have been killed. It is still a guess, but excuses no more than the time in which nothing was answered |
+| The simulation's news of a cold start (`TimeWatch`) | None | The cluster's own count of steps | Any step counted. Now only a cold start does. The cluster's word can buy it no more than the time in which nothing was answered, which the model measures itself |
+| `WrongClockTest`, with most machines away | Tables with a limit on age wait for more machines | They serve at once, and lose nothing | The new one. It is stricter, and the old one demanded a broken promise |
+| `WrongClockTest`, a limit set while the time is in doubt | The alteration waits | It completes, and the cell is there before and after the time is known | The new one. As strict |
+| `ClusterClockTest` | Machines were counted from a list of servers | They are counted from the record | As strict. No assertion was removed |
+| `ClocksSetBack` | A restart with all clocks behind took the time back | It waits until the time has stepped back under load, and then restarts | The new one. The old would no longer have moved the time at all |
+| `SimulatedRun` | It mended the clocks to get a table back | It mends none, and sets a minority wrong | Stricter |
+| The planted `expiry-by-wall-clock` and `time-by-wall-clock` | | The same two bugs, with the new types | The same, by reading |
+| `AgeingRow` (new) | | It adds up all the time off of a run | Looser than the model about when lateness ends. `RunningTimeTest` checks that end to the second |
+| `TimeStepsTest`, changed by the reviewer | Each step merged lines | The test asks for the merger, and names the limits on age | The same assertions and seed |
+| **The file service** | | | |
+| `LogWriterFaultsTest`, a silent rack | On three racks a writer left it with the catalog stopped | With the catalog stopped on four racks and five; on three with the catalog running | **It is weaker, and stays so.** On three racks either [a move needs a third party](bug-unused-spares-blocked-the-fence.md), or a fence needs every rack after a restart. The first costs availability only while a rack and the catalog are both down |
+| `FileNodeTest`, a fetch with no good source | `UNAVAILABLE` | `DATA_LOSS` | The change. It is still one exact code, and the copy must still be untouched. The test of failed syncs has gained a case |
+| `FaultyDisk` | Counted every write, sync and hanging call | Leaves out those to the node's probe, which still suffers every fault | The change. A probe's sync could otherwise pass for a copy's |
+| chaos's `Damage` | Once under three file nodes had been sound, everything was taken to have two copies | Only if one of the nodes that took those writes is out or spoilt | The change. With one file node in each rack, as chaos has, it excuses less. With several it could excuse more |
+| the simulation's excuse for slow fences | While repair was surveying | Only if a segment in under three racks is also in use | The change, which is stricter. The limits of 1 s and 3 s are the same |
+| the simulation's seeds | At least four file nodes, of which one always retired | Also three, of which none can retire; two more kinds of fault | The change. The same seeds now draw other runs |
+| `chain.pml` | A spare took nothing once it was sealed | Once it is revoked; and it has the claim, and repair's seal | The change. In the old model the two were one step, so no behaviour is left out |
+| `DamagedFilesTest` | Inspected a folder that it had put together | Gives it a file `format` first | The change. Its assertions are the same |
+| `DiagnosisTest`, `NamespaceTest` | | Follow signatures | The change |
+| planted `copy-listed-before-fetch` and `old-catalog-disk-trusted` | | The same lines, among other neighbours | The change |
+| `LateMountTest` and `IdentityTest`, a node that must end | Waited until it no longer answered | Also demand the exception that ends it | The reviewer's own change, which is stricter |
+| **HDFS** | | | |
+| `TestHdfs` | Four DataNodes in four racks, which restarted on new ports | The same by default, but they keep their ports, and a test may choose the racks | The change. No assertion went. A DataNode that returns at another address is no longer tried; a fence does not count its copy towards the quorum |
+| `HdfsFaultTest` | Took the store's only folder for the cluster's | Finds it by the cluster's id, and has more tests | The change, which follows the format. As strict |
+| `aWriterNeverRebuildsABrokenPipeline` | New | Kept, with a second test beside it | Neither: it passes without the fix. The second does not |
+| `PlainCluster` | Its coordinator's storage never failed | A test may make it fail | The change. Nothing differs by default |
+| The shim | Always built with `links.c` | Built without it on HDFS | The change. On HDFS it kept the cluster from starting, so nothing was checked there before. The file service gets the same shim |
+| `ChaosDrill.TUNING` | One list of options | The same list, built in two steps so that HDFS can leave out the catalog's | The change. Chaos gets the same options |
+| **The server and the shard** | | | |
+| `FloodTest` | Five floods, one at a time, on a heap of 512 MB | The same five with the same assertions on 256 MB, and then all at once | The change: it is stricter. All at once took 51 s on four very busy cores, where each request has 70 s |
+| `CutRowTest`, disturbed reads | 1,500 reads | The same, with and without room to keep a first piece's tables. The bounds are unchanged | The change: the run without room is the old test |
+| `CallRunnerTest` | Two kinds of wasted work | The same two, and dead cells | The change: stricter |
+| `ModelTest` | Scans in pages | Each is also repeated one cell at a time | The change: stricter |
+| `Knobs` | Drew the shipped lease, which was 50 ms | Draws 50 ms by number | The change: the draws are the same |
+| `Mischief` | A paused server's clocks ran on | With a lease of 0, they stand still in half of the pauses | The change: a harder fault. It found [a real bug](bug-suspended-server-has-an-old-time.md) |
+| `DiskUseTest`, `FanInTest`, `SlowStorageTest` | The shipped lease, 50 ms | The shipped lease, 0. No limit changed | The change: they are about what is shipped. They no longer cover a lease of 50 ms, which the simulation's seeds still do |
+| `StandIn` | Reported a lease of 50 ms | Reports 0 | The change, for the same reason. The fleet drill no longer makes the coordinator wait out leases; the simulation does |
+| Planted `ack-before-append` | | Only a line of context differs | The same bug |
+| Planted `no-read-lease` | Skipped the lease | Skips the lease and the confirmation | The same bug |
+| **The network and security** | | | |
+| `FailoverCaseTest` | two names chose 5 cases | they choose 7 | The change. `most-servers` has two new cases, the count is still exact, and no case was removed |
+| `ConnectionLimitTest` | calls sent nothing | they send an empty message, and the port has a limit on unread bytes | The change. Every old assertion stands, and there is one more test |
+| `IntakeTest` | | a helper takes the caller as an argument | As strict, with two more tests |
+| `drill hostile`, buffers | as much as the heap | the lesser of the heap and 600 MB | The change. It is never more than before |
+| `drill hostile`, the largest changes | 10 MB or 16 MB, drawn | always 16 MB, which includes a value of 10 MB | The change. It is heavier, but old seeds draw other attacks |
+| `drill hostile`, evictions | counted | any fails the drill | The change. It is stricter |
+| the process of `drill` and `bench` | 4 GB of buffers | the same, while nodes have 600 MB | No weaker. The nodes that it starts get the shipped options. But no drill shows that a *client* lives within 600 MB |
+| chaos and the simulation | | one more kind of fault | No fault was removed and no limit eased. Old seeds draw other faults, so they no longer replay their old runs |
+| **The coordinator** | | | |
+| `QuarantineTest.ifNothingRestartsServersItStopsUsingThemUp...` | A deadly shard costs five of ten servers, and then waits | `...ItSparesTheLast...`: it costs all but the last, of 6, 7, 8 or 10 | **It stays weaker.** The old test demanded the bug C8, that a shard waits for ever beside five healthy servers, so it had to go. But with ten servers only, the new one hid that smaller clusters lost every server. [That is fixed](bug-quarantine-kept-harmless-shards-offline.md) from six on |
+| `StoreCommandsTest.aBadRequestGetsOneClearLineAndChangesNothing` | Took its picture of the shards straight after a put | Waits until the put's bytes show | The change. A heartbeat could alter the figure between the two pictures, and as much is compared as before |
+| `ProcedureBench` | Kept the last 100,000 outcomes, with their tokens | Keeps both for a second | The change is needed, since a day's tokens at that rate fit no heap. **It is a little easier:** below 100,000 procedures a second its snapshots hold fewer outcomes, and they never hold many tokens. Its figures for snapshots cannot be compared with older ones |
+| The fuzzer's samples of the procedure log and its snapshot | 107 and 67 inputs, of the old formats | 67 and 66, of the new | The change. The old formats are no longer read |
+| `QuarantineTest.aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime`, which came with the fix | Had a case with seven of eight servers crashing while they open the shard | Has four of five, six of eight and twelve of fourteen. Five of six is marked as a known bug | **It is weaker.** That case is, event for event, a deadly shard that takes the last server. No rule can pass both, and we chose [the many shards over the one](bug-deadly-shard-uses-up-servers.md) |
+| **The client** | | | |
+| `BACK_IN_TIME` in every recorded load | A request that was refused at once had not waited | The same checks, and also `RetryWaits`: it waits until a later request to its rows is answered | The change. It only adds ways to fail. It works in whole seconds, and one answer in a minute still satisfies it |
+| The wait for a paused node (`OsProcess.isStill`) | It looked the id up in `/proc`, even if the node had died | A process that has ended is still | The change. A node that lives must stop every thread, as before |
+| `ScriptedCluster` | A stand-in for the coordinator and servers | It can also answer for operations, and damage news of the map | It has no assertions, and its defaults are as before |
+| **The reviewers' own changes, judged by a second reviewer** | | | |
+| `QuarantineTest.aHarmlessShardWhoseHeirsCrashAndStayDownIsBackInTime` | Passed with seven of eight servers crashing, and eleven of fourteen | Both cases were removed, three that pass were added, and five of six is a known bug | **It is weaker, and the old case was not wrong:** it demanded the 60 s that are promised. But it contradicts `ifNothingRestartsServers...` with eight servers, since the coordinator sees the same events in both, and to lose every server is worse than to lose one shard. So the fix stays. Both cases are back, seven of eight as [a known bug](bug-deadly-shard-uses-up-servers.md). That is a part of C8 which is still open |
+| `QuarantineTest.ifNothingRestartsServersItSparesTheLast...` | Ten servers | 6, 7, 8 and 10 | The change. Stricter |
+| `HdfsRestartTest`, E13's known bug | Demanded every entry after HDFS had cut the copies | Demands a refusal, and a way on | The change, since the bytes are gone. **It demands less:** without the NameNode's setting, acknowledged writes can still be lost, though no longer silently. After the loss is accepted it checks only that the log is not empty |
+| `HdfsRestartTest.zerosCountForNothing...` | Every entry, with no operator | A refusal, and every entry once an operator accepts | **Weaker in availability,** and rightly: a refusal is better than a wrong answer. The entries are checked as before |
+| `HdfsRestartTest`'s logs | Any number of segments | Written again until there is one segment, with three copies | The change. Only the preparation is repeated, before any harm is done. It has no limit of its own on tries |
+| `HdfsFaultTest.addBytes` | Appended to the segment's block | Appends a new block | The change, with the same assertions. No real segment has two blocks, but the harms of `HdfsRestartTest` tear a real one |
+| `TimeStepsTest.noStepsExpireACellEarly...` | Each step merged lines | It asks for the merger, as the coordinator does | As strict: the same seed, ages and assertions |
+| `ClusterClockTest`, `Machines` | | Follow a signature, and can inject more faults | As strict. Nothing differs by default |
+| `LateMountTest`, members that must stop | Waited until none answered | Waits for one exception from each, with its reason, and then demands that none answers | Stricter. We found no race: the exception ends the member's one thread, after Ratis has stopped |
+| `IdentityTest`, a node that must stop | Ignored the exception that ends it | Demands exactly one, with its reason | Stricter |
+| `ClockWatch` | Excused a cold start when all servers and a coordinator were out | Only if a server was also killed | Stricter, and raises no false alarm, since a server that is only evicted keeps its copy of the time. Still generous: a cold start needs every server to have forgotten |
+| `TimeWatch`, `Wiretap` | Any step of the time counted as a cold start | Only a cold start does | Stricter |
+| `DeadDiskTest`, `SimulatedDisk`, `CostlyReadTest` | | Have more cases and assertions | Stricter. The old cases are the same |
