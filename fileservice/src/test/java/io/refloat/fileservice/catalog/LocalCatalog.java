@@ -51,9 +51,13 @@ public final class LocalCatalog implements AutoCloseable {
 
   /** Starts no member yet. */
   public LocalCatalog(Path root, int size, UnaryOperator<CatalogSettings> tuning) {
+    this(root, Stream.generate(LocalCatalog::freeAddress).distinct().limit(size).toList(), tuning);
+  }
+
+  LocalCatalog(Path root, List<Address> members, UnaryOperator<CatalogSettings> tuning) {
     this.root = root;
     this.tuning = tuning;
-    this.members = Stream.generate(LocalCatalog::freeAddress).distinct().limit(size).toList();
+    this.members = members;
     this.client = new CatalogClient(network, Environment.system(), members);
   }
 

@@ -74,16 +74,25 @@ record LogFile(Path path, long firstIndex, long lastIndex) {
         : firstIndex + entries.size() - 1 != lastIndex) {
       throw new IOException(path + " is damaged at entry " + (firstIndex + entries.size()));
     }
-    cutTo(entries.isEmpty() ? 0 : end);
+    keep(ByteBuffer.wrap(bytes, 0, entries.isEmpty() ? 0 : end));
     return entries;
   }
 
-  private void cutTo(int length) throws IOException {
+  /**
+   * A failed sync leaves pages that read well, and that no later sync stores unless they are
+   * written again. Only the open file can have such: Ratis syncs a file before it sets about
+   * closing it, and does nothing more after a failure.
+   */
+  private void keep(ByteBuffer verified) throws IOException {
+    int length = verified.limit();
     if (length == 0) {
       Files.delete(path);
       return;
     }
     try (var file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      while (isOpen() && verified.hasRemaining()) {
+        file.write(verified);
+      }
       file.truncate(length).force(true);
     }
   }
