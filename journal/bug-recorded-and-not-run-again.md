@@ -1,6 +1,6 @@
 # Weaknesses that were recorded earlier, and have not been run again
 
-Id: K20 (the quiet table), K23, K24, K25, K26, K37, K39 (the coordinator's half). Status: open.
+Id: K20 (the quiet table), K23, K24, K25, K26, K39 (the coordinator's half). Status: open.
 
 No fix has been tried for these yet, and **none has a test that shows it**: each first needs a reproduction that fails every time.
 
@@ -8,7 +8,6 @@ No fix has been tried for these yet, and **none has a test that shows it**: each
 
 | id | what happens | what to do | recorded in |
 |---|---|---|---|
-| K37 | The rule that protects the catalog from an old disk rests on a margin of 1,000 terms, which is not proved. No loss was ever seen | Do not restore a member's disk from a snapshot; empty it | [old disks](catalog-old-disks.md#what-remains) |
 | K39 | A coordinator that is pointed at another cluster's storage misleads new clients | Give coordinators `--cluster-id` | [identity](storage-cluster-identity.md) |
 | K23 | If another program goes on filling the catalog's disks, their ballast is used up, and nothing is recovered until there is room | Give the catalog disks of its own | [full disks](storage-full-disks.md) |
 | K25 | A catalog that is starved of processors once committed nothing for 69 s | Give each member more than one core in a large cluster | [elections](catalog-elections.md) |

@@ -36,8 +36,8 @@ a returning rack disturbs nobody.
 
 *Votes.* A term in which somebody was elected is known to one of those heard. In case 1 so is every
 term in which anybody stands, and m never votes in the term that it takes. In case 2 a silent
-candidate may hold m's forgotten vote for a term that nobody else knows of. It gets there one failed
-election at a time, so the margin of 1,000 clears it, and those heard will refuse it.
+candidate may hold m's forgotten vote for a term that nobody else knows of. Those heard therefore also
+[refuse every candidate that stood before they were asked](bug-forgotten-vote-elected-a-leader.md), whatever its term.
 
 *Changing members.* m goes by the members named in the log that is furthest ahead, asks any that are
 new to it, and during a change applies the rule to both lists. A newer list than that would have been
@@ -72,7 +72,5 @@ lone member, having nobody to copy from, refuses to start instead.
 
 - With three members, one lost and one restarted means waiting. Starting the lost one anywhere with
   its old address and an empty disk ends the wait.
-- The margin is a bound, not a proof: it fails if a silent candidate ran a thousand elections that
-  only m saw, or took its term from an earlier, unfinished rejoin that only it and m knew of. There is
-  no model of this protocol.
+- `rejoin.pml` models the votes. The rest of the rule has only the argument above, and `OldDiskTest`.
 - A member that is behind copies the whole log, and the snapshot too unless that log reaches back to its own.

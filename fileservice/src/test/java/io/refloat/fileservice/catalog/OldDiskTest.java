@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.refloat.fileservice.catalog.disk.Position;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.AdvanceGenerationRequest;
 import io.refloat.protocol.files.CatalogGrpc;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -107,6 +109,58 @@ class OldDiskTest {
       reachable.add(third);
 
       assertThat(reply).failsWithin(PATIENCE);
+    }
+  }
+
+  /**
+   * The test plays a candidate that stands in a term which nobody else has heard of, and whose
+   * second request is slow. With the victim's forgotten vote it would have three.
+   */
+  @Test
+  void aCandidateThatWasNotHeardCannotCountAVoteThatHasBeenForgotten() throws IOException {
+    try (var catalog = LocalCatalog.started(root, 5)) {
+      catalog.create("early");
+      List<Address> members = catalog.members();
+      Address victim = members.get(1);
+      Address third = members.get(2);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> members.stream().map(m -> logEnd(catalog, m)).distinct().count() == 1);
+      catalog.cables().cut((from, _, _) -> members.contains(from));
+      catalog.stop(members.getFirst());
+      LogPosition furthest =
+          members.subList(1, 5).stream()
+              .map(member -> logEnd(catalog, member))
+              .max(Comparator.comparing(Position::from))
+              .orElseThrow();
+      var candidate = new PlayedCandidate(catalog, members.getFirst(), 1_000_000, furthest);
+      Map<Path, byte[]> old = filesOf(catalog.diskOf(victim));
+      await().atMost(PATIENCE).until(() -> candidate.winsTrialVoteOf(victim));
+      await().atMost(PATIENCE).until(() -> candidate.winsTrialVoteOf(third));
+      assertThat(candidate.winsVoteOf(victim)).isTrue();
+
+      catalog.stop(victim);
+      inflict(Harm.ROLLED_BACK, catalog.diskOf(victim), old);
+      catalog.cables().heal();
+      catalog
+          .cables()
+          .cut(
+              (from, to, method) ->
+                  members.contains(from)
+                      && List.of(from, to).contains(third)
+                      && !method.equals(CatalogPeerGrpc.getDescribeMethod()));
+      catalog.start(victim);
+      catalog.awaitJoined(victim);
+      catalog.create("late");
+      boolean elected = candidate.winsVoteOf(third);
+      if (elected) {
+        candidate.appendTo(third);
+      }
+      catalog.stopAll();
+      catalog.cables().heal();
+
+      assertThat(catalog.startAll().names()).containsExactly("early", "late");
+      assertThat(elected).isFalse();
     }
   }
 

@@ -137,12 +137,12 @@ public final class Member implements GroupView, AutoCloseable {
     return running;
   }
 
-  Standing standingAfterRaisingTo(long term) throws IOException {
+  Standing standingAfterRaisingTo(long term, long rejoinId) throws IOException {
     handover.lock();
     try {
       Replica running = replica;
       if (running != null) {
-        return running.standingAfterRaisingTo(term);
+        return running.standingAfterRaisingTo(term, rejoinId);
       }
       // "Empty" must not be said of a folder over which the catalog has since been mounted.
       disk.requireSameDirectory();

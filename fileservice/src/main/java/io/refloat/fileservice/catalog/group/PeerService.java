@@ -54,7 +54,9 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
 
   private RaftMessage requestVote(RaftMessage message) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(contentOf(message));
-    return wrap(member.joined().requestVote(request).toByteArray());
+    Replica voter = member.joined();
+    byte[] vote = voter.requestVote(request, message.getNonce()).toByteArray();
+    return wrap(vote).toBuilder().setNonce(voter.nonce()).build();
   }
 
   private RaftMessage appendEntries(RaftMessage message) throws IOException {
@@ -73,7 +75,10 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
     if (request.getRaiseTermTo() < 0 || request.getRaiseTermTo() > Long.MAX_VALUE / 2) {
       throw new IllegalArgumentException("the term is out of range");
     }
-    return member.standingAfterRaisingTo(request.getRaiseTermTo()).toMessage().toBuilder()
+    return member
+        .standingAfterRaisingTo(request.getRaiseTermTo(), request.getRejoin())
+        .toMessage()
+        .toBuilder()
         .setClusterId(disk.clusterId())
         .setMember(peers.self().toString())
         .build();

@@ -89,11 +89,12 @@ final class Peers {
     }
   }
 
-  CompletableFuture<RaftMessage> requestVote(Address to, RequestVoteRequestProto request) {
+  CompletableFuture<RaftMessage> requestVote(
+      Address to, RequestVoteRequestProto request, long nonce) {
     Runnable arrived = electionTimeout.expectVote(to, othersNeeded());
+    RaftMessage message = wrap(request.toByteArray()).toBuilder().setNonce(nonce).build();
     CompletableFuture<RaftMessage> vote =
-        network.call(
-            to, CatalogPeerGrpc.getRequestVoteMethod(), wrap(request.toByteArray()), AFTER_A_SYNC);
+        network.call(to, CatalogPeerGrpc.getRequestVoteMethod(), message, AFTER_A_SYNC);
     vote.thenRun(arrived);
     return vote;
   }
@@ -119,9 +120,13 @@ final class Peers {
   }
 
   /** The standings of those who answer in time, each after taking a term of {@code raiseTermTo}. */
-  Map<Address, Standing> describe(Collection<Address> members, long raiseTermTo)
+  Map<Address, Standing> describe(Collection<Address> members, long raiseTermTo, long rejoin)
       throws InterruptedException {
-    var request = DescribeRequest.newBuilder().addAllGroup(group()).setRaiseTermTo(raiseTermTo);
+    var request =
+        DescribeRequest.newBuilder()
+            .addAllGroup(group())
+            .setRaiseTermTo(raiseTermTo)
+            .setRejoin(rejoin);
     var standings = new ConcurrentHashMap<Address, Standing>();
     var clusters = new ConcurrentHashMap<Long, Address>();
     var namesakes = new CopyOnWriteArrayList<Address>();

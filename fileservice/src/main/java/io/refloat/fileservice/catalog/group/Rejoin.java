@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
 final class Rejoin {
   private static final Logger log = LoggerFactory.getLogger(Rejoin.class);
 
-  /** Clears the terms that a silent member has reached in elections that nobody else heard of. */
+  /**
+   * One would do, since a {@link VoteNonce} stops a silent candidate of any term. The rest is for a
+   * candidate of an older build, which shows none.
+   */
   private static final long TERM_MARGIN = 1000;
 
   private final MemberDisk disk;
@@ -35,6 +38,9 @@ final class Rejoin {
 
   /** Kept from one attempt to the next, so that a member that cannot join forces one election. */
   private long newTerm;
+
+  /** Drawn with {@link #newTerm}, and tells the others that they have seen this rejoin before. */
+  private long id;
 
   private boolean lastCopyFailed;
 
@@ -58,6 +64,7 @@ final class Rejoin {
       // Those heard move to a new term, and only then say where their logs end. After that the
       // silent member can no longer complete a majority with anything that we have forgotten.
       newTerm = census.highestTerm() + TERM_MARGIN;
+      id = peers.environment().secureRandom().nextLong();
       census = takeCensus(newTerm);
     }
     Standing own = disk.standing();
@@ -114,7 +121,7 @@ final class Rejoin {
     var census = new Census(peers.self(), disk.standing(), heard);
     for (List<Address> next = peers.others(); !next.isEmpty(); ) {
       asked.addAll(next);
-      heard.putAll(peers.describe(next, raiseTermTo));
+      heard.putAll(peers.describe(next, raiseTermTo, id));
       next = census.silent().stream().filter(member -> !asked.contains(member)).toList();
     }
     return census;

@@ -45,6 +45,7 @@ final class Replica implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RunFailure failure;
+  private final VoteNonce nonce;
 
   /** Of the latest entry that it has vouched for. Ratis cannot be asked once its log has failed. */
   private final AtomicLong syncedTerm;
@@ -72,6 +73,7 @@ final class Replica implements AutoCloseable {
     this.logNames = new LogNames(folder);
     this.machine = machine;
     this.failure = failure;
+    this.nonce = new VoteNonce(peers.environment().secureRandom());
     this.syncedTerm = new AtomicLong(disk.standing().last().term());
     this.server =
         RaftServer.newBuilder()
@@ -162,8 +164,19 @@ final class Replica implements AutoCloseable {
         term(), new Position(syncedTerm.get(), division.getRaftLog().getFlushIndex()));
   }
 
-  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    return inTurn(() -> server.requestVote(request));
+  long nonce() {
+    return nonce.current();
+  }
+
+  RequestVoteReplyProto requestVote(RequestVoteRequestProto request, long shownNonce)
+      throws IOException {
+    return inTurn(
+        () -> {
+          if (!request.getPreVote()) {
+            nonce.require(shownNonce);
+          }
+          return server.requestVote(request);
+        });
   }
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
@@ -180,12 +193,13 @@ final class Replica implements AutoCloseable {
   }
 
   /** Takes a term of at least {@code term}, durably, and then says where the log ends. */
-  Standing standingAfterRaisingTo(long term) throws IOException {
+  Standing standingAfterRaisingTo(long term, long rejoin) throws IOException {
     if (term == 0) {
       return new Standing(Disk.USED, term(), last(), roster());
     }
     return inTurn(
         () -> {
+          nonce.renewFor(rejoin);
           if (term() < term) {
             server.requestVote(hopelessCandidacy(term));
           }
@@ -193,7 +207,7 @@ final class Replica implements AutoCloseable {
           if (term() < term) {
             throw new IOException(peers.self() + " is not a member yet");
           }
-          return standingAfterRaisingTo(0);
+          return standingAfterRaisingTo(0, rejoin);
         });
   }
 

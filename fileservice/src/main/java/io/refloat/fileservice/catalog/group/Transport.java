@@ -1,9 +1,11 @@
 package io.refloat.fileservice.catalog.group;
 
 import io.refloat.protocol.Address;
+import io.refloat.protocol.files.group.RaftMessage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -34,6 +36,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   private final Peers peers;
   private final Consumer<Exception> onLogFailure;
+  private final Candidacy candidacy = new Candidacy();
 
   Transport(Peers peers, Consumer<Exception> onLogFailure) {
     this.peers = peers;
@@ -78,8 +81,18 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     Address to = RaftNames.addressOf(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-    return RequestVoteReplyProto.parseFrom(
-        Peers.await(peers.requestVote(to, request)).getContent().toByteArray());
+    long nonce =
+        request.getPreVote() ? VoteNonce.NONE : candidacy.nonceFor(to, request.getCandidateTerm());
+    // Also a reply that comes after Ratis has stopped waiting is of use to the next election.
+    CompletableFuture<RaftMessage> reply =
+        peers
+            .requestVote(to, request, nonce)
+            .thenApply(
+                message -> {
+                  candidacy.heard(to, message.getNonce());
+                  return message;
+                });
+    return RequestVoteReplyProto.parseFrom(Peers.await(reply).getContent().toByteArray());
   }
 
   @Override
