@@ -136,7 +136,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     for (Effect effect : effects) {
       switch (effect) {
         case Effect.FenceLog(var server) -> deadLogs.fence(server);
-        case Effect.SalvageLog(var server) -> deadLogs.salvage(server);
+        case Effect.SalvageLog order -> deadLogs.salvage(order);
         case Effect.SpreadSchema(var table, _) ->
             term.engine().post(new SchemaSpreader(term, table)::spread);
         case Effect.Start(var call) -> call.run();

@@ -90,7 +90,7 @@ final class Loader {
     long counter = inheritance.flushedThrough();
     for (InheritedRun run : runs) {
       RunOutline outline = run.outline();
-      if (outline.after() != counter) {
+      if (outline.after() < counter || (outline.after() > counter && !inheritance.hasHoles())) {
         throw new CorruptDataException(
             "a run of %s from edit %d on follows edit %d"
                 .formatted(inheritance.epoch(), outline.after() + 1, counter));
@@ -101,14 +101,12 @@ final class Loader {
   }
 
   private void replayTail(Inheritance inheritance, Replay replay, Sequence filed) {
-    List<InheritedRun> runs = unflushedRuns(inheritance);
-    long covered =
-        runs.isEmpty() ? inheritance.flushedThrough() : runs.getLast().outline().through();
+    List<RunOutline> runs = unflushedRuns(inheritance).stream().map(InheritedRun::outline).toList();
     try {
       if (inheritance.epoch().value() > opening.filesLostThroughEpoch()) {
         Strand.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
       }
-      var strand = new Strand(inheritance.epoch(), rangeOf(inheritance), covered);
+      var strand = new Strand(inheritance, rangeOf(inheritance), runs);
       replay.takeAll(strand, inheritance.tail());
     } catch (CorruptDataException e) {
       throw new CorruptDataException("the log of " + inheritance.epoch(), e);

@@ -5,23 +5,40 @@ import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.edit.EditScanner;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.Inheritance;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.RunOutline;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 
-/** The edits of one epoch, as one ancestor of this shard inherited them. None may be missing. */
+/**
+ * The edits of one epoch, as one ancestor of this shard inherited them. None may be missing, unless
+ * an operator has given them up.
+ */
 final class Strand {
   private final Epoch epoch;
   private final KeyRange range;
+  private final boolean hasHoles;
   private final long covered;
   private final long startHead;
   private final long endHead;
+
+  /** Those that the edits have not passed yet. Without holes they all count as covered. */
+  private final Deque<RunOutline> runsAhead = new ArrayDeque<>();
+
   private long counter;
 
-  /** The edits up to {@code covered} are in files or runs. */
-  Strand(Epoch epoch, KeyRange range, long covered) {
-    this.epoch = epoch;
+  /** {@code runs} are those of the inheritance that are not flushed. */
+  Strand(Inheritance inheritance, KeyRange range, List<RunOutline> runs) {
+    this.epoch = inheritance.epoch();
     this.range = range;
-    this.covered = covered;
-    this.counter = covered;
+    hasHoles = inheritance.hasHoles();
+    if (hasHoles) {
+      runsAhead.addAll(runs);
+    }
+    covered = hasHoles || runs.isEmpty() ? inheritance.flushedThrough() : runs.getLast().through();
+    counter = covered;
     startHead = ByteReader.head(range.start(), 0, range.start().length);
     endHead = range.end().length == 0 ? -1 : ByteReader.head(range.end(), 0, range.end().length);
   }
@@ -45,13 +62,23 @@ final class Strand {
     if (counter == covered && edit.counter() <= covered) {
       return false;
     }
-    if (edit.counter() != counter + 1) {
+    if (hasHoles ? edit.counter() <= counter : edit.counter() != counter + 1) {
       throw new CorruptDataException("edit " + edit.counter() + " follows edit " + counter);
     }
-    counter++;
+    counter = edit.counter();
+    if (isInRun()) {
+      return false;
+    }
     long head = edit.rowHead();
     boolean plainlyInside =
         Long.compareUnsigned(head, startHead) > 0 && Long.compareUnsigned(head, endHead) < 0;
     return plainlyInside || edit.isIn(range);
+  }
+
+  private boolean isInRun() {
+    while (!runsAhead.isEmpty() && runsAhead.getFirst().through() < counter) {
+      runsAhead.removeFirst();
+    }
+    return !runsAhead.isEmpty() && runsAhead.getFirst().after() < counter;
   }
 }

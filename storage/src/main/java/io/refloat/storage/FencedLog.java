@@ -9,6 +9,8 @@ import java.util.Objects;
  * @param spans the same entries in order, cut where they can best be read in parallel
  */
 public record FencedLog(long first, long end, List<Span> spans) {
+  public static final FencedLog NOTHING = new FencedLog(0, 0, List.of());
+
   public FencedLog {
     spans = List.copyOf(spans);
   }

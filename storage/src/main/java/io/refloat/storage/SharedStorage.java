@@ -94,12 +94,12 @@ public interface SharedStorage extends AutoCloseable {
 
   /**
    * Fences a {@linkplain #listLost lost} log as well as can be, and returns all of it that live
-   * disks still have. Acknowledged entries may be missing, at the end or between two spans, and are
-   * then gone for good. So only an operator may ask for this, unless the log is fenced already.
-   * Storage that cannot tell what is left does nothing, and returns no entry.
+   * disks still have, which may include trimmed entries. Acknowledged entries may be missing, at
+   * the end or between two spans, and are then gone for good. So only an operator may ask for this,
+   * unless the log is fenced already. A missing log has no entries, and its name stays free.
    */
   default FencedLog salvageLog(StoragePath path) {
-    return new FencedLog(0, 0, List.of());
+    return list(path.name(), "", 1).contains(path) ? fenceLog(path) : FencedLog.NOTHING;
   }
 
   /**

@@ -10,7 +10,7 @@ import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ListLossesReply;
-import io.refloat.storage.FencedLog;
+import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LostData;
 import io.refloat.storage.LostData.Entries;
@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -60,20 +59,7 @@ record LossSurvey(Term term) {
     unlisted.retainAll(paths);
     unlisted.removeAll(unreadable().keySet());
     unlisted.removeIf(path -> term.storage().list(path, "", 1).contains(new StoragePath(path)));
-    return survey(unlisted).losses().stream()
-        .filter(loss -> paths.contains(loss.path()))
-        .map(this::narrowed)
-        .toList();
-  }
-
-  /** A live disk may still have the first entries of a log's lost part. */
-  private Loss narrowed(Loss loss) {
-    if (loss.kind() != Loss.Kind.LOG || loss.fromEntry() == Loss.UNKNOWN_ENTRY) {
-      return loss;
-    }
-    FencedLog left = term.storage().salvageLog(new StoragePath(loss.path()));
-    return new Loss(
-        loss.kind(), loss.path(), loss.server(), left.firstMissingFrom(loss.fromEntry()));
+    return survey(unlisted).losses().stream().filter(loss -> paths.contains(loss.path())).toList();
   }
 
   /** What the image refers to, and storage does not list. */
@@ -99,8 +85,13 @@ record LossSurvey(Term term) {
     image.deadLogs().stream()
         .filter(log -> log.tail().isEmpty())
         .forEach(log -> needed.remove(log.path()));
+    needed.removeAll(givenUpRuns(image));
     unfenced(image).forEach(server -> needed.add(StorageLayout.serverLog(server.value())));
     return needed;
+  }
+
+  private static Set<String> givenUpRuns(Image image) {
+    return image.deadLogs().stream().flatMap(DeadLog::lostRunPaths).collect(Collectors.toSet());
   }
 
   /** A server is given shards only once it has a log. */
@@ -127,23 +118,25 @@ record LossSurvey(Term term) {
     for (Incarnation server : unfenced(image)) {
       String path = StorageLayout.serverLog(server.value());
       if (lost.getOrDefault(path, List.of()).contains(Entries.ALL)) {
-        losses.add(new Loss(Loss.Kind.LOG, path, server, Loss.UNKNOWN_ENTRY));
+        losses.add(new Loss(Loss.Kind.LOG, path, server));
       }
     }
     for (DeadLog log : image.deadLogs()) {
-      firstLostEntry(log, lost.getOrDefault(log.path(), List.of()), lacksLastSpan)
-          .ifPresent(entry -> losses.add(new Loss(Loss.Kind.LOG, log.path(), log.server(), entry)));
+      if (lacksEntries(log, lost.getOrDefault(log.path(), List.of()), lacksLastSpan)) {
+        losses.add(new Loss(Loss.Kind.LOG, log.path(), log.server()));
+      }
     }
+    Set<String> givenUp = givenUpRuns(image);
     for (Manifest manifest : image.manifests()) {
       manifest
           .paths()
-          .filter(lost::containsKey)
-          .forEach(path -> losses.add(new Loss(Loss.Kind.RUNS, path, manifest.server(), 0)));
+          .filter(path -> lost.containsKey(path) && !givenUp.contains(path))
+          .forEach(path -> losses.add(new Loss(Loss.Kind.RUNS, path, manifest.server())));
     }
     lost.keySet().stream()
         .filter(path -> path.startsWith(StorageLayout.SORTED_FILES))
         .sorted()
-        .forEach(path -> losses.add(new Loss(Loss.Kind.SORTED_FILE, path, Incarnation.NONE, 0)));
+        .forEach(path -> losses.add(new Loss(Loss.Kind.SORTED_FILE, path, Incarnation.NONE)));
     var index = new LossIndex(losses);
     Set<Loss> felt =
         image.shards().stream()
@@ -154,21 +147,14 @@ record LossSurvey(Term term) {
   }
 
   /** What is lost before the tail is of no account, since runs or files have it. */
-  private static OptionalLong firstLostEntry(
+  private static boolean lacksEntries(
       DeadLog log, List<Entries> lost, Predicate<DeadLog> lacksLastSpan) {
-    if (log.tail().isEmpty()) {
-      return OptionalLong.empty();
+    for (Span span : log.tail()) {
+      if (lost.stream().anyMatch(it -> it.end() > span.first() && it.first() < span.end())) {
+        return true;
+      }
     }
-    long first = log.tail().getFirst().first();
-    OptionalLong found =
-        lost.stream()
-            .filter(
-                entries -> entries.end() > first && entries.first() < log.tail().getLast().end())
-            .mapToLong(entries -> Math.max(entries.first(), first))
-            .min();
-    return found.isEmpty() && lacksLastSpan.test(log)
-        ? OptionalLong.of(log.tail().getLast().first())
-        : found;
+    return !log.tail().isEmpty() && lacksLastSpan.test(log);
   }
 
   /** A recovery adds such a span if the log ends before what its server had acknowledged. */

@@ -49,6 +49,15 @@ public final class TailPlans {
         .of(dead)
         .map(last -> Wire.place(last.place()))
         .ifPresent(message::setManifest);
+    message.setHasHoles(log.hasHoles());
+    if (!log.lostRuns().isEmpty()) {
+      message
+          .getSurvivingRunsBuilder()
+          .addAllNumbers(
+              state.manifests().of(dead).orElseThrow().files().stream()
+                  .filter(file -> !log.lostRuns().contains(file))
+                  .toList());
+    }
     return message.build();
   }
 

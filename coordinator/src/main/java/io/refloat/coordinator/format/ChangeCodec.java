@@ -76,6 +76,13 @@ final class ChangeCodec implements Codec<Change> {
       case 120 -> new Change.TailCut(in.server(), in.number());
       case 121 ->
           new Change.ContentsLost(in.shardId(), in.list(Decoder::text), in.list(Decoder::server));
+      case 122 ->
+          new Change.LogSalvaged(
+              in.server(),
+              in.number(),
+              in.list(Decoder::span),
+              in.flag(),
+              in.list(Decoder::number));
       default -> throw Decoder.unknown("change", tag);
     };
   }
@@ -89,6 +96,18 @@ final class ChangeCodec implements Codec<Change> {
           out.number(30).server(server).place(place).list(dropped, Encoder::number);
       case Change.ServerDied(var server, var cause, long micros, boolean crashed) ->
           out.number(crashed ? 31 : 22).server(server).text(cause).number(micros);
+      case Change.LogSalvaged(
+              var server,
+              long operation,
+              var left,
+              boolean tailGivenUp,
+              var runs) ->
+          out.number(122)
+              .server(server)
+              .number(operation)
+              .list(left, Encoder::span)
+              .flag(tailGivenUp)
+              .list(runs, Encoder::number);
       case Change.TailCut(var server, long entry) -> out.number(120).server(server).number(entry);
       case Change.RecoveryEnded(var server, long micros) ->
           out.number(26).server(server).number(micros);

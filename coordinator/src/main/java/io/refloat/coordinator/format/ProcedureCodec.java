@@ -52,10 +52,13 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
   }
 
   private static void write(Encoder out, Loss loss) {
-    out.choice(loss.kind(), LOSSES)
-        .text(loss.path())
-        .server(loss.server())
-        .number(loss.fromEntry());
+    out.choice(loss.kind(), LOSSES).text(loss.path()).server(loss.server()).number(0);
+  }
+
+  private static Loss loss(Decoder in) {
+    var loss = new Loss(in.choice(LOSSES), in.text(), in.server());
+    in.number(); // where earlier releases cut a log
+    return loss;
   }
 
   private static void write(Encoder out, FamilyChange change) {
@@ -112,10 +115,7 @@ final class ProcedureCodec implements Codec<Procedure<ClusterState, Change, Effe
       case 30 -> new DrainServer(in.text());
       case 31 -> new UndrainServer(in.text());
       case 32 -> new SwitchAutomation(in.automation(), in.flag());
-      case 40 ->
-          new AbandonLost(
-              in.list(_ -> new Loss(in.choice(LOSSES), in.text(), in.server(), in.number())),
-              in.list(Decoder::shardId));
+      case 40 -> new AbandonLost(in.list(ProcedureCodec::loss), in.list(Decoder::shardId));
       default -> throw Decoder.unknown("procedure", tag);
     };
   }

@@ -29,7 +29,10 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
-  private static final int VERSION = 8;
+  private static final int VERSION = 9;
+
+  /** The version before. Its dead logs have no holes. */
+  private static final int WITHOUT_HOLES = 8;
 
   private static final List<Phase> PHASES =
       List.of(Phase.CLOSED, Phase.OPENING, Phase.OPEN, Phase.CLOSING, Phase.RECOVERING);
@@ -59,15 +62,14 @@ final class SnapshotFormat {
             (_, file) -> out.text(file.getKey()).number(file.getValue()))
         .list(image.garbage(), Encoder::text)
         .list(image.manifests(), SnapshotFormat::writeManifest)
-        .list(
-            image.deadLogs(), (_, log) -> out.server(log.server()).list(log.tail(), Encoder::span))
+        .list(image.deadLogs(), SnapshotFormat::writeDeadLog)
         .list(image.directives().switchedOff(), Encoder::automation)
         .list(image.directives().drains(), SnapshotFormat::writeDrain);
   }
 
   static Image read(Decoder in) {
     long version = in.number();
-    if (version != VERSION) {
+    if (version != VERSION && version != WITHOUT_HOLES) {
       throw Decoder.unknown("snapshot format", version);
     }
 
@@ -82,10 +84,27 @@ final class SnapshotFormat {
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
         in.list(Decoder::text),
         in.list(_ -> new Manifest(in.server(), in.place(), in.list(Decoder::number))),
-        in.list(_ -> new DeadLog(in.server(), in.list(Decoder::span))),
+        in.list(_ -> readDeadLog(in, version)),
         new Directives(
             Set.copyOf(in.list(Decoder::automation)),
             in.list(_ -> new Drain(in.text(), in.number(), in.list(Decoder::shardId), in.flag()))));
+  }
+
+  private static void writeDeadLog(Encoder out, DeadLog log) {
+    out.server(log.server())
+        .list(log.tail(), Encoder::span)
+        .list(log.salvages(), Encoder::number)
+        .list(log.lostRuns(), Encoder::number);
+  }
+
+  private static DeadLog readDeadLog(Decoder in, long version) {
+    return version == WITHOUT_HOLES
+        ? new DeadLog(in.server(), in.list(Decoder::span))
+        : new DeadLog(
+            in.server(),
+            in.list(Decoder::span),
+            in.list(Decoder::number),
+            in.list(Decoder::number));
   }
 
   private static void writeDrain(Encoder out, Drain drain) {

@@ -4,8 +4,10 @@ import io.refloat.coordinator.core.Effect;
 import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
+import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
@@ -14,9 +16,13 @@ import io.refloat.procedure.Next;
 import io.refloat.procedure.Plan;
 import io.refloat.procedure.Resource;
 import io.refloat.procedure.Step;
+import io.refloat.protocol.StorageLayout;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,29 +48,36 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
   public Plan<ClusterState, Change, Effect> plan() {
     return Plan.<ClusterState, Change, Effect>begin()
         .step("check", this::check, Step::done)
-        .commit("end the logs where they are lost", this::cutLogs)
-        .then("fence what is left of the others", this::salvageLogs)
+        .commit("give them up", Step::done)
+        .then("find what is left of the logs", this::salvageLogs)
         .then("take the files from their shards", this::relieveShards)
         .then("wait for the shards to open", this::awaitShards);
   }
 
-  private Next cutLogs(Step<ClusterState, Change, Effect> step) {
-    for (Loss loss : losses) {
-      if (loss.kind() == Loss.Kind.LOG) {
-        step.change(new Change.TailCut(loss.server(), loss.fromEntry()));
+  /** A log may also have the edits of lost runs. One that was not named must get a true fence. */
+  private Next salvageLogs(Step<ClusterState, Change, Effect> step) {
+    ClusterState state = step.state();
+    long operation = step.id().value();
+    var awaited = new ArrayList<Incarnation>();
+    for (Incarnation server : losses.stream().map(Loss::server).distinct().toList()) {
+      boolean named = ofKind(losses, Loss.Kind.LOG).map(Loss::server).anyMatch(server::equals);
+      boolean unfenced = state.servers().recoveryOf(server).filter(Recovery::needsLog).isPresent();
+      if (unfenced
+          || state.deadLog(server).filter(log -> !log.salvages().contains(operation)).isPresent()) {
+        awaited.add(server);
+        if (named || !unfenced) {
+          step.send(new Effect.SalvageLog(server, operation, named, lostRunsOf(server, state)));
+        }
       }
     }
-    return step.done();
+    return awaited.isEmpty() ? step.done() : step.waitForAny(awaited);
   }
 
-  /** Only storage can tell where a log ends that could not be fenced. */
-  private Next salvageLogs(Step<ClusterState, Change, Effect> step) {
-    return ofKind(losses, Loss.Kind.LOG)
-        .map(Loss::server)
-        .filter(it -> step.state().servers().recoveryOf(it).filter(Recovery::needsLog).isPresent())
-        .findFirst()
-        .map(server -> step.send(new Effect.SalvageLog(server)).waitFor(server))
-        .orElseGet(step::done);
+  private List<Long> lostRunsOf(Incarnation server, ClusterState state) {
+    Set<String> paths = losses.stream().map(Loss::path).collect(Collectors.toSet());
+    return state.manifests().of(server).map(Manifest::files).orElse(List.of()).stream()
+        .filter(file -> paths.contains(StorageLayout.aheadFile(server.value(), file)))
+        .toList();
   }
 
   /** A server that has a shard knows its old contents, so the shard is closed and opened anew. */
@@ -77,11 +90,8 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
             .toList();
     for (Shard shard : hit) {
       List<Loss> own = index.hitsOn(shard).stream().map(LossIndex.Hit::loss).toList();
-      step.change(
-          new Change.ContentsLost(
-              shard.id(),
-              ofKind(own, Loss.Kind.SORTED_FILE).map(Loss::path).toList(),
-              ofKind(own, Loss.Kind.RUNS).map(Loss::server).distinct().toList()));
+      List<String> files = ofKind(own, Loss.Kind.SORTED_FILE).map(Loss::path).toList();
+      step.change(new Change.ContentsLost(shard.id(), files, List.of()));
       if (shard.phase() == Phase.OPENING || shard.phase() == Phase.OPEN) {
         step.change(new Change.ShardsAdvanced(Change.Advance.CLOSING, List.of(shard.id())));
       }

@@ -40,8 +40,7 @@ public final class DeadLogs {
   private final Loads loads;
   private final Map<Incarnation, String> troubles = new ConcurrentHashMap<>();
 
-  /** Those that are being salvaged. A plain fence would count their missing entries as owed. */
-  private final Set<Incarnation> givenUp = new HashSet<>();
+  private final Set<Effect.SalvageLog> salvaging = new HashSet<>();
 
   public DeadLogs(Term term, Leases leases, Loads loads) {
     this.term = term;
@@ -59,47 +58,57 @@ public final class DeadLogs {
     term.engine().post(transaction -> fence(transaction.state(), server, 1));
   }
 
-  /** Fences a log that an operator has given up, and bequeaths what is left of it. */
-  public void salvage(Incarnation server) {
+  /** Records what is left of a log. One that has no fence yet gets one as well as can be. */
+  public void salvage(Effect.SalvageLog order) {
     term.engine()
         .post(
-            transaction -> {
-              if (needsFence(transaction.state(), server) && givenUp.add(server)) {
-                salvage(server, 1);
+            _ -> {
+              if (salvaging.add(order)) {
+                salvage(order, 1);
               }
             });
   }
 
-  private void salvage(Incarnation server, int attempt) {
-    var path = new StoragePath(StorageLayout.serverLog(server.value()));
+  private void salvage(Effect.SalvageLog order, int attempt) {
+    var path = new StoragePath(StorageLayout.serverLog(order.server().value()));
     term.inBackground(
         "salvage " + path,
         () -> term.storage().salvageLog(path),
         (transaction, answer) -> {
           switch (answer) {
             case Answer.Replied(FencedLog left) -> {
-              givenUp.remove(server);
-              bequeath(transaction, server, () -> untilGap(transaction.state(), server, left));
+              salvaging.remove(order);
+              bequeath(transaction, order.server(), left::spans);
+              transaction.change(
+                  new Change.LogSalvaged(
+                      order.server(),
+                      order.operation(),
+                      left.spans(),
+                      order.tailGivenUp(),
+                      order.lostRuns()));
+              log.warn(
+                  "Going on with what is left of {}: {} of the entries from {} to {}",
+                  path,
+                  left.spans().stream().mapToLong(span -> span.end() - span.first()).sum(),
+                  left.first(),
+                  left.end());
             }
             case Answer.Failed(Throwable cause) -> {
               log.warn("Cannot salvage {} yet: {}", path, cause.toString());
-              transaction.after(RETRY.after(attempt), _ -> salvage(server, attempt + 1));
+              transaction.after(RETRY.after(attempt), _ -> salvage(order, attempt + 1));
             }
           }
         });
   }
 
-  /** No shard may get an edit without those before it. Before the tail, its runs have those. */
-  private static List<Span> untilGap(ClusterState state, Incarnation server, FencedLog left) {
-    long tail = state.manifests().of(server).map(last -> last.place().tailEntry()).orElse(0L);
-    long end = left.firstMissingFrom(tail);
-    log.warn("The log of {} has been given up from entry {} on", server, end);
-    return left.spans().stream().filter(span -> span.end() <= end).toList();
+  /** A plain fence would then count the missing entries as owed. */
+  private boolean isBeingSalvaged(Incarnation server) {
+    return salvaging.stream().anyMatch(order -> order.server().equals(server));
   }
 
   /** Tries until it succeeds: nothing may happen to the server's shards before. */
   private void fence(ClusterState state, Incarnation server, int attempt) {
-    if (!needsFence(state, server) || givenUp.contains(server)) {
+    if (!needsFence(state, server) || isBeingSalvaged(server)) {
       troubles.remove(server);
       return;
     }
@@ -112,7 +121,7 @@ public final class DeadLogs {
           switch (answer) {
             case Answer.Replied(FencedLog fenced) -> {
               troubles.remove(server);
-              if (!givenUp.contains(server)) {
+              if (!isBeingSalvaged(server)) {
                 bequeath(transaction, server, () -> spansOwed(server, fenced));
               }
             }

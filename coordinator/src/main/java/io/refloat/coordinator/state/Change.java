@@ -53,7 +53,18 @@ public sealed interface Change {
   record LogBequeathed(Incarnation server, List<Span> spans, List<Long> weights, long micros)
       implements OfServer {}
 
-  /** An operator has given up a dead log's entries from this one on. */
+  /**
+   * An operator has given up what storage has lost of a dead server's log, or of its runs.
+   *
+   * @param left all that storage has of the log
+   * @param tailGivenUp whether that replaces the tail, which otherwise is still owed in full
+   * @param lostRuns the numbers of the files of runs that are given up
+   */
+  record LogSalvaged(
+      Incarnation server, long operation, List<Span> left, boolean tailGivenUp, List<Long> lostRuns)
+      implements OfServer {}
+
+  /** Gives up a dead log from this entry on. Only earlier releases recorded it. */
   record TailCut(Incarnation server, long entry) implements OfServer {}
 
   record RecoveryEnded(Incarnation server, long micros) implements OfServer {}
@@ -110,7 +121,10 @@ public sealed interface Change {
   /** Storage has moved the copies of a file that the shard has. */
   record FileMoved(ShardId shard, String path, Locator locator) implements OfShards {}
 
-  /** An operator has given up these files of the shard, and its bequests from these servers. */
+  /**
+   * An operator has given up these files of the shard. Only earlier releases also gave up its
+   * bequests from some servers.
+   */
   record ContentsLost(ShardId shard, List<String> files, List<Incarnation> servers)
       implements OfShards {}
 

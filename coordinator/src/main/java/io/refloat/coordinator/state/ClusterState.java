@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /**
  * The durable state of the cluster. Only {@link #apply} changes it, at a cost that depends on the
@@ -284,8 +285,9 @@ public final class ClusterState {
     }
   }
 
-  void cutTail(Incarnation server, long entry) {
-    deadLogs.computeIfPresent(server, (_, log) -> log.until(entry));
+  void changeDeadLog(Incarnation server, UnaryOperator<DeadLog> change) {
+    deadLogs.computeIfPresent(server, (_, log) -> change.apply(log));
+    touched(server);
   }
 
   /** Forgets each dead log to which {@code released} held the last reference. */

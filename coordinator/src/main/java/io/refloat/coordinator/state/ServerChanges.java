@@ -19,7 +19,11 @@ record ServerChanges(ClusterState state) {
       case ManifestRecorded recorded -> state.manifests().record(recorded);
       case ServerDied died -> die(died);
       case LogBequeathed bequeathed -> bequeath(recoveryOf(bequeathed.server()), bequeathed);
-      case Change.TailCut(var server, long entry) -> state.cutTail(server, entry);
+      case Change.LogSalvaged salvage ->
+          state.changeDeadLog(
+              salvage.server(), log -> log.after(salvage, tailEntryOf(log.server())));
+      case Change.TailCut(var server, long entry) ->
+          state.changeDeadLog(server, log -> log.until(entry));
       case RecoveryEnded(var server, long micros) -> put(recoveryOf(server).ended(micros));
     }
   }
@@ -71,9 +75,7 @@ record ServerChanges(ClusterState state) {
   }
 
   private void bequeath(Recovery recovery, LogBequeathed change) {
-    long tailEntry =
-        state.manifests().of(change.server()).map(last -> last.place().tailEntry()).orElse(0L);
-    var log = new DeadLog(change.server(), change.spans()).from(tailEntry);
+    var log = new DeadLog(change.server(), change.spans()).from(tailEntryOf(change.server()));
     List<ShardId> orphans = recovery.orphans();
     long tailBytes = log.tailBytes();
     double allWeights = change.weights().stream().mapToLong(Long::longValue).sum();
@@ -86,6 +88,10 @@ record ServerChanges(ClusterState state) {
       state.update(shard.with(shard.contents().with(bequest)).with(shard.assignment().recovered()));
     }
     put(recovery.bequeathed(tailBytes, change.micros()));
+  }
+
+  private long tailEntryOf(Incarnation server) {
+    return state.manifests().of(server).map(last -> last.place().tailEntry()).orElse(0L);
   }
 
   private Recovery recoveryOf(Incarnation server) {

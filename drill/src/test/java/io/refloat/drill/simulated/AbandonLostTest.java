@@ -8,13 +8,14 @@ import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
 import io.refloat.client.Table;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,7 +92,7 @@ class AbandonLostTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void lostRunsCostAllThatTheDeadServerHadNotFlushed(boolean anHeirHasOpenedThem) {
+  void lostRunsDoNotCostTheWritesThatTheLogStillHas(boolean anHeirHasOpenedThem) {
     PlainCluster.run(
         cluster -> {
           ServerLocation owner = fill(cluster);
@@ -107,26 +108,41 @@ class AbandonLostTest {
 
           abandonAll(cluster, LostFile.Kind.RUNS);
 
-          assertSurvivors(cluster, "1-old-file", "2-new-file");
+          assertSurvivors(cluster, "1-old-file", "2-new-file", "4-tail");
         });
   }
 
-  @Test
-  @KnownBug("K36")
-  void lostRunsDoNotCostTheWritesThatTheLogStillHas() {
+  /** The last of the files has the manifest. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLostFileOfRunsDoesNotCostTheRunsInOtherFiles(int lost) {
     PlainCluster.run(
         cluster -> {
-          ServerLocation owner = fill(cluster);
+          Table table = cluster.create("t", 1);
+          var rows = new ArrayList<>(List.of("a", "b", "c"));
+          for (String row : rows) {
+            table.write(RowChange.of(row).put("f", "q", "x".repeat(1 << 20)));
+            cluster.sleep(Duration.ofSeconds(15));
+          }
+          table.write(RowChange.of("tail").put("f", "q", "x"));
+          ServerLocation owner = cluster.ownerOf("t");
           cluster.kill(owner.getName());
-          cluster
-              .storage
-              .list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99)
-              .forEach(cluster.storage::delete);
+          List<StoragePath> files =
+              cluster.storage.list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 99);
+          assertThat(files).hasSize(rows.size());
+          cluster.storage.delete(files.get(lost));
+          rows.remove(lost);
+          rows.add("tail");
           cluster.sleep(Duration.ofSeconds(10));
 
           abandonAll(cluster, LostFile.Kind.RUNS);
 
-          assertThat(cluster.client.table("t").get("4-tail")).isPresent();
+          for (int round = 0; round < 2; round++) {
+            assertThat(table.scan(Scan.prefix("")).stream().map(row -> row.key().toStringUtf8()))
+                .isEqualTo(rows);
+            assertThat(cluster.client.admin().losses(true).getFirstList()).isEmpty();
+            cluster.restartAll(cluster.storage);
+          }
         });
   }
 

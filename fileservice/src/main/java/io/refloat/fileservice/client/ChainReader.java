@@ -212,8 +212,10 @@ final class ChainReader implements LogReader {
     follower = null;
   }
 
+  /** A span of a salvaged log may have entries that are trimmed, and still lie in a segment. */
   private void checkNotTrimmed() {
-    if (position < chain.log().getFirst()) {
+    if (position < chain.log().getFirst()
+        && (end == Long.MAX_VALUE || chain.sealedWith(position).isEmpty())) {
       throw new StorageException(
           Reason.TRIMMED, "entry " + position + " has been trimmed from " + chain.ref());
     }

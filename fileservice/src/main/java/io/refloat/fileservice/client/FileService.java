@@ -9,6 +9,7 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.EntryReply;
+import io.refloat.protocol.files.Id;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.ClockReading;
@@ -277,19 +278,18 @@ public final class FileService implements SharedStorage {
 
   private FencedLog salvageOnce(StoragePath path) {
     if (!names.lookUp(path).hasLog()) {
-      return SharedStorage.super.salvageLog(path);
+      return FencedLog.NOTHING;
     }
     var marked = new SegmentChain(path, names.fence(path, nodes.newId().toProto()));
     List<Segment> lost = lostSegmentsOf(path);
+    List<Id> lostIds = lost.stream().map(Segment::getId).toList();
     return requireFinal(marked, sealer.salvage(marked.ref(), marked.open(), lost))
-        .withGaps(it -> lost.contains(it) ? remainsOf(it) : SegmentChain.framesOf(it));
-  }
-
-  /** A copy that is damaged still has the frames before the damage. */
-  private FrameRange remainsOf(Segment sealed) {
-    FrameRange whole = SegmentChain.framesOf(sealed);
-    FrameRange longest = sealer.longestLiveCopy(sealed).frames();
-    return longest.length() < whole.length() ? longest : whole;
+        .withGaps(
+            0,
+            it ->
+                lostIds.contains(it.getId())
+                    ? Remains.of(it, nodes).frames()
+                    : List.of(SegmentChain.framesOf(it)));
   }
 
   private SegmentChain fenceOnce(StoragePath path) {

@@ -43,13 +43,6 @@ record SealChoice(FrameRange frames, List<Node> holders, boolean witnessed) {
         .map(frames -> new SealChoice(frames, holdersOf(frames, heard), witnessed.isPresent()));
   }
 
-  /** For a segment that an operator has given up. This may lack acknowledged entries. */
-  static SealChoice longestOf(List<Testimony> heard) {
-    FrameRange frames =
-        heard.stream().map(Testimony::frames).max(BY_LENGTH).orElse(FrameRange.EMPTY);
-    return new SealChoice(frames, holdersOf(frames, heard), false);
-  }
-
   /** Whether the chosen bytes must be copied before the choice is recorded. */
   boolean needsCopying(Predicate<List<Node>> isDurable) {
     return !frames.isEmpty() && !isDurable.test(holders);

@@ -45,7 +45,7 @@ final class Sealer {
     return seal(log, open, this::close);
   }
 
-  /** The same, but each of {@code lost} is ended where the longest of its live copies ends. */
+  /** The same, but each of {@code lost} is ended at the last frame that a live copy has. */
   Optional<SegmentChain> salvage(LogRef log, List<Segment> open, List<Segment> lost) {
     return seal(log, open, it -> lost.contains(it) ? closeAtLongest(it) : close(it));
   }
@@ -56,18 +56,6 @@ final class Sealer {
         && hearLiveCopies(open)
             .filter(heard -> SealChoice.from(heard, open.getCopiesCount()).isEmpty())
             .isPresent();
-  }
-
-  /** The most that any live node has of a segment. Each of them must answer. */
-  SealChoice longestLiveCopy(Segment segment) {
-    return hearLiveCopies(segment)
-        .map(SealChoice::longestOf)
-        .orElseThrow(
-            () ->
-                new StorageException(
-                    Reason.UNAVAILABLE,
-                    "a live node that may have segment %s does not answer"
-                        .formatted(SegmentId.of(segment.getId()))));
   }
 
   private Optional<SegmentChain> seal(
@@ -125,8 +113,12 @@ final class Sealer {
 
   /** Repair makes the other copies, so that a lack of nodes cannot stop this. */
   private Segment closeAtLongest(Segment segment) {
-    SealChoice longest = longestLiveCopy(segment);
-    return OpenSegment.sealed(SegmentId.of(segment.getId()), longest.frames(), longest.holders());
+    // That ends the writer's tokens, and makes the copies durable.
+    if (hearLiveCopies(segment).isEmpty()) {
+      throw Remains.unanswered(segment);
+    }
+    Remains left = Remains.of(segment, nodes);
+    return OpenSegment.sealed(SegmentId.of(segment.getId()), left.extent(), left.holders());
   }
 
   /** Empty if one of them does not answer. */

@@ -48,7 +48,7 @@ record SegmentChain(StoragePath path, Log log) {
    * What a final chain holds. A gap cannot come of any fault in the model, and is {@code CORRUPT}.
    */
   FencedLog toFencedLog() {
-    FencedLog all = withGaps(SegmentChain::framesOf);
+    FencedLog all = withGaps(log.getFirst(), it -> List.of(framesOf(it)));
     long end = all.firstMissingFrom(all.first());
     if (end < all.end()) {
       throw new StorageException(Reason.CORRUPT, ref() + " lacks the entries from " + end + " on");
@@ -56,13 +56,18 @@ record SegmentChain(StoragePath path, Log log) {
     return all;
   }
 
-  /** What a final chain holds, if only {@code readable} of each segment counts. */
-  FencedLog withGaps(Function<Segment, FrameRange> readable) {
+  /**
+   * What a final chain holds from entry {@code from} on, if only {@code readable} of each segment
+   * counts. A segment still has its trimmed entries, until all of them are.
+   */
+  FencedLog withGaps(long from, Function<Segment, List<FrameRange>> readable) {
     var segments = new ArrayList<Map.Entry<Segment, FrameRange>>();
-    log.getSegmentsList().forEach(it -> segments.add(Map.entry(it, readable.apply(it))));
+    for (Segment segment : log.getSegmentsList()) {
+      readable.apply(segment).forEach(frames -> segments.add(Map.entry(segment, frames)));
+    }
     segments.sort(Map.Entry.comparingByValue(IN_ORDER));
     var spans = new ArrayList<FencedLog.Span>();
-    long end = log.getFirst();
+    long end = from;
     for (Map.Entry<Segment, FrameRange> each : segments) {
       Segment segment = each.getKey();
       FrameRange range = each.getValue();
@@ -74,7 +79,9 @@ record SegmentChain(StoragePath path, Log log) {
         end = range.end();
       }
     }
-    return new FencedLog(log.getFirst(), end, spans);
+    long first =
+        Math.min(log.getFirst(), spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().first());
+    return new FencedLog(first, Math.max(first, end), spans);
   }
 
   static FrameRange framesOf(Segment segment) {

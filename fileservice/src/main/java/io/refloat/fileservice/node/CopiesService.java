@@ -27,6 +27,8 @@ import io.refloat.protocol.files.FollowReply;
 import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.InventoryReply;
 import io.refloat.protocol.files.InventoryRequest;
+import io.refloat.protocol.files.RemainsReply;
+import io.refloat.protocol.files.RemainsRequest;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeReply.Standing;
 import io.refloat.protocol.files.RevokeRequest;
@@ -98,7 +100,11 @@ final class CopiesService implements AutoCloseable {
         request -> writes.answer(() -> create(request)));
     add(routes, CopiesGrpc.getConfirmMethod(), ConfirmRequest::getNode, this::confirm);
     add(routes, CopiesGrpc.getRevokeMethod(), RevokeRequest::getNode, this::revoke);
-
+    add(
+        routes,
+        CopiesGrpc.getRemainsMethod(),
+        RemainsRequest::getNode,
+        request -> urgentFetches.answer(() -> remains(request)));
     add(routes, CopiesGrpc.getFollowMethod(), FollowRequest::getNode, this::follow);
     add(
         routes,
@@ -194,6 +200,18 @@ final class CopiesService implements AutoCloseable {
     } catch (NoSuchFileException e) {
       return revokeReply(Standing.MISSING, FrameRange.EMPTY);
     }
+  }
+
+  private RemainsReply remains(RemainsRequest request) throws IOException {
+    var reply = RemainsReply.newBuilder();
+    try (CopyFile file = folder.openToRead(SegmentId.of(request.getSegment()))) {
+      file.remains(request.getLimit())
+          .forEach(
+              (at, frames) -> reply.addPiecesBuilder().setOffset(at).setFrames(frames.toProto()));
+    } catch (NoSuchFileException _) {
+      // Nothing remains.
+    }
+    return reply.build();
   }
 
   private static RevokeReply revokeReply(Standing standing, FrameRange frames) {

@@ -6,6 +6,8 @@ import io.refloat.fileservice.segment.SegmentId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 
 /** The open file of one copy. Only verified frames come out. */
@@ -74,10 +76,57 @@ final class CopyFile implements AutoCloseable {
   }
 
   /**
-   * Where the frame numbered {@code wanted} begins; or an earlier one, if the headers from {@code
-   * offset} on do not lead there before {@code limit}. Only headers are read, and none is verified.
+   * Where the frame numbered {@code wanted} begins; or an earlier one, if it cannot be found
+   * between {@code offset} and {@code limit}. Unless a header is damaged only headers are read, and
+   * none is verified.
    */
   long seek(long offset, long limit, long wanted) throws IOException {
+    long found = followHeaders(offset, limit, wanted);
+    while (numberAt(found) != wanted) {
+      long next = nextValid(found + 1, limit);
+      if (next < 0 || numberAt(next) > wanted) {
+        break;
+      }
+      found = followHeaders(next, limit, wanted);
+    }
+    return found;
+  }
+
+  /** All the frames up to {@code limit} that verify, by where each unbroken piece begins. */
+  SortedMap<Long, FrameRange> remains(long limit) throws IOException {
+    var pieces = new TreeMap<Long, FrameRange>();
+    for (long at = nextValid(0, limit); at >= 0; ) {
+      FrameRange piece = scan(at, limit, bytes -> {});
+      pieces.put(at, piece);
+      at = nextValid(at + piece.length() + 1, limit);
+    }
+    return pieces;
+  }
+
+  /**
+   * Where the first valid frame from {@code offset} on begins, or -1. No payload can pose as a
+   * frame, since its writer does not know the segment's id.
+   */
+  private long nextValid(long offset, long limit) throws IOException {
+    long end = Math.min(limit, size());
+    for (long from = offset; from < end; from += SEEK_WINDOW_BYTES) {
+      ByteBuffer window = bytesAt(from, SEEK_WINDOW_BYTES + Frames.HEADER_BYTES - 1);
+      for (int at = 0; at < SEEK_WINDOW_BYTES && from + at < end; at++) {
+        if (Frames.mayBeginAt(window, at)
+            && !read(from + at, end, 0, Frames.ANY_NUMBER).range().isEmpty()) {
+          return from + at;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private long numberAt(long offset) throws IOException {
+    ByteBuffer header = bytesAt(offset, Frames.HEADER_BYTES);
+    return Frames.sizeAt(header, 0) == 0 ? -1 : Frames.numberAt(header, 0);
+  }
+
+  private long followHeaders(long offset, long limit, long wanted) throws IOException {
     long end = Math.min(limit, size());
     long found = offset;
     long expected = Frames.ANY_NUMBER;
@@ -109,9 +158,14 @@ final class CopyFile implements AutoCloseable {
    * The prefix that verifies, up to {@code limit}. Tells {@code pace} of the bytes that it reads.
    */
   FrameRange scan(long limit, IntConsumer pace) throws IOException {
+    return scan(0, limit, pace);
+  }
+
+  private FrameRange scan(long offset, long limit, IntConsumer pace) throws IOException {
     FrameRange valid = FrameRange.EMPTY;
     while (true) {
-      FrameRange more = read(valid.length(), limit, TRANSFER_BYTES, valid.nextNumber()).range();
+      FrameRange more =
+          read(offset + valid.length(), limit, TRANSFER_BYTES, valid.nextNumber()).range();
       if (more.isEmpty()) {
         return valid;
       }

@@ -26,6 +26,9 @@ public final class Frames {
   private static final int LENGTH_AT = 4;
   private static final int NUMBER_AT = 8;
 
+  /** Enough for a log that takes a million entries a second for eight years. */
+  private static final int LIKELY_NUMBER_BITS = 48;
+
   private final ByteBuffer bytes;
   private final FrameRange range;
 
@@ -84,6 +87,13 @@ public final class Frames {
     }
     int length = untrusted.getInt(at + LENGTH_AT);
     return length < 0 || length > LogWriter.MAX_ENTRY_BYTES ? 0 : HEADER_BYTES + length;
+  }
+
+  /** A quick test for one who searches damaged bytes. It rules out zeros, and nearly all noise. */
+  public static boolean mayBeginAt(ByteBuffer untrusted, int at) {
+    return sizeAt(untrusted, at) > 0
+        && numberAt(untrusted, at) >>> LIKELY_NUMBER_BITS == 0
+        && untrusted.getLong(at) != 0;
   }
 
   /** The number that the frame at {@code at} claims. Its header must be there. */

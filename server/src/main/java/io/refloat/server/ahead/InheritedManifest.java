@@ -14,10 +14,12 @@ import io.refloat.storage.FileReader;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -28,6 +30,7 @@ public final class InheritedManifest {
   private final SharedStorage storage;
   private final long dead;
   private final ManifestPlace place;
+  private final Optional<List<Long>> survivors;
 
   // The lock guards the rest. A file that has a locator is opened without a call to anyone.
   private final Lock lock = new ReentrantLock();
@@ -35,6 +38,16 @@ public final class InheritedManifest {
   private @Nullable Manifest manifest;
 
   public InheritedManifest(SharedStorage storage, long deadIncarnation, ManifestPlace place) {
+    this(storage, deadIncarnation, place, Optional.empty());
+  }
+
+  /** If some files of runs have been given up, {@code survivors} has the numbers of the others. */
+  public InheritedManifest(
+      SharedStorage storage,
+      long deadIncarnation,
+      ManifestPlace place,
+      Optional<List<Long>> survivors) {
+    this.survivors = survivors;
     this.storage = storage;
     this.dead = deadIncarnation;
     this.place = place;
@@ -87,10 +100,27 @@ public final class InheritedManifest {
 
   private Manifest read() {
     if (manifest == null) {
-      FileReader file = open(place.file(), place.locator());
-      manifest = Manifest.decode(file.read(place.offset(), place.bytes()));
+      manifest = survivors.map(this::pieceTogether).orElseGet(this::readLast);
     }
     return manifest;
+  }
+
+  private Manifest readLast() {
+    return Manifest.decode(open(place.file(), place.locator()).read(place.offset(), place.bytes()));
+  }
+
+  /** The last manifest may be gone, or name only the lost merger of runs that are still there. */
+  private Manifest pieceTogether(List<Long> files) {
+    var manifests = new ArrayList<Manifest>();
+    for (long number : files) {
+      FileReader file = opened.computeIfAbsent(number, _ -> storage.openFile(pathOf(number)));
+      if (number == place.file()) {
+        manifests.add(readLast());
+      } else {
+        Manifest.atEndOf(file).ifPresent(manifests::add);
+      }
+    }
+    return Manifest.ofRunsIn(Set.copyOf(files), manifests);
   }
 
   private InheritedRun inherit(PlacedRun run, Manifest read) {

@@ -8,12 +8,18 @@ import io.refloat.protocol.manifest.StoredRun;
 import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.RunOutline;
+import io.refloat.storage.FileReader;
 import io.refloat.storage.Locator;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Where the runs of a server's shards lie. Its maps are not changed once it has been made.
@@ -25,6 +31,11 @@ record Manifest(
     SequencedMap<Long, Locator> earlierFiles,
     SequencedMap<Epoch, Listing> epochs,
     SequencedMap<Epoch, PlacedList> hotLists) {
+  /** A file's manifest is followed by its length and this mark, "Manifest". */
+  private static final long MARK = 0x4d616e6966657374L;
+
+  private static final int TRAILER_BYTES = Integer.BYTES + Long.BYTES;
+
   /**
    * The edits of one epoch.
    *
@@ -41,6 +52,57 @@ record Manifest(
 
   static Manifest empty() {
     return new Manifest(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+  }
+
+  /** What lets a manifest of this length be found when nobody has a record of its place. */
+  static ByteBuffer trailer(int bytes) {
+    return ByteBuffer.allocate(TRAILER_BYTES).putInt(bytes).putLong(MARK).flip();
+  }
+
+  /** Empty if an earlier release wrote the file, with no trailer. */
+  static Optional<Manifest> atEndOf(FileReader file) {
+    long end = file.length() - TRAILER_BYTES;
+    if (end < 0) {
+      return Optional.empty();
+    }
+    ByteBuffer trailer = file.read(end, TRAILER_BYTES);
+    int bytes = trailer.getInt();
+    return trailer.getLong() == MARK
+        ? Optional.of(decode(file.read(end - bytes, bytes)))
+        : Optional.empty();
+  }
+
+  /** All that any of these manifests has in those files, each edit once. It may have gaps. */
+  static Manifest ofRunsIn(Set<Long> files, List<Manifest> manifests) {
+    Manifest joined = empty();
+    for (Manifest manifest : manifests) {
+      manifest.epochs.forEach(
+          (epoch, listing) -> {
+            Listing before = joined.of(epoch);
+            Stream<PlacedRun> more = listing.runs.stream().filter(run -> files.contains(run.file));
+            joined.epochs.put(
+                epoch,
+                new Listing(
+                    Math.max(before.flushedThrough, listing.flushedThrough),
+                    outermost(Stream.concat(before.runs.stream(), more))));
+          });
+    }
+    return joined;
+  }
+
+  /** Runs are merged whole, so of two that overlap, one has all of the other. */
+  private static List<PlacedRun> outermost(Stream<PlacedRun> runs) {
+    var kept = new ArrayList<PlacedRun>();
+    runs.sorted(
+            Comparator.<PlacedRun>comparingLong(run -> run.outline.after())
+                .thenComparingLong(run -> -run.outline.through()))
+        .forEachOrdered(
+            run -> {
+              if (kept.isEmpty() || run.outline.after() >= kept.getLast().outline.through()) {
+                kept.add(run);
+              }
+            });
+    return kept;
   }
 
   Listing of(Epoch epoch) {

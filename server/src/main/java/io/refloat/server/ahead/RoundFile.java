@@ -99,6 +99,7 @@ final class RoundFile {
     var manifest = new Manifest(earlierFiles, epochs, writeHotLists(file));
     byte[] bytes = manifest.encode();
     file.write(ByteBuffer.wrap(bytes));
+    file.write(Manifest.trailer(bytes.length));
     var sizes = new HashMap<>(fileBytes);
     sizes.keySet().retainAll(earlierFiles.keySet());
     sizes.put(number, runBytes);

@@ -14,12 +14,20 @@ import java.util.Optional;
  * @param tail the stretches of its fenced log that heirs must look through
  * @param splitters take the stretches in turn; with none, each heir reads them itself
  * @param manifest lists the runs that come before the tail, if any were split ahead
+ * @param hasHoles an operator has given up some of the log or of the runs, so edits may be missing
+ * @param survivingRuns if files of runs were given up, the numbers of the others
  */
 public record DeadLog(
-    long incarnation, List<Span> tail, List<Splitter> splitters, Optional<ManifestPlace> manifest) {
+    long incarnation,
+    List<Span> tail,
+    List<Splitter> splitters,
+    Optional<ManifestPlace> manifest,
+    boolean hasHoles,
+    Optional<List<Long>> survivingRuns) {
   public DeadLog {
     for (int i = 1; i < tail.size(); i++) {
-      if (tail.get(i).first() != tail.get(i - 1).end()) {
+      long gap = tail.get(i).first() - tail.get(i - 1).end();
+      if (gap < 0 || (gap > 0 && !hasHoles)) {
         throw new IllegalArgumentException(
             "a dead log has a gap at entry " + tail.get(i - 1).end());
       }

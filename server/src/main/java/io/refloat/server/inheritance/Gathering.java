@@ -62,7 +62,11 @@ final class Gathering {
     this.cancelled = cancelled;
     source = new EditSource(log, heir);
     manifest =
-        log.manifest().map(at -> new InheritedManifest(heir.storage(), log.incarnation(), at));
+        log.manifest()
+            .map(
+                at ->
+                    new InheritedManifest(
+                        heir.storage(), log.incarnation(), at, log.survivingRuns()));
     bequests.forEach(
         it -> flushedThrough.merge(it.epoch().value(), it.flushedThrough(), Math::min));
     // Twice, since the sizes of stretches are only estimates.
@@ -90,7 +94,7 @@ final class Gathering {
   }
 
   /**
-   * * What was split ahead of the tail. Blocks while the first caller reads the manifest. The reads
+   * What was split ahead of the tail. Blocks while the first caller reads the manifest. The reads
    * that open the runs begin at once, if there is memory to keep them until the shard's turn.
    */
   List<InheritedRun> runsOf(Bequest bequest) {

@@ -37,8 +37,10 @@ public final class InheritanceWire {
         log.getSplittersList().stream()
             .map(it -> new Splitter(it.getIncarnation(), Address.parse(it.getAddress())))
             .toList(),
-        log.hasManifest()
-            ? Optional.of(ManifestPlace.decode(log.getManifest()))
+        log.hasManifest() ? Optional.of(ManifestPlace.decode(log.getManifest())) : Optional.empty(),
+        log.getHasHoles(),
+        log.hasSurvivingRuns()
+            ? Optional.of(log.getSurvivingRuns().getNumbersList())
             : Optional.empty());
   }
 

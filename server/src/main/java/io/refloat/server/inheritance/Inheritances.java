@@ -64,7 +64,8 @@ public final class Inheritances {
               bequest.flushedThrough(),
               runs,
               tail.contents(),
-              tail.bufferBytes()));
+              tail.bufferBytes(),
+              bequest.log().hasHoles()));
       bytes += tail.bytes();
       edits += tail.edits();
     }

@@ -14,6 +14,8 @@ import java.util.List;
  * @param tail array-backed buffers of whole edits of the epoch, in order of counter, whose bytes
  *     never change. It is gone through once, by the opening thread, and may block or throw
  * @param bufferBytes the most memory that going through the tail takes, beyond what it has now
+ * @param hasHoles an operator has given up some of its edits, so gaps are no error. The tail may
+ *     then have edits that come before a run
  */
 public record Inheritance(
     Epoch epoch,
@@ -21,4 +23,16 @@ public record Inheritance(
     long flushedThrough,
     List<InheritedRun> runs,
     Iterator<ByteBuffer> tail,
-    long bufferBytes) {}
+    long bufferBytes,
+    boolean hasHoles) {
+  /** One that has lost nothing. */
+  public Inheritance(
+      Epoch epoch,
+      KeyRange range,
+      long flushedThrough,
+      List<InheritedRun> runs,
+      Iterator<ByteBuffer> tail,
+      long bufferBytes) {
+    this(epoch, range, flushedThrough, runs, tail, bufferBytes, false);
+  }
+}

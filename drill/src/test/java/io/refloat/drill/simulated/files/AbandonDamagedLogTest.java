@@ -13,13 +13,14 @@ import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -32,19 +33,44 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A whole store, in which one entry of a dead server's log has rotted in every copy. */
 class AbandonDamagedLogTest {
-  private static final List<String> ROWS = List.of("before", "rotten", "after");
+  private static final List<String> ROWS = List.of("before", "rotten", "next", "after");
 
   @TempDir Path scratch;
 
   @Test
-  void givingUpTheLogKeepsTheWritesBeforeTheDamage() {
-    assertThat(survivors()).contains("before").doesNotContain("rotten");
+  void givingUpTheLogKeepsEveryWriteButTheDamagedOne() {
+    assertThat(survivors()).containsExactly("before", "next", "after");
   }
 
+  /** The server has trimmed those entries, but their segment goes only when all of its are. */
   @Test
-  @KnownBug("K36")
-  void andThoseInLaterSegments() {
-    assertThat(survivors()).contains("after");
+  void givingUpRunsCostsNothingIfTheirEditsStillLieInTheLog() {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            Admin admin = client.admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            Table table = client.table("t");
+            ServerLocation owner = Objects.requireNonNull(admin.shards("t").getFirst().server());
+            table.write(RowChange.of("in-a-run").put("f", "q", "x"));
+            simulation.driver().sleep(SECOND.multipliedBy(65));
+            table.write(RowChange.of("in-the-tail").put("f", "q", "x"));
+            SharedStorage storage = store.storage();
+            List<StoragePath> runs =
+                storage.list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 9);
+            store.host(owner.getName()).kill();
+            runs.forEach(storage::delete);
+            simulation.driver().sleep(WAIT);
+
+            admin.run(OperationRequest.abandonLost(runs.stream().map(StoragePath::name).toList()));
+
+            assertThat(table.get("in-a-run")).isPresent();
+            assertThat(table.get("in-the-tail")).isPresent();
+          }
+        });
   }
 
   private List<String> survivors() {
@@ -62,6 +88,7 @@ class AbandonDamagedLogTest {
             String log = StorageLayout.serverLog(owner.getIncarnation());
             table.write(RowChange.of("before").put("f", "q", "x"));
             table.write(RowChange.of("rotten").put("f", "q", "x"));
+            table.write(RowChange.of("next").put("f", "q", "x"));
 
             // The writer leaves the segment, and seals it.
             List<FileNodeHost> holders = rot("rotten", log, store.files());

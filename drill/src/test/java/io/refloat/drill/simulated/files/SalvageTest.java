@@ -7,13 +7,19 @@ import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FencedLog;
+import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an operator gets on giving up a lost log: all that any live disk has of it. */
 class SalvageTest {
@@ -87,6 +93,64 @@ class SalvageTest {
           assertThat(left.firstMissingFrom(5)).isEqualTo(6);
           assertThat(it.entriesIn(LOG, left)).isEqualTo(4);
         });
+  }
+
+  /** Each frame has 17 bytes. Its length is at 4, its number at 8, and its entry at 16. */
+  @ParameterizedTest
+  @CsvSource({"0, 1234", "7, 1234", "34, 0134", "38, 0134", "41, 0134", "49, 0134", "50, 0134"})
+  void theEntriesAfterDamageAreKeptWhereverItIs(int spoiled, String kept) {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          loseTwoNodesAndRestartTheThird(it);
+          spoil(it, "file-node-3", spoiled);
+
+          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo(kept);
+        });
+  }
+
+  @Test
+  void eachCopyGivesWhatTheOthersLack() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.startLog(LOG, 5);
+          it.client.fenceLog(LOG);
+          spoil(it, "file-node-1", 21, 38, 55);
+          spoil(it, "file-node-2", 21, 38, 72);
+          spoil(it, "file-node-3", 21, 55, 72);
+          assertThatThrownBy(() -> entriesOf(it, it.client.fenceLog(LOG)))
+              .isInstanceOf(StorageException.class);
+          it.await(30, status -> status.getRepair().getLost() == 1);
+
+          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("0234");
+        });
+  }
+
+  private static void spoil(RepairScenario it, String node, int... offsets) throws IOException {
+    for (Segment segment : it.segmentsOf(LOG)) {
+      Path copy = it.node(node).pathOf(SegmentId.of(segment.getId()));
+      if (copy.toFile().length() > 0) {
+        byte[] bytes = Files.readAllBytes(copy);
+        Arrays.stream(offsets).forEach(offset -> bytes[offset] ^= 0x10);
+        Files.write(copy, bytes);
+      }
+    }
+  }
+
+  private static String entriesOf(RepairScenario it, FencedLog log) {
+    var digits = new StringBuilder();
+    for (FencedLog.Span span : log.spans()) {
+      LogReader reader = it.client.readSpan(LOG, span);
+      while (reader.next(RepairScenario.SECOND) instanceof LogReader.Entries more) {
+        more.entries().forEach(entry -> digits.append(entry[0]));
+      }
+    }
+    return digits.toString();
   }
 
   private static void loseTwoNodesAndRestartTheThird(RepairScenario it)

@@ -1,0 +1,83 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.client.Answers.Answer;
+import io.refloat.fileservice.segment.FrameRange;
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.RemainsReply;
+import io.refloat.protocol.files.RemainsReply.Piece;
+import io.refloat.protocol.files.RemainsRequest;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * All the frames that live disks still have of a lost segment.
+ *
+ * @param pieces in order of offset. Those of different copies may overlap
+ * @param holders the nodes that have any
+ */
+record Remains(List<Piece> pieces, List<Node> holders) {
+  /** Every live node that is listed for it must answer. */
+  static Remains of(Segment segment, NodeDirectory nodes) {
+    long limit = segment.hasSealed() ? segment.getSealed().getLength() : Long.MAX_VALUE;
+    var answers = new Answers<Node, RemainsReply>(nodes.environment());
+    for (Node node : nodes.holding(segment.getCopiesList())) {
+      if (node.alive()) {
+        var request =
+            RemainsRequest.newBuilder()
+                .setNode(node.name())
+                .setSegment(segment.getId())
+                .setLimit(limit)
+                .build();
+        answers.expect(
+            node,
+            nodes.call(node, CopiesGrpc.getRemainsMethod(), request, nodes.timeouts().diskCall()));
+      }
+    }
+    var pieces = new ArrayList<Piece>();
+    var holders = new ArrayList<Node>();
+    while (!answers.isExhausted()) {
+      Answer<Node, RemainsReply> answer = answers.next();
+      RemainsReply reply = answer.reply();
+      if (reply == null) {
+        throw unanswered(segment);
+      }
+      if (pieces.addAll(reply.getPiecesList())) {
+        holders.add(answer.from());
+      }
+    }
+    pieces.sort(Comparator.comparingLong(Piece::getOffset));
+    return new Remains(pieces, holders);
+  }
+
+  static StorageException unanswered(Segment segment) {
+    return new StorageException(
+        Reason.UNAVAILABLE,
+        "a live node that may have segment %s does not answer"
+            .formatted(SegmentId.of(segment.getId())));
+  }
+
+  List<FrameRange> frames() {
+    return pieces.stream().map(piece -> FrameRange.of(piece.getFrames())).toList();
+  }
+
+  /** From the segment's start to its last frame. Damage at the start counts as one frame. */
+  FrameRange extent() {
+    if (pieces.isEmpty()) {
+      return FrameRange.EMPTY;
+    }
+    long first =
+        pieces.getFirst().getFrames().getFirst() - (pieces.getFirst().getOffset() > 0 ? 1 : 0);
+    long length = 0;
+    long end = 0;
+    for (Piece piece : pieces) {
+      length = Math.max(length, piece.getOffset() + piece.getFrames().getLength());
+      end = Math.max(end, piece.getFrames().getEnd());
+    }
+    return new FrameRange(length, first, end);
+  }
+}
