@@ -24,11 +24,11 @@ The hunt's reproduction `AbandonGoodLog` holds, but only because its log can now
 
 ## What it cost, and what is still given up
 
-Entries *after* a gap are still given up, even if a live disk has them, and so is the tail that follows lost runs. That is [an open bug](bug-some-losses-cost-more-than-was-lost.md).
+Entries *after* a gap were still given up, even if a live disk had them, and so was the tail that follows lost runs. That has [been cured since](bug-some-losses-cost-more-than-was-lost.md).
 A node whose disk counts as dead is not asked, even if the disk can still be read.
 The operation waits while a live node does not answer; stop that node to go on without it. `lost list` does not say how much would be kept. The procedure has one more step. On HDFS nothing changes.
 
 ## Attempts to break it
 
 An independent reviewer read the salvage against a change of the catalog's leader, a disk that returns, and a lost segment before the tail, and found no further loss. The reviewer also rotted one entry in all three copies of a dead server's log.
-The write before it was kept. The write after it, which was whole on live disks, was not, and the manual did not say so plainly. It now does, and that case is a test that is expected to fail.
+The write before it was kept. The write after it, which was whole on live disks, was not, and the manual did not say so plainly. That case is now `AbandonDamagedLogTest`.

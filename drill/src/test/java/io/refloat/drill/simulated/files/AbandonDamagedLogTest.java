@@ -3,16 +3,20 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.refloat.client.Admin;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
+import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
@@ -28,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +74,56 @@ class AbandonDamagedLogTest {
 
             assertThat(table.get("in-a-run")).isPresent();
             assertThat(table.get("in-the-tail")).isPresent();
+          }
+        });
+  }
+
+  @Test
+  @KnownBug("S14")
+  void givingUpADamagedFileKeepsItsSoundBlocks() {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            Admin admin = client.admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            Table table = client.table("t");
+            var random = new Random(1);
+            var value = new byte[2_000];
+            for (int row = 100; row < 200; row++) {
+              random.nextBytes(value);
+              table.write(
+                  RowChange.of("r" + row).put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
+            }
+            admin.run(OperationRequest.flushTable("t"));
+            StoragePath file = store.storage().list(StorageLayout.SORTED_FILES, "", 1).getFirst();
+            var lookup = LookupRequest.newBuilder().setPath(file.name()).build();
+            var id =
+                store
+                    .files()
+                    .catalog
+                    .call(CatalogGrpc.getLookupMethod(), lookup, WAIT)
+                    .getFile()
+                    .getId();
+            for (FileNodeHost node : store.files().fileNodes) {
+              Path copy = node.pathOf(SegmentId.of(id));
+              if (Files.exists(copy)) {
+                byte[] bytes = Files.readAllBytes(copy);
+                bytes[100] ^= 1;
+                Files.write(copy, bytes);
+              }
+            }
+            store
+                .host(Objects.requireNonNull(admin.shards("t").getFirst().server()).getName())
+                .kill();
+            assertThatThrownBy(() -> table.get("r100")).isInstanceOf(RefloatException.class);
+            simulation.driver().sleep(WAIT);
+
+            admin.run(OperationRequest.abandonLost(List.of(file.name())));
+
+            assertThat(table.get("r199")).isPresent();
           }
         });
   }
