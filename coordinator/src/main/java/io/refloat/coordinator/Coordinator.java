@@ -184,6 +184,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
     add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
     add(routes, MembershipGrpc.getHeartbeatMethod(), (to, ask) -> to.membership.heartbeat(ask));
+    add(routes, MembershipGrpc.getWitnessMethod(), (to, _) -> to.membership.witness());
     add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
     add(
         routes,

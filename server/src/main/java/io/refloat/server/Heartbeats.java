@@ -65,6 +65,7 @@ final class Heartbeats {
   void beatUntilOver() throws InterruptedException {
     Duration overslept = Duration.ZERO;
     for (long beat = 1; !host.lifetime().isOver(); beat++) {
+      long sentNanos = environment.nanos();
       var request =
           HeartbeatRequest.newBuilder()
               .setIncarnation(incarnation)
@@ -78,7 +79,6 @@ final class Heartbeats {
         environment.start("measure-loads", () -> loads.set(measureLoads()));
       }
       request.addAllLoads(requireNonNull(loads.getAndSet(List.of())));
-      long sentNanos = environment.nanos();
       coordinator
           .call(MembershipGrpc.getHeartbeatMethod(), request.build(), timeouts.silence())
           .thenAccept(

@@ -51,6 +51,9 @@ final class HostingService {
         .addBlocking(
             HostingGrpc.getChooseSplitKeyMethod(), process.environment(), this::chooseSplitKey)
         .add(HostingGrpc.getAttendMethod(), this::attend)
+        .add(
+            HostingGrpc.getWitnessMethod(),
+            _ -> CompletableFuture.completedFuture(process.clock().report()))
         .addBlocking(HostingGrpc.getInspectMethod(), process.environment(), _ -> inspect());
   }
 

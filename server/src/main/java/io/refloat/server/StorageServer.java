@@ -7,6 +7,7 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.server.life.Counters;
 import io.refloat.server.life.ServerClock;
+import io.refloat.server.life.Witnesses;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.server.serving.DataService;
 import io.refloat.shard.budget.MemoryBudget;
@@ -22,18 +23,27 @@ public final class StorageServer implements AutoCloseable {
   private final Network.Listener listener;
   private final Address address;
   private final Thread joiner;
+  private final Witnesses witnesses;
 
   private StorageServer(Surroundings process) {
     ServerSettings settings = process.settings();
     Environment environment = process.environment();
     incarnations = new Incarnations(process);
     ServerMetrics.register(process, incarnations);
+    witnesses =
+        new Witnesses(
+            process.clock(),
+            process.network(),
+            process.coordinator(),
+            environment,
+            settings.timeouts());
     var routes = new Routes();
-    new DataService(this::desk, process.scheduler(), environment, process.counters())
+    new DataService(this::desk, witnesses, process.scheduler(), environment, process.counters())
         .addTo(routes, settings.arrivingBytes());
     new HostingService(incarnations, process).addTo(routes);
     listener = process.network().listen(settings.identity().listen(), routes);
     address = settings.identity().advertisedWhenBoundTo(listener.address());
+    witnesses.watch();
     joiner = environment.startDedicated("incarnations", () -> incarnations.run(address));
   }
 
@@ -46,7 +56,7 @@ public final class StorageServer implements AutoCloseable {
     var coordinator = new ActiveCoordinator(settings.coordinators(), network, environment);
     var budget = new MemoryBudget(environment, settings.budgetBytes());
     var scheduler = new RequestScheduler(environment, budget);
-    var clock = new ServerClock(environment, settings.timeouts().clockSkew());
+    var clock = new ServerClock(environment, settings.timeouts());
     return new StorageServer(
         new Surroundings(
             settings,
@@ -70,6 +80,7 @@ public final class StorageServer implements AutoCloseable {
   public void close() {
     incarnations.stop();
     joiner.interrupt();
+    witnesses.close();
     listener.close();
   }
 

@@ -85,7 +85,7 @@ final class ScanInstant {
   ReadPlan plan(ShardHost host) {
     Schema schema = host.schema();
     if (firstPiece == null) {
-      return new ReadPlan(selection, schema, host.now());
+      return new ReadPlan(selection, schema, host.expiry());
     }
     var plan = new ReadPlan(selection, schema, new ClusterInstant(firstMicros, host.now().steps()));
     altered = plan.fingerprint() != firstSchema;

@@ -168,7 +168,7 @@ public final class Shard {
 
   /** Made once a read has chosen its edits, so that none was written under a later schema. */
   private ReadPlan plan(Selection selection) {
-    return new ReadPlan(selection, host.schema(), host.now());
+    return new ReadPlan(selection, host.schema(), host.expiry());
   }
 
   /**

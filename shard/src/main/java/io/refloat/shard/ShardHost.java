@@ -9,8 +9,13 @@ public interface ShardHost {
   /** The table's newest schema. Called for every request, from any thread. */
   Schema schema();
 
-  /** The cluster's time, for new timestamps and for what reads leave out as expired. */
+  /** The cluster's time, for new timestamps. */
   ClusterInstant now();
+
+  /** The time for what reads leave out as expired. It may lag behind {@link #now}. */
+  default ClusterInstant expiry() {
+    return now();
+  }
 
   /**
    * A time that has certainly passed, whatever any one machine's clock says. Only what had expired

@@ -118,7 +118,8 @@ final class WritePath {
 
   private Source readWithoutLock(Change change, boolean looksAhead, ReadScope scope) {
     try {
-      Premises.Early read = reader.readEarly(change, host.schema(), host.now(), looksAhead, scope);
+      Premises.Early read =
+          reader.readEarly(change, host.schema(), host.expiry(), looksAhead, scope);
       return (schema, now) -> {
         Premises premises = read.at(schema, now);
         if (premises == null) {
@@ -204,9 +205,9 @@ final class WritePath {
 
   private CompletableFuture<Outcome> log(Change change, Source source) {
     Schema schema = host.schema();
-    ClusterInstant now = host.now();
+    ClusterInstant now = host.expiry();
     Premises premises = source.premises(schema, now);
-    long timestamp = history.nextTimestamp(now.micros());
+    long timestamp = history.nextTimestamp(host.now().micros());
     var draft = new Draft(change, schema, premises.newest(), premises.selected(), now, timestamp);
     long counter = lastCounter + 1;
     byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));

@@ -27,6 +27,7 @@ public final class SimulatedNode implements Environment {
   private final long monotonicOrigin;
   private long wallOffsetMicros;
   private long missedNanos;
+  private long leaptNanos;
   private long suspendedAt = -1;
   private boolean paused;
   private boolean killed;
@@ -108,6 +109,12 @@ public final class SimulatedNode implements Environment {
     wallOffsetMicros += TimeUnit.MICROSECONDS.convert(by);
   }
 
+  /** Like a faulty hypervisor or processor: both clocks leap ahead. Timers that are set do not. */
+  public void leap(Duration by) {
+    leaptNanos += by.toNanos();
+    jumpClock(by);
+  }
+
   @Override
   public RecordedMetrics metrics() {
     return metrics;
@@ -115,7 +122,7 @@ public final class SimulatedNode implements Environment {
 
   @Override
   public long nanos() {
-    return monotonicOrigin + ranNanos();
+    return monotonicOrigin + leaptNanos + ranNanos();
   }
 
   @Override

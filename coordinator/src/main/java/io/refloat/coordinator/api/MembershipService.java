@@ -170,6 +170,20 @@ public final class MembershipService {
             reply.map(CompletableFuture::completedFuture).orElseGet(() -> dismissIfDead(server)));
   }
 
+  /** Like a heartbeat's answer, this need not wait for the log. */
+  public CompletableFuture<ClockReport> witness() {
+    if (!roomForHeartbeats.tryAcquire()) {
+      return CompletableFuture.failedFuture(new OverloadedException("too many calls are waiting"));
+    }
+    var report = new CompletableFuture<ClockReport>();
+    engine.post(
+        _ -> {
+          roomForHeartbeats.release();
+          report.complete(time.report());
+        });
+    return report;
+  }
+
   private CompletableFuture<HeartbeatReply> dismissIfDead(Incarnation server) {
     return engine.transact(
         transaction ->

@@ -10,6 +10,7 @@ import io.refloat.protocol.control.ClusterTime;
 import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,9 +18,12 @@ import org.slf4j.LoggerFactory;
  * The cluster's time, as one active coordinator keeps it. Used on the core's thread only.
  *
  * <p>The running time is taken over from a server that remembers it, or else goes on from the
- * record. Wall clocks only decide when the time {@linkplain TimeSteps steps}, so a wrong decision
- * here costs true timestamps, but expires nothing. A step needs most of the recorded machines, not
- * of those that happen to be heard.
+ * record. No process counts time that it did not see pass, so a copy can be behind but not far
+ * ahead, and the latest is the right one.
+ *
+ * <p>Wall clocks only decide when the time {@linkplain TimeSteps steps}, so a wrong decision here
+ * costs true timestamps, but expires nothing. A step needs most of the recorded machines, not of
+ * those that happen to be heard.
  */
 final class ClusterClock {
   private static final Logger log = LoggerFactory.getLogger(ClusterClock.class);
@@ -30,17 +34,25 @@ final class ClusterClock {
   /** No shutdown is this slow, so those that last longest do not become the majority. */
   private static final Duration MACHINES_ARE_MISSED_FOR = Duration.ofDays(1);
 
+  /** A server that is ahead by no more than this has merely drifted. */
+  private static final long USUAL_LEAD_MICROS = 20_000;
+
+  /** A machine whose running time was a little ahead, as an offset. */
+  private record Lead(String host, String rack, long offsetMicros) {}
+
   private final Environment environment;
   private final Timeouts timeouts;
   private final long toleranceMicros;
   private final boolean trustsAnyMachines;
   private final Ballot ballot = new Ballot();
-  private final long startedMicros;
-  private final long stepsAtStart;
 
   /** The running time less this process's monotonic clock. */
   private long offsetMicros;
 
+  /** What the monotonic clock has gained while this process did not run, and is not made up. */
+  private long unwatchedMicros;
+
+  private @Nullable Lead lastLead;
   private TimeSteps steps;
   private boolean inDoubt;
   private int machines;
@@ -54,6 +66,9 @@ final class ClusterClock {
   // These are on the monotonic clock.
   private long firstServerHeardMicros = Long.MAX_VALUE;
   private long caughtUpMicros = Long.MAX_VALUE;
+  private long lookedMicros;
+  private long mayBeBehindUntilMicros = Long.MIN_VALUE;
+  private long joinsWaitUntilMicros = Long.MIN_VALUE;
   private long advancedMicros;
   private long reportsAreFreshMicros = Long.MIN_VALUE;
   private long outvotedSinceMicros;
@@ -79,12 +94,12 @@ final class ClusterClock {
     this.timeouts = timeouts;
     this.trustsAnyMachines = trustsAnyMachines;
     toleranceMicros = micros(timeouts.clockSkew());
-    startedMicros = monotonicMicros();
+    long startedMicros = Math.floorDiv(environment.nanos(), 1_000);
+    lookedMicros = startedMicros;
     advancedMicros = startedMicros;
     outvotedSinceMicros = startedMicros;
     offsetMicros = record.runningMicros() - startedMicros;
     steps = record.steps();
-    stepsAtStart = steps.count();
     inDoubt = record.inDoubt();
     machines = record.machines();
     countedMicros = record.countedMicros();
@@ -101,6 +116,10 @@ final class ClusterClock {
     if (!hasTime) {
       offsetMicros = Math.max(offsetMicros, runningMicros - now);
       caughtUpMicros = now + micros(timeouts.clockCatchUp());
+    } else if (runningMicros - now > offsetMicros) {
+      catchUp(runningMicros - now);
+      mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(timeouts.giveUp()));
+      joinsWaitUntilMicros = now + micros(timeouts.clockCatchUp());
     }
   }
 
@@ -115,7 +134,7 @@ final class ClusterClock {
     long readMicros = now;
     if (sharesRunningTime(report)) {
       long running = runningMicrosOf(report);
-      inherit(running - now, now);
+      follow(new Lead(host, rack, running - now), now);
       // By its own copy of the time, the vote does not depend on how long the report took.
       readMicros =
           Math.abs(running - offsetMicros - now) <= toleranceMicros ? running - offsetMicros : now;
@@ -124,25 +143,21 @@ final class ClusterClock {
     ballot.cast(clock, timeouts.clockSkew().plusNanos((now - readMicros) * 1_000));
   }
 
-  /** Whether the server has been told the time since its last step. */
+  /** Whether the server has been told the time since its last step, and may go by it. */
   boolean isFollowedBy(ClockReport report) {
-    return report.getClusterMicros() != 0 && report.getSteps() == steps.count();
+    return report.getClusterMicros() != 0
+        && report.getSteps() == steps.count()
+        && monotonicMicros() >= joinsWaitUntilMicros;
   }
 
-  /**
-   * How far a server's running time is ahead, if that is far, and its own wall clock has come as
-   * far. Otherwise 0.
-   */
-  long leadMicros(ClockReport report) {
-    long lead = runningMicrosOf(report) - offsetMicros - monotonicMicros();
-    boolean isBorneOut = report.getClusterMicros() - report.getWallMicros() <= toleranceMicros;
-    return hasTime && sharesRunningTime(report) && isBorneOut && lead > toleranceMicros ? lead : 0;
-  }
-
-  /** This process's monotonic clock has stood still for so long. */
-  void catchUp(long micros) {
-    log.warn("Every server's time is {} s ahead, so this machine was stopped", micros / 1_000_000);
-    offsetMicros += micros;
+  /** This process's copy of the time, as a witness gives it. */
+  ClockReport report() {
+    return ClockReport.newBuilder()
+        .setClusterMicros(hasTime ? monotonicMicros() + presentOffsetMicros() : 0)
+        .setSteps(steps.count())
+        .setShiftMicros(steps.shiftMicros())
+        .setUnwatchedMicros(monotonicMicros() < mayBeBehindUntilMicros ? unwatchedMicros : 0)
+        .build();
   }
 
   /** Whether more votes are needed soon. */
@@ -218,17 +233,36 @@ final class ClusterClock {
   }
 
   /**
-   * A report is old when it arrives, so the latest of the servers' times is best. But not for ever,
-   * or the server with the fastest monotonic clock would drag the time along.
+   * A server that is far ahead shows that this process has missed some time. A report is old when
+   * it arrives, so for a while after that any lead counts. Otherwise it takes two machines, or the
+   * fastest monotonic clock would drag the time along.
    */
-  private void inherit(long offset, long now) {
-    if (!hasTime
-        || (steps.count() == stepsAtStart
-            && now - startedMicros < micros(timeouts.clockSettling()))) {
-      offsetMicros = Math.max(offsetMicros, offset);
-      backers = Integer.MAX_VALUE;
+  private void follow(Lead lead, long now) {
+    long by = lead.offsetMicros() - offsetMicros;
+    if (!hasTime) {
       hasTime = true;
+      backers = Integer.MAX_VALUE;
+      mayBeBehindUntilMicros = now + micros(timeouts.clockSettling());
+    } else if (by > toleranceMicros) {
+      log.info("A server's running time is {} s ahead, so this one catches up", by / 1_000_000);
+      mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(timeouts.giveUp()));
     }
+    if (now < mayBeBehindUntilMicros) {
+      catchUp(lead.offsetMicros());
+    } else if (by > USUAL_LEAD_MICROS) {
+      Lead other = lastLead;
+      if (other != null
+          && !(other.host().equals(lead.host()) && other.rack().equals(lead.rack()))) {
+        catchUp(Math.min(lead.offsetMicros(), other.offsetMicros()));
+      }
+      lastLead = lead;
+    }
+  }
+
+  private void catchUp(long offset) {
+    long by = Math.max(offset - offsetMicros, 0);
+    offsetMicros += by;
+    unwatchedMicros = Math.max(unwatchedMicros - by, 0);
   }
 
   /** Nobody remembers the time. Waits for most machines to agree on one, but not for long. */
@@ -352,8 +386,22 @@ final class ClusterClock {
     disputed = true;
   }
 
+  /**
+   * Leaves a long gap since the last look out of the running time, for it may be a leap of the
+   * clock. If it was a pause, the servers have the time. So read the offset after this, not before.
+   */
   private long monotonicMicros() {
-    return Math.floorDiv(environment.nanos(), 1_000);
+    long now = Math.floorDiv(environment.nanos(), 1_000);
+    long gap = now - lookedMicros;
+    if (gap > toleranceMicros) {
+      offsetMicros -= gap;
+      unwatchedMicros = gap + (lookedMicros < mayBeBehindUntilMicros ? unwatchedMicros : 0);
+      mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(timeouts.giveUp()));
+      caughtUpMicros += caughtUpMicros == Long.MAX_VALUE ? 0 : gap;
+      lastLead = null;
+    }
+    lookedMicros = now;
+    return now;
   }
 
   private static long micros(Duration duration) {

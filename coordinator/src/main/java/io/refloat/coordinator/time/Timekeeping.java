@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,8 @@ public final class Timekeeping {
   /** How many steps each server has heard of, while the latest is under way. */
   private final Map<Incarnation, Long> stepsKnown = new HashMap<>();
 
-  private final Leads leads;
+  private WitnessChoice witnesses = new WitnessChoice(List.of());
+  private int joinsAwaitingMarks;
   private @Nullable ClusterClock clock;
   private long advancedNanos;
   private long storageAskedNanos;
@@ -48,7 +50,6 @@ public final class Timekeeping {
     this.term = term;
     this.coordinators = coordinators;
     this.trustClocks = trustClocks;
-    leads = new Leads(term.timeouts().giveUp());
   }
 
   public void begin(Transaction<ClusterState, Change, Effect> transaction) {
@@ -56,6 +57,7 @@ public final class Timekeeping {
         new ClusterClock(
             term.environment(), term.timeouts(), transaction.state().time(), trustClocks);
     advancedNanos = term.nanos();
+    witnesses = new WitnessChoice(liveServers(transaction.state()));
     readMarks(transaction);
     askStorage();
   }
@@ -77,7 +79,12 @@ public final class Timekeeping {
     if (transaction.state().time().runningMicros() == 0) {
       advance(transaction);
     }
-    return clock().timeOnceDurable();
+    if (report.getClusterMicros() == 0 && !Stakes.in(transaction.state()).ages().isEmpty()) {
+      // If this machine was stopped, and all servers have restarted since, only storage knows.
+      joinsAwaitingMarks++;
+      readMarks(transaction, (_, _) -> joinsAwaitingMarks--);
+    }
+    return withWitnesses(clock().timeOnceDurable(), server);
   }
 
   /** Takes in the clocks of a living server, and returns the time to answer it with. */
@@ -88,11 +95,12 @@ public final class Timekeeping {
     if (state.time().steps().isUnderWay()) {
       stepsKnown.put(server.incarnation(), report.getSteps());
     }
-    return server.stage() == Server.Stage.LIVE
-            && leads.isUndecidedAfter(
-                server.incarnation(), clock().leadMicros(report), term.nanos())
-        ? ClusterTime.getDefaultInstance()
-        : clock().time();
+    return withWitnesses(clock().time(), server);
+  }
+
+  /** What this coordinator tells a server that asks it to confirm the time. */
+  public ClockReport report() {
+    return clock().report();
   }
 
   /** The cluster's time, or 0 while there is none to give. */
@@ -102,16 +110,19 @@ public final class Timekeeping {
 
   /** Whether a server that has joined must be told the time before it is given shards. */
   public boolean isAwaitedBy(ClockReport report) {
-    return report.getWallMicros() != 0 && !clock().isFollowedBy(report);
+    return report.getWallMicros() != 0 && (joinsAwaitingMarks > 0 || !clock().isFollowedBy(report));
+  }
+
+  private ClusterTime withWitnesses(ClusterTime time, Server server) {
+    return time.getNowMicros() == 0
+        ? time
+        : time.toBuilder().addAllWitnesses(witnesses.of(server)).build();
   }
 
   private void advance(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
     advancedNanos = term.nanos();
-    long lead = leads.isEmpty() ? 0 : leads.takeCommonMicros(liveServers(state));
-    if (lead > 0) {
-      clock().catchUp(lead);
-    }
+    witnesses = new WitnessChoice(liveServers(state));
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
       clock().completeSteps();
@@ -129,15 +140,15 @@ public final class Timekeeping {
   /** A dead server may go on taking writes until its log is fenced. */
   private boolean allFollowThePresentLine(ClusterState state) {
     long steps = state.time().steps().count();
-    return liveServers(state).stream().allMatch(it -> stepsKnown.getOrDefault(it, 0L) == steps)
+    return liveServers(state).stream()
+            .allMatch(it -> stepsKnown.getOrDefault(it.incarnation(), 0L) == steps)
         && state.servers().recoveries().stream()
             .noneMatch(recovery -> recovery.stage() == Recovery.Stage.FENCING);
   }
 
-  private static List<Incarnation> liveServers(ClusterState state) {
+  private static List<Server> liveServers(ClusterState state) {
     return state.servers().latest().stream()
         .filter(server -> server.stage() == Server.Stage.LIVE)
-        .map(Server::incarnation)
         .toList();
   }
 
@@ -145,15 +156,27 @@ public final class Timekeeping {
     if (transaction.state().time().runningMicros() == 0 || !clock().isUnsettled()) {
       return;
     }
+    readMarks(
+        transaction,
+        (later, wereRead) -> {
+          if (!wereRead) {
+            later.after(term.timeouts().heartbeat(), this::readMarks);
+          }
+        });
+  }
+
+  private void readMarks(
+      Transaction<ClusterState, Change, Effect> transaction,
+      BiConsumer<Transaction<ClusterState, Change, Effect>, Boolean> then) {
     long coldStarts = transaction.state().time().steps().coldStarts();
     term.inBackground(
         "read-time-marks",
         () -> latestMark(coldStarts),
         (later, answer) -> {
-          switch (answer) {
-            case Answer.Replied(Long runningMicros) -> clock().marked(runningMicros);
-            case Answer.Failed<Long> _ -> later.after(term.timeouts().heartbeat(), this::readMarks);
+          if (answer instanceof Answer.Replied(Long runningMicros)) {
+            clock().marked(runningMicros);
           }
+          then.accept(later, answer instanceof Answer.Replied);
         });
   }
 

@@ -94,15 +94,24 @@ final class Machines {
       if (server != null) {
         return;
       }
+      startServer();
+      if (coordinators.contains(new Address(host, COORDINATOR_PORT))) {
+        startCoordinator();
+      }
+    }
+
+    void restartServer() {
+      server().kill();
+      startServer();
+    }
+
+    private void startServer() {
       var identity = new Identity(host, RACK, new Address(host, SERVER_PORT));
       var settings = ServerSettings.of(identity, coordinators).withHeap(SimulatedStore.HEAP_BYTES);
       SimulatedNode node = boot();
       server = node;
       node.start(
           "main", () -> StorageServer.start(settings, node, networkOf(node), storageOf(node)));
-      if (coordinators.contains(new Address(host, COORDINATOR_PORT))) {
-        startCoordinator();
-      }
     }
 
     SimulatedNode server() {

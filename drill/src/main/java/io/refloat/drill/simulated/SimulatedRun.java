@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class SimulatedRun {
   private static final Logger log = LoggerFactory.getLogger(SimulatedRun.class);
 
-  private static final Duration FAULTS_FOR = Duration.ofSeconds(20);
+  static final Duration FAULTS_FOR = Duration.ofSeconds(20);
   private static final Duration PROGRESS_WITHIN = Duration.ofSeconds(60);
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
@@ -58,7 +58,7 @@ public final class SimulatedRun {
 
   private static final Duration SWEPT_WITHIN = Duration.ofMinutes(11);
 
-  private final long seed;
+  final long seed;
   private final SimulatedNode driver;
   final Knobs knobs;
   final SimulatedStore store;

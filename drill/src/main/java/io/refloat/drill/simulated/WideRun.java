@@ -69,6 +69,7 @@ public final class WideRun {
             new ModelLoad(driver, connect(ClientOptions.DEFAULT), breadth.model(), this::fail)) {
       new TimeWatch(run.store, model.timeOff()).start();
       model.start();
+      ClockFaults.start(run.store, run.knobs, run.seed, SimulatedRun.FAULTS_FOR);
       run.sufferFaults(load, plan);
       model.readAll();
       run.comeToRest();

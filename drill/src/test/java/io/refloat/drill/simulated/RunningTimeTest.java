@@ -6,6 +6,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
@@ -19,6 +20,7 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.memory.Faults;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -269,13 +271,11 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C20")
   void aCoordinatorWhoseClocksStoodStillCatchesUpThoughOneWallClockIsBehind() {
     staysHiddenWhenTheCoordinatorWakes(machine -> machine.setClockError(ofSeconds(-5)));
   }
 
   @Test
-  @KnownBug("C20")
   void aCoordinatorWhoseClocksStoodStillCatchesUpThoughOneServerHasRestarted() {
     staysHiddenWhenTheCoordinatorWakes(
         machine -> {
@@ -306,7 +306,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C21")
   void norDoesItsSuccessorCatchUpPastWhatWasStampedByItsTime() {
     run(
         3,
@@ -381,7 +380,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C11")
   void whatAServerStampsAfterItsClocksStoodStillLivesAsLongAsAnyCell() {
     run(
         3,
@@ -402,7 +400,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C12")
   void whatExpiredWhileTheTimeCouldNotBeMarkedStaysHiddenAfterAColdStart() {
     run(
         3,
@@ -513,7 +510,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("S11")
   void aServerThatWasSuspendedHidesWhatExpiredMeanwhile() {
     run(
         1,
@@ -524,6 +520,175 @@ class RunningTimeTest {
           cluster.machines.all.getFirst().suspendServer(Duration.ofMillis(1_200));
 
           assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  void aServerThatWasSuspendedWithNoCoordinatorHidesWhatExpiredMeanwhile() {
+    for (Duration stop : List.of(Duration.ofMillis(1_200), ofMinutes(2))) {
+      run(
+          3,
+          ofSeconds(1),
+          cluster -> {
+            cluster.put("r");
+            cluster.machines.all.forEach(Machine::killCoordinator);
+            SimulatedNode owner = cluster.ownerOfTheTable();
+            owner.suspend();
+            cluster.sleep(stop);
+            owner.resume();
+
+            assertThat(cluster.has("r")).isFalse();
+          });
+    }
+  }
+
+  @Test
+  void aPutSurvivesHoweverSoonItFollowsTheWakingOfItsServerAndTheOnlyCoordinator() {
+    for (int millis : List.of(0, 20, 180, 600, 3_000)) {
+      run(
+          3,
+          ofMinutes(1),
+          cluster -> {
+            Machine machine = cluster.machines.all.getFirst();
+            cluster.moveTo(machine);
+            cluster.put("old");
+            var stopped = List.of(cluster.leaveOneCoordinator(), machine.server());
+            stopped.forEach(SimulatedNode::suspend);
+            cluster.sleep(ofMinutes(2));
+            stopped.forEach(SimulatedNode::resume);
+            cluster.sleep(Duration.ofMillis(millis));
+            cluster.put("r");
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+            machine.cutPower();
+            machine.start();
+
+            cluster.sleep(ofSeconds(10));
+            assertThat(cluster.has("r")).isTrue();
+          });
+    }
+  }
+
+  @Test
+  void aCoordinatorWhoseClocksStoodStillCatchesUpThoughEveryServerHasRestarted() {
+    run(
+        3,
+        ofMinutes(1),
+        cluster -> {
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.put("r");
+          coordinator.suspend();
+          cluster.sleep(ofSeconds(61));
+          assertThat(cluster.has("r")).isFalse();
+          cluster.machines.all.forEach(Machine::restartServer);
+          coordinator.resume();
+
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  void aServerWhoseMonotonicClockHasLeaptExpiresNothingAndLeadsNoCoordinatorAstray() {
+    for (boolean startsCold : List.of(false, true)) {
+      run(
+          3,
+          ofMinutes(5),
+          cluster -> {
+            cluster.put("r");
+            cluster.machines.all.forEach(Machine::killCoordinator);
+            cluster.ownerOfTheTable().leap(ofHours(1));
+            assertThat(cluster.has("r")).isTrue();
+            cluster.sleep(ofSeconds(5));
+            if (startsCold) {
+              cluster.restartAfter(ofSeconds(1));
+            } else {
+              cluster.machines.all.getFirst().startCoordinator();
+            }
+            cluster.sleep(ofSeconds(10));
+
+            assertThat(cluster.has("r")).isTrue();
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+          });
+    }
+  }
+
+  @Test
+  void aLeapOfTheActiveCoordinatorsMachineExpiresNothing() {
+    run(
+        3,
+        ofMinutes(5),
+        cluster -> {
+          Machine machine = cluster.machines.all.getFirst();
+          cluster.moveTo(machine);
+          cluster.put("r");
+          cluster.leaveOneCoordinator().leap(ofHours(1));
+          machine.server().leap(ofHours(1));
+
+          for (int look = 0; look < 100; look++) {
+            assertThat(cluster.has("r")).isTrue();
+            cluster.sleep(ofSeconds(1));
+          }
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void smallLeapsOfOneServerDoNotAddUp() {
+    run(
+        3,
+        ofMinutes(3),
+        cluster -> {
+          cluster.leaveOneCoordinator();
+          cluster.put("r");
+          for (int leap = 0; leap < 100; leap++) {
+            cluster.machines.all.getLast().server().leap(ofSeconds(1));
+            cluster.sleep(ofSeconds(1));
+            assertThat(cluster.has("r")).isTrue();
+          }
+          assertThat(cluster.errorOfANewTimestamp()).isBetween(0L, 1L);
+        });
+  }
+
+  @Test
+  void aPauseOfEveryProcessCountsTowardsACellsAge() {
+    for (int machines : List.of(1, 3)) {
+      run(
+          machines,
+          ofSeconds(20),
+          cluster -> {
+            cluster.put("r");
+            var all = new ArrayList<SimulatedNode>();
+            cluster.machines.all.forEach(it -> all.add(it.server()));
+            cluster.machines.all.stream().limit(2).forEach(it -> all.add(it.coordinator()));
+            all.forEach(SimulatedNode::pause);
+            cluster.sleep(ofSeconds(30));
+            all.forEach(SimulatedNode::resume);
+
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+            assertThat(cluster.has("r")).isFalse();
+          });
+    }
+  }
+
+  @Test
+  void aServerThatNobodyElseAnswersRefusesOnlyTablesWithALimitOnAge() {
+    run(
+        3,
+        ofMinutes(5),
+        cluster -> {
+          Machine last = cluster.machines.all.getLast();
+          var admin = cluster.machines.client.admin();
+          admin.run(OperationRequest.createTable("plain", List.of(Family.named("f")), List.of()));
+          admin.run(OperationRequest.moveShard("plain", copyFromUtf8("r"), last.toString()));
+          Table plain = cluster.machines.client.table("plain");
+          cluster.moveTo(last);
+          cluster.put("r");
+          plain.write(RowChange.of("r").put("f", "q", "v"));
+          cluster.machines.all.subList(0, 2).forEach(Machine::cutPower);
+
+          assertThat(plain.get("r")).isPresent();
+          assertThatThrownBy(() -> cluster.has("r")).hasMessageContaining("could not be confirmed");
+          cluster.machines.all.getFirst().startCoordinator();
+          assertThat(cluster.has("r")).isTrue();
         });
   }
 

@@ -134,6 +134,7 @@ public final class Commands {
     if (present != null && !makeWay(present, epoch)) {
       return failed("epoch " + present.epoch().value() + " of the shard is open here");
     }
+    host.clock().tookOver();
     var shard = new HostedShard(assignment, schema, host);
     shards.add(shard);
     openings.shards.add(shard);

@@ -336,6 +336,11 @@ public final class HostedShard {
     }
 
     @Override
+    public ClusterInstant expiry() {
+      return host.clock().expiry();
+    }
+
+    @Override
     public ClusterInstant agreed() {
       return host.clock().agreed();
     }

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Marks the running time in shared storage while no coordinator records it. Cells go on expiring
- * here meanwhile, and would come back if a cold start went on from the coordinator's last record.
+ * Marks the running time in shared storage while no coordinator records it. Cells expire only a
+ * little past the last record or mark, since that is where a cold start would go on from.
  *
  * <p>A mark is a name and nothing else. Times are rounded, so that servers share their marks.
  */
@@ -24,7 +24,6 @@ public final class TimeMarks {
   private final SharedStorage storage;
   private final Timeouts timeouts;
   private @Nullable StoragePath last;
-  private long markedMicros;
 
   private TimeMarks(HostedShards shards, Host host, SharedStorage storage, Timeouts timeouts) {
     this.shards = shards;
@@ -51,18 +50,18 @@ public final class TimeMarks {
   }
 
   private void markIfDue() {
-    long recorded = host.clock().recordedRunningMicros();
+    long recorded = host.clock().durableMicros();
     ClusterInstant now = host.clock().now();
     long running = now.micros() - now.steps().shiftMicros();
     if (recorded == 0
-        || running - Math.max(recorded, markedMicros) < timeouts.clockMarking().toNanos() / 1_000
+        || running - recorded < timeouts.clockMarking().toNanos() / 1_000
         || shards.all().stream().noneMatch(shard -> shard.schema().limitsAge())) {
       return;
     }
     long rounded = running - running % (timeouts.clockRecording().toNanos() / 1_000);
     var mark = new StoragePath(StorageLayout.timeMark(now.steps().coldStarts(), rounded));
     storage.fenceLog(mark);
-    markedMicros = rounded;
+    host.clock().marked(now.steps().coldStarts(), rounded);
     StoragePath earlier = last;
     last = mark;
     if (earlier != null) {

@@ -3,10 +3,15 @@ package io.refloat.server.life;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.Environment;
 import io.refloat.environment.TimeSteps;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +19,10 @@ import org.slf4j.LoggerFactory;
  * This process's copy of the cluster's time. The coordinator's answers set it, and the monotonic
  * clock carries it on between them, however long they stay away. The wall clock gives only the
  * first guess, by which no shard is served.
+ *
+ * <p>Only time that the process has seen pass is counted. A long gap between two looks at the clock
+ * may be a leap, and is left out until {@linkplain Witnesses others} bear it out. So a copy may be
+ * behind, but never far ahead, and whoever hears of a later time can take it.
  */
 public final class ServerClock {
   private static final Logger log = LoggerFactory.getLogger(ServerClock.class);
@@ -26,23 +35,56 @@ public final class ServerClock {
    * All of this changes at once, so that no reader has the time of a step without the step.
    */
   private record Setting(
-      long offsetMicros, long floorMicros, TimeSteps steps, long agreedMicros, boolean told) {}
+      long offsetMicros,
+      long floorMicros,
+      TimeSteps steps,
+      long agreedMicros,
+      boolean told,
+      long lookedMicros,
+      long durableMicros) {
+    Setting moved(long byMicros, long atMicros) {
+      return new Setting(
+          offsetMicros + byMicros, floorMicros, steps, agreedMicros, told, atMicros, durableMicros);
+    }
+
+    Setting durableUpTo(long micros) {
+      return new Setting(
+          offsetMicros, floorMicros, steps, agreedMicros, told, lookedMicros, micros);
+    }
+
+    long runningAt(long monotonicMicros) {
+      return Math.max(floorMicros, monotonicMicros + offsetMicros);
+    }
+
+    /** Of the last look, which is now for whoever has just looked. */
+    long running() {
+      return runningAt(lookedMicros);
+    }
+  }
 
   private final Environment environment;
   private final long toleranceMicros;
+  private final long unrecordedMicros;
+  private final AtomicLong gaps = new AtomicLong();
   private volatile Setting setting;
-  private volatile long recordedRunningMicros;
+  private volatile List<Address> witnesses = List.of();
+
+  /** Another server may have hidden what had expired by this running time. */
+  private volatile long owedMicros;
 
   // Guarded by this.
   private long lastSentNanos;
+  private long toldNanos;
+  private long unwatchedMicros;
   private boolean wallIsOff;
 
-  public ServerClock(Environment environment, Duration tolerance) {
+  public ServerClock(Environment environment, Timeouts timeouts) {
     this.environment = environment;
-    toleranceMicros = tolerance.toNanos() / 1_000;
+    toleranceMicros = micros(timeouts.clockSkew().toNanos());
+    unrecordedMicros = micros(timeouts.clockCatchUp().toNanos());
     lastSentNanos = environment.nanos();
-    long offset = environment.wallMicros() - micros(lastSentNanos);
-    setting = new Setting(offset, 0, TimeSteps.NONE, 0, false);
+    long now = micros(lastSentNanos);
+    setting = new Setting(environment.wallMicros() - now, 0, TimeSteps.NONE, 0, false, now, 0);
     environment
         .metrics()
         .gauge(
@@ -53,32 +95,54 @@ public final class ServerClock {
 
   /** Goes back only if most of the cluster's clocks have. */
   public ClusterInstant now() {
-    return nowBy(setting);
+    return read(false);
+  }
+
+  /**
+   * The time by which cells expire. It stands still rather than pass the time from which a cold
+   * start would go on, or what it had hidden would come back then.
+   */
+  public ClusterInstant expiry() {
+    return read(true);
   }
 
   /** A time that has certainly passed. It stands still while no coordinator answers. */
   public ClusterInstant agreed() {
-    Setting present = setting;
-    return new ClusterInstant(
-        Math.min(present.agreedMicros(), nowBy(present).micros()), present.steps());
+    Setting present = look();
+    long expiry = held(present, present.running()) + present.steps().shiftMicros();
+    return new ClusterInstant(Math.min(present.agreedMicros(), expiry), present.steps());
   }
 
   public TimeSteps steps() {
     return setting.steps();
   }
 
-  /** The latest running time that a coordinator is known to have recorded, or 0. */
-  public long recordedRunningMicros() {
-    return recordedRunningMicros;
+  /** The latest running time that is known to be recorded or marked, or 0. */
+  public long durableMicros() {
+    return setting.durableMicros();
   }
 
-  public ClockReport report() {
-    Setting present = setting;
+  /** Takes in a running time that has been marked in storage after so many cold starts. */
+  public synchronized void marked(long coldStarts, long runningMicros) {
+    if (coldStarts == steps().coldStarts()) {
+      setting = setting.durableUpTo(Math.max(durableMicros(), runningMicros));
+    }
+  }
+
+  /** A shard has come from a server that may have hidden whatever has expired by now. */
+  public synchronized void tookOver() {
+    owedMicros = look().running();
+  }
+
+  public synchronized ClockReport report() {
+    Setting present = look();
+    long shift = present.steps().shiftMicros();
     return ClockReport.newBuilder()
-        .setClusterMicros(present.told() ? nowBy(present).micros() : 0)
+        .setClusterMicros(present.told() ? present.running() + shift : 0)
         .setSteps(present.steps().count())
-        .setShiftMicros(present.steps().shiftMicros())
+        .setShiftMicros(shift)
         .setWallMicros(environment.wallMicros())
+        .setUnwatchedMicros(unwatchedMicros)
         .build();
   }
 
@@ -88,54 +152,174 @@ public final class ServerClock {
    * answer therefore does no harm.
    */
   public synchronized void adjust(long sentNanos, ClusterTime time) {
-    Setting old = setting;
+    Setting old = look();
     TimeSteps steps = TimeWire.decode(time.getSteps());
     if (time.getNowMicros() == 0
         || sentNanos - lastSentNanos < 0
         || steps.count() < old.steps().count()) {
       return;
     }
-    long received = micros(environment.nanos());
+    long received = old.lookedMicros();
     if (!old.told() && received - micros(sentNanos) > toleranceMicros) {
       return; // the wall clock would decide where in that long interval the time lies
     }
     lastSentNanos = sentNanos;
+    toldNanos = environment.nanos();
     long given = time.getNowMicros() - steps.shiftMicros();
-    long before = old.told() ? runningMicros(old) : 0;
-    long expected = old.offsetMicros() - (old.told() ? 0 : steps.shiftMicros());
-    long offset = Math.clamp(expected, given - received, given - micros(sentNanos));
-    boolean wasFarAhead = before - (received + offset) > toleranceMicros;
+    long least = given - received;
+    // A copy that began ahead would be taken for the right one.
+    long guess = Math.min(old.offsetMicros() - steps.shiftMicros(), least + USUAL_LAG_MICROS / 2);
+    long expected = old.told() ? old.offsetMicros() : guess;
+    long offset = Math.clamp(expected, least, given - micros(sentNanos));
+    // The coordinator catches up with what a call reports, so only a cold start leads far back.
+    boolean isAnew = !old.told() || steps.coldStarts() != old.steps().coldStarts();
+    boolean wasFarAhead = old.running() - (received + offset) > toleranceMicros;
+    long floor = old.told() && !(isAnew && wasFarAhead) ? old.running() : 0;
     // A new coordinator knows of no agreed time at first, but what had passed has passed.
-    boolean goesOn = !wasFarAhead && steps.count() == old.steps().count();
+    boolean goesOn = steps.count() == old.steps().count();
     long agreed = Math.max(goesOn ? old.agreedMicros() : 0, time.getAgreedMicros());
-    setting = new Setting(offset, wasFarAhead ? 0 : before, steps, agreed, true);
-    recordedRunningMicros = time.getRecordedRunningMicros();
+    long durable = Math.max(isAnew ? 0 : old.durableMicros(), time.getRecordedRunningMicros());
+    witnesses = time.getWitnessesList().stream().map(Address::parse).toList();
+    if (isAnew) {
+      unwatchedMicros = 0;
+      owedMicros = 0;
+    } else {
+      noteAdvance(old, offset - old.offsetMicros());
+    }
+    setting = new Setting(offset, floor, steps, agreed, true, received, durable);
     sayIfWallIsOff();
   }
 
-  /**
-   * Takes in a time that has passed, under so many steps. Only a process whose clocks stood still
-   * is far behind that. Answers to the calls that it had sent by now would set it back again.
-   */
+  /** Takes in a cluster's time that has passed, under so many steps. */
   public synchronized void catchUp(long steps, long passedMicros) {
-    Setting old = setting;
-    long nanos = environment.nanos();
-    long offset = passedMicros - old.steps().shiftMicros() - micros(nanos);
-    if (passedMicros != 0
-        && old.told()
-        && steps == old.steps().count()
-        && offset - old.offsetMicros() > USUAL_LAG_MICROS) {
-      lastSentNanos = nanos;
-      setting = new Setting(offset, old.floorMicros(), old.steps(), old.agreedMicros(), true);
+    if (passedMicros != 0 && steps == steps().count()) {
+      advanceTo(passedMicros - steps().shiftMicros(), USUAL_LAG_MICROS);
     }
   }
 
-  private ClusterInstant nowBy(Setting given) {
-    return new ClusterInstant(runningMicros(given) + given.steps().shiftMicros(), given.steps());
+  /** Whether the other has a time, and has been through the same cold starts. */
+  boolean sharesRunningTime(ClockReport other) {
+    return other.getClusterMicros() != 0
+        && TimeSteps.coldStartsIn(other.getSteps()) == steps().coldStarts();
   }
 
-  private long runningMicros(Setting given) {
-    return Math.max(given.floorMicros(), micros(environment.nanos()) + given.offsetMicros());
+  /**
+   * Takes in what witnesses have said. One is believed if it is far ahead, but a small lead may be
+   * a clock that runs fast, and counts only if all have it.
+   */
+  synchronized void witnessed(List<ClockReport> reports) {
+    LongSummaryStatistics times =
+        reports.stream()
+            .filter(this::sharesRunningTime)
+            .mapToLong(ServerClock::runningMicrosOf)
+            .summaryStatistics();
+    if (times.getCount() > 0) {
+      advanceTo(times.getMax(), toleranceMicros);
+      advanceTo(times.getMin(), USUAL_LAG_MICROS);
+    }
+  }
+
+  /**
+   * Counts as much of the gaps as the clock of some witness shows too, or all if there is no
+   * witness, and forgets the rest. Does nothing if there have been more than so many gaps.
+   */
+  synchronized void settleGaps(long gapsBefore, List<ClockReport> reports) {
+    long own = look().running() + unwatchedMicros;
+    if (gaps.get() == gapsBefore && unwatchedMicros > 0) {
+      long shown =
+          reports.stream()
+              .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros())
+              .max()
+              .orElse(own);
+      advanceTo(Math.min(own, shown), 0);
+      if (unwatchedMicros > toleranceMicros) {
+        log.warn(
+            "This machine's monotonic clock has gained {} s that no witness bears out",
+            unwatchedMicros / 1_000_000);
+      }
+      unwatchedMicros = 0;
+    }
+  }
+
+  /** How many gaps have been left out so far. */
+  long gaps() {
+    if (isLookDue(setting, micros(environment.nanos()))) {
+      look();
+    }
+    return gaps.get();
+  }
+
+  /** Whether it has a time, but a gap to settle or no coordinator to keep it right. */
+  synchronized boolean needsWitnesses(Duration patience) {
+    return look().told()
+        && (unwatchedMicros > 0 || environment.since(toldNanos).compareTo(patience) > 0);
+  }
+
+  List<Address> witnesses() {
+    return witnesses;
+  }
+
+  /** Whether the time of expiry has reached all that others may have hidden cells by. */
+  boolean hidesWhatOthersDid() {
+    long owed = owedMicros;
+    return held(setting, owed) == owed;
+  }
+
+  private ClusterInstant read(boolean isHeld) {
+    Setting present = setting;
+    long now = micros(environment.nanos());
+    if (isLookDue(present, now)) {
+      present = look();
+      now = present.lookedMicros();
+    }
+    long running = isHeld ? held(present, present.runningAt(now)) : present.runningAt(now);
+    return new ClusterInstant(running + present.steps().shiftMicros(), present.steps());
+  }
+
+  private long held(Setting given, long runningMicros) {
+    return given.durableMicros() == 0
+        ? runningMicros
+        : Math.min(runningMicros, given.durableMicros() + unrecordedMicros);
+  }
+
+  private boolean isLookDue(Setting given, long nowMicros) {
+    return nowMicros - given.lookedMicros() > toleranceMicros / 8;
+  }
+
+  private synchronized Setting look() {
+    Setting old = setting;
+    long now = micros(environment.nanos());
+    long gap = now - old.lookedMicros();
+    // Readers that took no lock may have seen the first eighth of the limit pass.
+    long leftOut = old.told() && gap > toleranceMicros ? gap - toleranceMicros / 8 : 0;
+    if (leftOut > 0) {
+      unwatchedMicros += leftOut;
+      gaps.incrementAndGet();
+    }
+    setting = old.moved(-leftOut, now);
+    return setting;
+  }
+
+  /** Answers to the calls that it has sent by now would set it back again. */
+  private void advanceTo(long runningMicros, long unlessWithinMicros) {
+    Setting old = look();
+    long by = runningMicros - old.lookedMicros() - old.offsetMicros();
+    if (old.told() && by > unlessWithinMicros) {
+      lastSentNanos = environment.nanos();
+      noteAdvance(old, by);
+      setting = old.moved(by, old.lookedMicros());
+    }
+  }
+
+  private void noteAdvance(Setting old, long byMicros) {
+    unwatchedMicros = Math.max(unwatchedMicros - Math.max(byMicros, 0), 0);
+    if (byMicros > USUAL_LAG_MICROS) {
+      owedMicros = old.lookedMicros() + old.offsetMicros() + byMicros;
+    }
+  }
+
+  private static long runningMicrosOf(ClockReport report) {
+    return report.getClusterMicros() - report.getShiftMicros();
   }
 
   private void sayIfWallIsOff() {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -55,8 +56,12 @@ final class CallRunner<A, R> {
     return operations.count() == 0 || operations.goesFirst() ? arrivedNanos : deadlineNanos(0);
   }
 
-  /** Never waits. Returns the rest of the work, which waits for the log or the lease. */
-  Runnable beginFromMemory() {
+  /**
+   * Never waits. Returns the rest of the work, which waits for the log or the lease.
+   *
+   * @param lacksTime whether a shard needs the time confirmed, and that was not done for this call
+   */
+  Runnable beginFromMemory(LongPredicate lacksTime) {
     var immediate = new Group(scheduler.meter(new Deadline(environment, arrivedNanos)));
     var waiting = new ArrayList<List<Integer>>();
     Map<ByteString, List<Integer>> waitingByRow = new HashMap<>();
@@ -67,12 +72,15 @@ final class CallRunner<A, R> {
         now = environment.nanos();
         unwanted = call.isOver();
       }
-      ByteString key = operations.item(index).orderKey();
+      RowOperations.Item item = operations.item(index);
+      ByteString key = item.orderKey();
       List<Integer> earlier = waitingByRow.isEmpty() ? null : waitingByRow.get(key);
       if (earlier != null) {
         earlier.add(index);
       } else if (unwanted || now - deadlineNanos(index) >= 0) {
         immediate.refuseAsLate(index);
+      } else if (lacksTime.test(item.shardId())) {
+        immediate.add(index, () -> operations.refused(Refusals.NO_TIME));
       } else if (!immediate.tryFromMemory(index)) {
         waiting.add(new ArrayList<>(List.of(index)));
         if (key != null) {

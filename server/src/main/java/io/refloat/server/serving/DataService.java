@@ -21,11 +21,15 @@ import io.refloat.server.hosting.HostedShard;
 import io.refloat.server.hosting.HostedShards;
 import io.refloat.server.hosting.ShardId;
 import io.refloat.server.life.Counters;
+import io.refloat.server.life.Witnesses;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.server.serving.PendingCall.Tickets;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The door for clients: admits each call that there is room for, and refuses the rest at once. */
@@ -39,6 +43,7 @@ public final class DataService {
   private static final int HEAP_PER_PART = 256;
 
   private final Supplier<@Nullable Desk> current;
+  private final Witnesses witnesses;
   private final RequestScheduler scheduler;
   private final Environment environment;
   private final Tally tally;
@@ -52,6 +57,16 @@ public final class DataService {
       HostedShard hosted = shards.find(new ShardId(shardId));
       return hosted == null ? NO_TABLE : hosted.table();
     }
+
+    private boolean limitsAge(long shardId) {
+      HostedShard hosted = shards.find(new ShardId(shardId));
+      return hosted != null && hosted.schema().limitsAge();
+    }
+
+    private boolean limitsAge(RowOperations<?, ?> operations) {
+      return IntStream.range(0, operations.count())
+          .anyMatch(index -> limitsAge(operations.item(index).shardId()));
+    }
   }
 
   /**
@@ -59,10 +74,12 @@ public final class DataService {
    */
   public DataService(
       Supplier<@Nullable Desk> current,
+      Witnesses witnesses,
       RequestScheduler scheduler,
       Environment environment,
       Counters counters) {
     this.current = current;
+    this.witnesses = witnesses;
     this.scheduler = scheduler;
     this.environment = environment;
     this.tally = new Tally(counters, environment);
@@ -145,7 +162,16 @@ public final class DataService {
     call.endWithTheCallerOf(reply);
     call.keepCallerWaiting();
     var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
-    scheduler.compute(table, runner.dueNanos(), runner::beginFromMemory);
+    Consumer<Boolean> run =
+        hasTime -> {
+          LongPredicate lacksTime = hasTime ? _ -> false : desk::limitsAge;
+          scheduler.compute(table, runner.dueNanos(), () -> runner.beginFromMemory(lacksTime));
+        };
+    if (desk.limitsAge(operations) || witnesses.isAfterAGap()) {
+      witnesses.confirm().thenAccept(run);
+    } else {
+      run.accept(false);
+    }
     return reply;
   }
 

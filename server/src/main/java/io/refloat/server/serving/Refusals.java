@@ -27,6 +27,12 @@ final class Refusals {
           "it could not be done by its deadline",
           (int) Limits.CALL_TIMEOUT.toMillis());
 
+  static final Refusal NO_TIME =
+      of(
+          Reason.OVERLOADED,
+          "the table has a limit on age, and the time could not be confirmed or recorded",
+          50);
+
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);
   static final Refusal UNCERTAIN =
       of(Reason.UNCERTAIN, "the server lost its log with the change in flight", 50);

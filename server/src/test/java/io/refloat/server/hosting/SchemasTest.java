@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
 import io.refloat.environment.TimeSteps;
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.server.life.ServerClock;
 import io.refloat.shard.model.Schema;
 import io.refloat.simulation.Simulation;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class SchemasTest {
         1,
         simulation -> {
           Environment node = simulation.driver();
-          var clock = new ServerClock(node, Duration.ofSeconds(2));
+          var clock = new ServerClock(node, Timeouts.DEFAULT);
           var schemas = new Schemas(clock);
           var table = TableSchema.newBuilder().setId(1);
           table.addFamiliesBuilder().setName("f").addFormerBuilder().setMaxAgeMicros(HOUR_MICROS);

@@ -2,6 +2,7 @@ package io.refloat.server.life;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.Timeouts;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
@@ -18,7 +19,7 @@ class ServerClockTest {
           SimulatedNode truth = simulation.driver();
           SimulatedNode server = simulation.node("server");
           server.jumpClock(Duration.ofHours(2));
-          var clock = new ServerClock(server, Duration.ofSeconds(2));
+          var clock = new ServerClock(server, Timeouts.DEFAULT);
 
           long sent = server.nanos();
           truth.sleep(Duration.ofMinutes(10));

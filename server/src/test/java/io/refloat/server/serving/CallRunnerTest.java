@@ -34,7 +34,9 @@ class CallRunnerTest {
 
     // An older read, so that these cannot overdraw.
     try (var _ = budget.reserve(MemoryBudget.Use.LARGE_READ, 1)) {
-      new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory().run();
+      new CallRunner<>(gets, call, scheduler, _ -> 1, environment)
+          .beginFromMemory(_ -> false)
+          .run();
     }
 
     assertThat(gets.triedFromMemory).isEqualTo(1);
@@ -61,7 +63,7 @@ class CallRunnerTest {
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, budget);
 
-    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory().run();
+    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory(_ -> false).run();
 
     assertThat(reply.join()).hasSize(GETS).containsOnly(false);
     reply.sent().complete(true);

@@ -15,6 +15,7 @@ public final class Schema {
   private final Map<String, Family> byName = new HashMap<>();
 
   private final long table;
+  private final boolean limitsAge;
 
   public Schema(long table, List<Family> families) {
     this.table = table;
@@ -22,6 +23,7 @@ public final class Schema {
       byId.put(family.id(), family);
       byName.put(family.name(), family);
     }
+    limitsAge = families.stream().anyMatch(family -> family.maxAgeMicros() > 0);
   }
 
   /** Differs between tables, and whenever a family or a limit does. Not cheap. */
@@ -32,7 +34,7 @@ public final class Schema {
 
   /** Whether what its shards return depends on the time. */
   public boolean limitsAge() {
-    return byId.values().stream().anyMatch(family -> family.maxAgeMicros() > 0);
+    return limitsAge;
   }
 
   /** Every family, in order of id. */

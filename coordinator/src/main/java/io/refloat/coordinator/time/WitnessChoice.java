@@ -1,0 +1,63 @@
+package io.refloat.coordinator.time;
+
+import io.refloat.coordinator.state.Server;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Chooses the servers that confirm a server's time: those least likely to be stopped along with it.
+ * Each server begins at another place, so that all are asked about equally often.
+ */
+final class WitnessChoice {
+  private static final int IN_OTHER_RACKS = 4;
+  private static final int IN_ITS_RACK = 2;
+
+  private final TreeMap<String, List<Server>> racks = new TreeMap<>();
+
+  WitnessChoice(List<Server> live) {
+    live.forEach(it -> racks.computeIfAbsent(it.rack(), _ -> new ArrayList<>()).add(it));
+  }
+
+  /** Their addresses. They are on its own machine only if no other machine has a server. */
+  List<String> of(Server server) {
+    List<Server> chosen = inOtherRacks(server);
+    List<Server> neighbours = neighbours(server);
+    neighbours.stream()
+        .filter(it -> !it.address().host().equals(server.address().host()))
+        .limit(IN_ITS_RACK)
+        .forEach(chosen::add);
+    return (chosen.isEmpty() ? neighbours.stream().limit(IN_ITS_RACK) : chosen.stream())
+        .map(it -> it.address().toString())
+        .toList();
+  }
+
+  private List<Server> inOtherRacks(Server server) {
+    var others = new ArrayList<>(racks.tailMap(server.rack(), false).values());
+    others.addAll(racks.headMap(server.rack()).values());
+    int place = Math.max(ownRack(server).indexOf(server), 0);
+    var chosen = new ArrayList<Server>();
+    for (int turn = 0; turn < IN_OTHER_RACKS; turn++) {
+      for (List<Server> rack : others) {
+        if (turn < rack.size() && chosen.size() < IN_OTHER_RACKS) {
+          chosen.add(rack.get((place + turn) % rack.size()));
+        }
+      }
+    }
+    return chosen;
+  }
+
+  /** The others of its rack, from the next one on. */
+  private List<Server> neighbours(Server server) {
+    List<Server> rack = ownRack(server);
+    int place = rack.indexOf(server);
+    var others = new ArrayList<>(rack.subList(place + 1, rack.size()));
+    others.addAll(rack.subList(0, Math.max(place, 0)));
+    others.removeIf(it -> it.address().equals(server.address()));
+    return others;
+  }
+
+  private List<Server> ownRack(Server server) {
+    return racks.getOrDefault(server.rack(), List.of());
+  }
+}

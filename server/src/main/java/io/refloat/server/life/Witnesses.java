@@ -1,0 +1,235 @@
+package io.refloat.server.life;
+
+import io.refloat.environment.Environment;
+import io.refloat.environment.Metrics;
+import io.refloat.environment.Timeouts;
+import io.refloat.protocol.ActiveCoordinator;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.control.ClockReport;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.MembershipGrpc;
+import io.refloat.protocol.control.WitnessRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms this process's time with servers on other machines. A machine cannot tell that it was
+ * suspended, so whatever depends on a cell's age waits for a call that was sent after its request
+ * arrived. One round is under way at a time, and all who come meanwhile share the next.
+ *
+ * <p>A round asks two witnesses, then all of them, and last the coordinator. That may have been
+ * suspended along with this server, but has had time to catch up by then.
+ */
+public final class Witnesses implements AutoCloseable {
+  private static final WitnessRequest QUESTION = WitnessRequest.getDefaultInstance();
+  private static final int ASKED_AT_FIRST = 2;
+
+  private final ServerClock clock;
+  private final Network network;
+  private final ActiveCoordinator coordinator;
+  private final Environment environment;
+  private final Timeouts timeouts;
+  private final Metrics.Timer roundTimes;
+
+  /** Those whose last answer was late, or had no time. No round waits for them at first. */
+  private final Set<Address> silent = ConcurrentHashMap.newKeySet();
+
+  private volatile long gapsAskedAbout;
+  private volatile boolean closed;
+
+  // Guarded by this.
+  private boolean underWay;
+  private @Nullable CompletableFuture<Boolean> next;
+
+  public Witnesses(
+      ServerClock clock,
+      Network network,
+      ActiveCoordinator coordinator,
+      Environment environment,
+      Timeouts timeouts) {
+    this.clock = clock;
+    this.network = network;
+    this.coordinator = coordinator;
+    this.environment = environment;
+    this.timeouts = timeouts;
+    roundTimes =
+        environment
+            .metrics()
+            .timer(
+                "refloat_time_confirmation_seconds",
+                "Until other machines had confirmed the cluster's time, or had failed to.");
+  }
+
+  /**
+   * Looks at the clock from now on, so that an idle process has no gaps. While no coordinator
+   * answers, it also keeps the time right, since this process is a witness to others.
+   */
+  public void watch() {
+    if (closed) {
+      return;
+    }
+    environment.after(timeouts.heartbeat(), this::watch);
+    List<Address> all = clock.witnesses();
+    silent.retainAll(all);
+    all.stream().filter(silent::contains).forEach(this::ask);
+    if (clock.needsWitnesses(timeouts.late()) && (!all.isEmpty() || isAfterAGap())) {
+      confirm();
+    }
+  }
+
+  /** Whether the process has just been paused, so that even a mere timestamp had better wait. */
+  public boolean isAfterAGap() {
+    return clock.gaps() != gapsAskedAbout;
+  }
+
+  /**
+   * True if cells may be stamped and hidden by the clock, which was right at some moment after this
+   * call began. Never blocks, and never fails.
+   */
+  public CompletableFuture<Boolean> confirm() {
+    var first = new CompletableFuture<Boolean>();
+    synchronized (this) {
+      if (underWay) {
+        next = next == null ? first : next;
+        return next;
+      }
+      underWay = true;
+    }
+    begin(first);
+    return first;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void begin(CompletableFuture<Boolean> round) {
+    long began = environment.nanos();
+    long gaps = clock.gaps();
+    List<Address> all = clock.witnesses();
+    (all.isEmpty() ? askAlone(gaps) : askPeers(all, gaps))
+        .whenComplete(
+            (yes, failure) -> {
+              gapsAskedAbout = gaps;
+              roundTimes.record(environment.since(began));
+              // A gap in the middle of a round leaves the clock behind what was confirmed.
+              round.complete(
+                  failure == null && yes && clock.gaps() == gaps && clock.hidesWhatOthersDid());
+              environment.start("confirm-time", this::beginNext);
+            });
+  }
+
+  private void beginNext() {
+    CompletableFuture<Boolean> round;
+    synchronized (this) {
+      round = next;
+      next = null;
+      underWay = round != null;
+    }
+    if (round != null) {
+      begin(round);
+    }
+  }
+
+  /** The only server must serve with no coordinator, and then has nothing but its own clock. */
+  private CompletableFuture<Boolean> askAlone(long gaps) {
+    return askCoordinator(gaps == gapsAskedAbout ? timeouts.lag() : timeouts.late())
+        .thenApply(
+            reports -> {
+              clock.settleGaps(gaps, reports);
+              return true;
+            });
+  }
+
+  private CompletableFuture<Boolean> askPeers(List<Address> all, long gaps) {
+    List<Address> first =
+        all.stream().filter(it -> !silent.contains(it)).limit(ASKED_AT_FIRST).toList();
+    return askFor(first, first.size(), timeouts.lag())
+        .thenCompose(
+            reports ->
+                reports.isEmpty()
+                    ? askFor(all, 1, timeouts.late())
+                    : CompletableFuture.completedFuture(reports))
+        .thenCompose(
+            reports -> {
+              if (reports.isEmpty()) {
+                return askCoordinator(timeouts.late()).thenApply(it -> !it.isEmpty());
+              }
+              clock.witnessed(reports);
+              clock.settleGaps(gaps, reports);
+              return CompletableFuture.completedFuture(true);
+            });
+  }
+
+  /** The answers that have come when there are enough, or when the wait is over. */
+  private CompletableFuture<List<ClockReport>> askFor(
+      List<Address> peers, int enough, Duration wait) {
+    List<CompletableFuture<@Nullable ClockReport>> calls = peers.stream().map(this::ask).toList();
+    var over = new CompletableFuture<Boolean>();
+    Environment.Alarm alarm = environment.after(wait, () -> over.complete(false));
+    Runnable check =
+        () -> {
+          boolean allEnded = calls.stream().allMatch(CompletableFuture::isDone);
+          int answered = answersTo(calls).size();
+          if (answered >= enough || (allEnded && answered > 0)) {
+            over.complete(true);
+          }
+        };
+    calls.forEach(call -> call.thenRun(check));
+    check.run();
+    return over.thenApply(
+        inTime -> {
+          alarm.cancel();
+          for (int i = 0; !inTime && i < peers.size(); i++) {
+            if (!calls.get(i).isDone()) {
+              silent.add(peers.get(i));
+            }
+          }
+          return answersTo(calls);
+        });
+  }
+
+  private static List<ClockReport> answersTo(List<CompletableFuture<@Nullable ClockReport>> calls) {
+    var answers = new ArrayList<ClockReport>();
+    calls.stream().map(it -> it.getNow(null)).filter(Objects::nonNull).forEach(answers::add);
+    return answers;
+  }
+
+  /** Gives null if the peer is no witness just now. */
+  private CompletableFuture<@Nullable ClockReport> ask(Address peer) {
+    long sent = environment.nanos();
+    return Network.withoutThrowing(
+            () -> network.call(peer, HostingGrpc.getWitnessMethod(), QUESTION, timeouts.late()))
+        .handle(
+            (report, failure) -> {
+              boolean counts = failure == null && clock.sharesRunningTime(report);
+              if (counts && environment.since(sent).compareTo(timeouts.lag()) <= 0) {
+                silent.remove(peer);
+              } else {
+                silent.add(peer);
+              }
+              return counts ? report : null;
+            });
+  }
+
+  private CompletableFuture<List<ClockReport>> askCoordinator(Duration wait) {
+    return coordinator
+        .call(MembershipGrpc.getWitnessMethod(), QUESTION, wait)
+        .handle(
+            (report, failure) -> {
+              if (failure != null || !clock.sharesRunningTime(report)) {
+                return List.of();
+              }
+              clock.witnessed(List.of(report));
+              return List.of(report);
+            });
+  }
+}
