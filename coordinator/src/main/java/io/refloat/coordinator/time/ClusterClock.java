@@ -160,6 +160,10 @@ final class ClusterClock {
         .build();
   }
 
+  boolean hasTime() {
+    return hasTime;
+  }
+
   /** Whether more votes are needed soon. */
   boolean isUnsettled() {
     return !hasTime || inDoubt;

@@ -79,7 +79,9 @@ public final class Timekeeping {
     if (transaction.state().time().runningMicros() == 0) {
       advance(transaction);
     }
-    if (report.getClusterMicros() == 0 && !Stakes.in(transaction.state()).ages().isEmpty()) {
+    if (report.getClusterMicros() == 0
+        && clock().hasTime()
+        && !Stakes.in(transaction.state()).ages().isEmpty()) {
       // If this machine was stopped, and all servers have restarted since, only storage knows.
       joinsAwaitingMarks++;
       readMarks(transaction, (_, _) -> joinsAwaitingMarks--);

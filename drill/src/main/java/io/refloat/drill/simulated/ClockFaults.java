@@ -59,7 +59,7 @@ final class ClockFaults {
     }
     victim.struck = true;
     if (random.nextInt(3) == 0) {
-      Duration by = Duration.ofSeconds(random.nextInt(3, random.nextBoolean() ? 20 : 4_000));
+      Duration by = Duration.ofMillis(random.nextInt(random.nextBoolean() ? 5_000 : 4_000_000));
       log.info("At {}: the clocks of {} leap by {}", store.simulation.elapsed(), victim, by);
       process.leap(by);
     } else {

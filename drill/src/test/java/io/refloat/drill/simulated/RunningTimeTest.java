@@ -649,6 +649,39 @@ class RunningTimeTest {
   }
 
   @Test
+  void aSmallLeapOfOneServerHidesNothingThatItsNextOwnerWouldShow() {
+    run(
+        3,
+        ofSeconds(2),
+        cluster -> {
+          cluster.leaveOneCoordinator();
+          cluster.put("r");
+          cluster.sleep(ofSeconds(1));
+          cluster.ownerOfTheTable().leap(Duration.ofMillis(1_500));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  @KnownBug("C22")
+  void smallLeapsOfTheActiveCoordinatorDoNotAddUp() {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.put("r");
+          for (int leap = 0; leap < 20; leap++) {
+            coordinator.leap(ofSeconds(1));
+            cluster.sleep(ofSeconds(1));
+          }
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   void aPauseOfEveryProcessCountsTowardsACellsAge() {
     for (int machines : List.of(1, 3)) {
       run(

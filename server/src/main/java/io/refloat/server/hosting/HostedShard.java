@@ -337,7 +337,7 @@ public final class HostedShard {
 
     @Override
     public ClusterInstant expiry() {
-      return host.clock().expiry();
+      return schema().limitsAge() ? host.clock().expiry() : now();
     }
 
     @Override

@@ -72,6 +72,9 @@ public final class ServerClock {
   /** Another server may have hidden what had expired by this running time. */
   private volatile long owedMicros;
 
+  /** A running time that is not only this clock's word, and past which nothing expires. */
+  private volatile long vouchedMicros;
+
   // Guarded by this.
   private long lastSentNanos;
   private long toldNanos;
@@ -99,8 +102,9 @@ public final class ServerClock {
   }
 
   /**
-   * The time by which cells expire. It stands still rather than pass the time from which a cold
-   * start would go on, or what it had hidden would come back then.
+   * The time by which cells expire, for a request that has had it {@linkplain Witnesses#confirm
+   * confirmed}. It stands still rather than pass the time from which a cold start would go on, or
+   * what it had hidden would come back then.
    */
   public ClusterInstant expiry() {
     return read(true);
@@ -183,6 +187,7 @@ public final class ServerClock {
     if (isAnew) {
       unwatchedMicros = 0;
       owedMicros = 0;
+      vouchedMicros = 0;
     } else {
       noteAdvance(old, offset - old.offsetMicros());
     }
@@ -194,6 +199,7 @@ public final class ServerClock {
   public synchronized void catchUp(long steps, long passedMicros) {
     if (passedMicros != 0 && steps == steps().count()) {
       advanceTo(passedMicros - steps().shiftMicros(), USUAL_LAG_MICROS);
+      vouchedMicros = Math.max(vouchedMicros, passedMicros - steps().shiftMicros());
     }
   }
 
@@ -241,6 +247,17 @@ public final class ServerClock {
     }
   }
 
+  /** Lets cells expire up to now, unless two witnesses outvote this clock. */
+  synchronized void confirmed(List<ClockReport> reports) {
+    long own = look().running();
+    long shown =
+        reports.stream()
+            .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros() + USUAL_LAG_MICROS)
+            .max()
+            .orElse(own);
+    vouchedMicros = Math.max(vouchedMicros, reports.size() < 2 ? own : Math.min(own, shown));
+  }
+
   /** How many gaps have been left out so far. */
   long gaps() {
     if (isLookDue(setting, micros(environment.nanos()))) {
@@ -265,14 +282,15 @@ public final class ServerClock {
     return held(setting, owed) == owed;
   }
 
-  private ClusterInstant read(boolean isHeld) {
+  private ClusterInstant read(boolean isForExpiry) {
     Setting present = setting;
     long now = micros(environment.nanos());
     if (isLookDue(present, now)) {
       present = look();
       now = present.lookedMicros();
     }
-    long running = isHeld ? held(present, present.runningAt(now)) : present.runningAt(now);
+    long own = present.runningAt(now);
+    long running = isForExpiry ? held(present, Math.min(own, vouchedMicros)) : own;
     return new ClusterInstant(running + present.steps().shiftMicros(), present.steps());
   }
 
@@ -313,7 +331,7 @@ public final class ServerClock {
 
   private void noteAdvance(Setting old, long byMicros) {
     unwatchedMicros = Math.max(unwatchedMicros - Math.max(byMicros, 0), 0);
-    if (byMicros > USUAL_LAG_MICROS) {
+    if (byMicros > toleranceMicros / 8) {
       owedMicros = old.lookedMicros() + old.offsetMicros() + byMicros;
     }
   }

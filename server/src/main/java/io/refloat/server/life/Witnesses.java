@@ -116,13 +116,17 @@ public final class Witnesses implements AutoCloseable {
     long gaps = clock.gaps();
     List<Address> all = clock.witnesses();
     (all.isEmpty() ? askAlone(gaps) : askPeers(all, gaps))
-        .whenComplete(
-            (yes, failure) -> {
+        .exceptionally(_ -> List.of())
+        .thenAccept(
+            reports -> {
               gapsAskedAbout = gaps;
               roundTimes.record(environment.since(began));
               // A gap in the middle of a round leaves the clock behind what was confirmed.
-              round.complete(
-                  failure == null && yes && clock.gaps() == gaps && clock.hidesWhatOthersDid());
+              boolean isConfirmed = (all.isEmpty() || !reports.isEmpty()) && clock.gaps() == gaps;
+              if (isConfirmed) {
+                clock.confirmed(reports);
+              }
+              round.complete(isConfirmed && clock.hidesWhatOthersDid());
               environment.start("confirm-time", this::beginNext);
             });
   }
@@ -140,16 +144,16 @@ public final class Witnesses implements AutoCloseable {
   }
 
   /** The only server must serve with no coordinator, and then has nothing but its own clock. */
-  private CompletableFuture<Boolean> askAlone(long gaps) {
+  private CompletableFuture<List<ClockReport>> askAlone(long gaps) {
     return askCoordinator(gaps == gapsAskedAbout ? timeouts.lag() : timeouts.late())
         .thenApply(
             reports -> {
               clock.settleGaps(gaps, reports);
-              return true;
+              return reports;
             });
   }
 
-  private CompletableFuture<Boolean> askPeers(List<Address> all, long gaps) {
+  private CompletableFuture<List<ClockReport>> askPeers(List<Address> all, long gaps) {
     List<Address> first =
         all.stream().filter(it -> !silent.contains(it)).limit(ASKED_AT_FIRST).toList();
     return askFor(first, first.size(), timeouts.lag())
@@ -161,11 +165,11 @@ public final class Witnesses implements AutoCloseable {
         .thenCompose(
             reports -> {
               if (reports.isEmpty()) {
-                return askCoordinator(timeouts.late()).thenApply(it -> !it.isEmpty());
+                return askCoordinator(timeouts.late());
               }
               clock.witnessed(reports);
               clock.settleGaps(gaps, reports);
-              return CompletableFuture.completedFuture(true);
+              return CompletableFuture.completedFuture(reports);
             });
   }
 
