@@ -1,23 +1,15 @@
-# A server that was suspended returns cells that have expired
+# A server that was suspended returned cells that had expired
 
-Id: S11. Status: open.
+Id: S11. Status: fixed.
 
-## What a user sees
+Found by: the simulation's wide run, with seed 37.
 
-If a server's machine is suspended and wakes before it has been replaced, its time is behind by that long until its next heartbeat is answered. That takes a quarter of a second, or longer while no coordinator runs.
-Meanwhile it returns cells that expired while it slept, and picks timestamps that are too low by as much. Drain a server before you suspend its machine.
+**How it showed.** A server's machine was suspended, and woke before it had been replaced. Until its next heartbeat was answered, it returned cells that had expired while it slept. In the simulation it inherited a shard, and returned a cell that the last owner had already hidden.
 
-## Cause
+**Cause.** A server carries the cluster's time on by its monotonic clock, which stands still while it is suspended. [Confirming reads](bug-suspended-server-reads-stale.md) proves that it still owns its shards, but does not tell it the time.
 
-A server carries the cluster's time on by its monotonic clock, which stands still while it is suspended. [Confirming reads](bug-suspended-server-reads-stale.md) proves that it still owns its shards, but does not tell it the time.
+**Fix.** Every command that opens a shard carries the cluster's time, and a server that is behind catches up first. That left its own shards. So now [witnesses confirm the time](cluster-time.md#monotonic-clocks-that-stop-or-leap) before each request to a table with a limit on age.
 
-## What was done
+**Tests.** In `RunningTimeTest`, `aServerThatWasSuspended…`, three tests, each seen to fail without its part of the fix.
 
-The simulation's wide run with seed 37 showed a worse form. A server that had just woken inherited a shard, and returned a cell that the last owner had already hidden.
-Every command that opens a shard now carries the cluster's time (`CommandRequest.now_micros`), and a server that is over 20 ms behind it catches up first (`ServerClock.catchUp`).
-`RunningTimeTest.aServerThatWasSuspendedDoesNotBringBackWhatExpiredOnAnother` was seen to fail without that. The cost is one more field in the protocol.
-
-## What is left
-
-A server's own shards, and one whose command was sent before the server was suspended, or by a coordinator that had no time yet. The cure is to bring the time of another machine with each confirmation. File nodes do not keep the cluster's time, and HDFS cannot, so that was not built.
-`RunningTimeTest.aServerThatWasSuspendedHidesWhatExpiredMeanwhile` shows it, and is expected to fail.
+[What it cost](cluster-time.md#what-it-cost) is told with the design. Tables without a limit on age do not ask, so until that next heartbeat their timestamps can still be too low by the length of the stop. That hides and reorders nothing.

@@ -23,7 +23,7 @@ Reads that come while one such question is under way share the next (`Confirmati
 **Twins that were looked for,** by reading. An unmet condition is logged like any change. "No such family" and scans go through the same confirmation.
 The waits of heirs and of closed shards are for a dead owner's lease, and there is none to wait for now. The coordinator answers only after an append
 that followed its work, and the catalog's leader only after a poll of its members. Neither uses a clock for that.
-One use remains: a woken server that was not replaced has the cluster's time too early, until its next heartbeat is answered. Meanwhile it may
+One use remained, and has since been cured: a woken server that was not replaced had the cluster's time too early, and could
 [return cells that expired while it slept](bug-suspended-server-has-an-old-time.md).
 
 **Tests.** `ReadLeaseTest.asShippedAServerWhoseClocksStoodStillAnswersNoStaleRead`, and the three after it.

@@ -1,22 +1,15 @@
-# Cells that expired while the time could not be recorded come back at a cold start
+# Cells that expired while the time could not be recorded came back at a cold start
 
-Id: C12. Status: open.
+Id: C12. Status: fixed.
 
-## What a user sees
+Found by: an independent reviewer, by reading and in virtual time.
 
-If no coordinator runs, servers cannot make names in storage either, and then every server is restarted, cells that expired in that time show again, for up to as long as it lasted. Nothing is lost.
-To avoid it, bring back a coordinator or the catalog a few seconds before you restart the last server.
+**How it showed.** No coordinator ran, servers could not make names in storage either, and then every server was restarted. Cells that had expired in that time showed again, for up to as long as it lasted.
 
-## The cause
+**Cause.** A cold start goes on from the last time that was recorded or marked, and waits 3 s for what was not. A server whose marks failed went on hiding cells by a time that only it knew.
 
-A cold start [goes on from the last time that was recorded or marked](cluster-time.md), and waits 3 s for what was not. That covers a mark which lands within three quarters of a second. One that is slower, or fails, is not waited for: the server goes on hiding cells by a time that only it knows.
+**Fix.** [Expiry stands still](cluster-time.md#monotonic-clocks-that-stop-or-leap) 3 s past the last record or mark. Timestamps go on.
 
-`RunningTimeTest.whatExpiredWhileTheTimeCouldNotBeMarkedStaysHiddenAfterAColdStart` refuses the marks for a minute.
+**Test.** `RunningTimeTest.whatExpiredWhileTheTimeCouldNotBeMarkedStaysHiddenAfterAColdStart` refuses the marks for a minute, and failed without the fix.
 
-## Cures that were weighed, and not built
-
-| cure | its price |
-|---|---|
-| Let expiry stand still until the time is marked | Expiry is late although the cluster is running. |
-| Refuse to read tables with a limit on age until then | They stop serving in an outage of the coordinators and the catalog, which they now ride out. Refusing only the reads that meet a cell which has just expired would cost less. |
-| Mark the time in the server's own log, which must answer for it to serve at all | A cold start would have to read the end of every log before it gives out a time. It is the one left to try. |
+**Cost.** While both the coordinators and the catalog are down, cells expire late. They go as soon as either is back. To refuse such tables instead would have stopped them in an outage that they now ride out.

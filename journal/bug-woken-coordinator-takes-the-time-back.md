@@ -1,19 +1,16 @@
-# A suspended coordinator can still take the time back when it wakes
+# A suspended coordinator took the time back when it woke
 
-Id: C20. Status: open.
+Id: C20. Status: fixed.
 
-## What a user sees
+Found by: a reviewer of [an earlier fix](bug-running-time-went-wrong.md), in virtual time.
 
-If the only coordinator's machine is suspended, cells that expire meanwhile show again within about ten seconds of its waking, provided that one server was restarted or [died](bug-catching-up-expired-a-put.md#attempts-to-break-it) in that time, or has a wall clock that is over 2 s behind.
-Expiry is then late by the length of the stop, and timestamps are behind by as much until the time steps. Keep a standby coordinator running, which takes over instead.
+**How it showed.** The only coordinator's machine was suspended. Cells that expired meanwhile showed again within ten seconds of its waking, if one server had restarted or died in that time, or had a wall clock that was over 2 s behind.
 
-## The cause
+**Cause.** A server that was ahead might have leapt, so the coordinator caught up only if every live server was ahead, by its wall clock too. Otherwise they all went back to its time.
 
-A woken coordinator [catches up](bug-running-time-went-wrong.md) only if every live server is ahead of it, by its wall clock too. A restarted server is told the coordinator's time, and one whose wall clock is behind is not believed. Either keeps it from catching up, and the others then go back.
+**Fix.** [No copy of the time can be far ahead any more](cluster-time.md#monotonic-clocks-that-stop-or-leap), so the coordinator catches up with the first server that is, before it answers.
+If all have restarted, it finds their marks in storage before it gives them shards. The class that weighed the leads is gone.
 
-In `RunningTimeTest`, `aCoordinatorWhoseClocksStoodStillCatchesUpThoughOneWallClockIsBehind` and `...ThoughOneServerHasRestarted` show it with five machines. The same run with no mishap holds.
+**Tests.** In `RunningTimeTest`, `aCoordinatorWhoseClocksStoodStillCatchesUpThough…`, three tests, which failed without the fix.
 
-## The cure that is left to try
-
-Tell no server the time, not even one that joins, from the first lead until the matter is decided, and let most of the wall clocks bear the leads out rather than all.
-The first server to be heard may be the odd one, so the coordinator would also have to wait after every jump of its own wall clock. It must not catch up once anybody has stamped by its time: that was [C21](bug-catching-up-expired-a-put.md).
+[What it cost](cluster-time.md#what-it-cost) is told with the design.

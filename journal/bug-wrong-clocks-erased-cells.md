@@ -64,7 +64,7 @@ That trial also waited a minute before it believed a majority that had come late
 
 ## Attempts to break it
 
-An independent reviewer read the design, its code and [the checks that changed](changed-checks.md), and ran eight attacks in virtual time. All eight worked. [Five are fixed](bug-running-time-went-wrong.md). Open are [two with monotonic clocks](bug-stopped-clocks-expire-cells-early.md), and [one with marks that fail](bug-unrecorded-time-brings-cells-back.md). [Former limits](bug-former-limits-grew-without-bound.md) now have a bound.
+An independent reviewer read the design, its code and [the checks that changed](changed-checks.md), and ran eight attacks in virtual time. All eight worked. [Five are fixed](bug-running-time-went-wrong.md). Fixed later were [two with monotonic clocks](bug-stopped-clocks-expire-cells-early.md), and [one with marks that fail](bug-unrecorded-time-brings-cells-back.md). [Former limits](bug-former-limits-grew-without-bound.md) now have a bound.
 
 The new writes were only read about, and not run on full disks or on HDFS. The record of each second joins a log that already takes several heartbeats a second, and is cut at snapshots like them.
 A mark is a name without data, on HDFS a directory. Each server deletes its last mark but one, and the sweep deletes any that the record has passed, so none stays for good.

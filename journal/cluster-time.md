@@ -37,12 +37,48 @@ The argument needs four things:
 
 **Running time.** The answer to a heartbeat carries the time. The server knows that it was read somewhere between sending and receiving, and moves its own copy only as far as it must to fit that interval. Without a coordinator, the copy just runs on.
 A new coordinator takes the time over from the servers. If none remembers it, that is a *cold start*, and the time goes on from the record.
-A coordinator that finds every server far ahead of it has been suspended, and catches up.
-
-What has expired must not come back then, so the record has to keep up. The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
-A cold start goes on from the latest of these, and gives out no time for 3 s, by when it has passed whatever went unrecorded, [unless the marks failed](bug-unrecorded-time-brings-cells-back.md).
 
 **Deleting** cannot be undone, so it goes by a second time, which lags by one to two minutes: one on which most machines agreed, and still agreed a minute later. Reads hide expired cells at once; only the bytes stay a little longer.
+
+## Monotonic clocks that stop or leap
+
+A monotonic clock stands still while its machine is suspended, and a faulty hypervisor or processor can make it leap. Patches for single incidents [failed](bug-catching-up-expired-a-put.md). Three rules replaced them.
+
+**1. A process counts only time that it saw pass, so the latest copy is the right one.** It looks at its clock four times a second, and leaves out a gap of over 2 s, which may be a pause or a leap.
+Whatever befalls its clock, its copy is then behind and not ahead. So servers and coordinators simply catch up with any copy that is over 2 s ahead, and nobody is taken far back. That needs no vote, and no wall clock.
+A smaller lead counts if two machines show it, or one fast clock would drag the time along. A gap counts after all as far as a witness's clock shows it too, so a pause of every process loses no time.
+
+**2. A request to a table with a limit on age waits for witnesses** (`Witnesses`). A machine cannot tell that it was suspended, so it asks two servers for their time, by calls sent after the request arrived. Requests that come meanwhile share the next round.
+The server catches up with them, and hides nothing by a time that both outvote.
+- The coordinator names up to six witnesses for each server, those of other racks first (`WitnessChoice`). They are on its own machine only if no other has a server. The list outlasts the coordinator.
+- If neither of the two answers within 100 ms, all are asked, and one is enough. After a second the coordinator will do, which has caught up by then if it was suspended too. Otherwise the request is refused, and the client tries again.
+- While no coordinator answers, each server makes a round four times a second, so that an idle one is still a good witness.
+
+**3. Cells expire only by a time that a cold start would reach.** The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
+A cold start goes on from the latest of these, and gives out no time for 3 s. So expiry stands still 3 s past the last record or mark that a server knows of (`ServerClock.expiry`).
+If that is before it took a shard over, or before it caught up, it refuses instead. A coordinator also reads the marks when a fresh server joins, in case it was suspended while all of them restarted.
+
+| weighed and not built | why |
+|---|---|
+| The median of three clocks for every advance | A server that joins copies one clock, and then counts as a second. Each other use of the time, such as marks and raised limits, would need its own vote |
+| File nodes as witnesses, in the call that confirms reads | HDFS cannot do it, and that call comes after the read |
+| Marks in each server's log | A cold start would have to read the end of every log, lost ones too |
+
+### What it cost
+
+COSTS
+- A server that reaches neither a witness nor a coordinator refuses tables with a limit on age. If it reaches only the coordinator, each request to them takes a second or two. The only server of a cluster waits 100 ms for each while no coordinator runs.
+- While neither a coordinator nor the catalog can record the time, expiry stands still. A server that is paused or suspended then refuses those tables until one of them is back.
+- Other tables wait for one round after their server was paused for over 2 s, and are served whatever comes of it.
+- If the only processes that know the time are paused, and no witness bears their gap out, it counts as time off: expiry is late by that much, and timestamps are behind for a minute.
+- The protocol has a new call, `Witness`, on servers and coordinators, and two more fields. Nothing that is stored has changed.
+
+### What is assumed
+
+One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts.
+No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster trusts its own clock while no coordinator answers.
+If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
+[Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) are still believed.
 
 ## A majority of whom?
 
@@ -64,7 +100,7 @@ If most machines are gone for good, the operator starts new ones, or vouches for
 A cluster that was off for two hours sees just what one sees that was off for a second and has clocks two hours ahead. To expire a cell in the first is to expire it early in the second. So one of late and early must be allowed, and late loses nothing.
 **After the whole cluster was off, or its time has stepped forwards, cells expire late by that much.** That lasts until the limit on age, or three minutes, has passed since the step, so it does not add up over the years.
 The record keeps 32 lines. Beyond that the two that were left closest together become one, which can only make expiry later. Two stay apart if a limit on age has just moved from one to the other.
-The lateness also lasts for as long as some dead server's log cannot be fenced. And all of this [trusts monotonic clocks](bug-stopped-clocks-expire-cells-early.md).
+The lateness also lasts for as long as some dead server's log cannot be fenced.
 
 For the same reason [timestamps can be wrong](bug-timestamps-without-right-clocks.md) when no majority of right clocks is up.
 
@@ -77,6 +113,7 @@ For the same reason [timestamps can be wrong](bug-timestamps-without-right-clock
   on a dead battery's date, hold the whole cluster there for a minute. So a time was replaced at once by one that more machines backed than ever backed it. But then one machine that joined during a jump of all was enough. The shortcut is now only for a cluster that has never had a table.
 - Without a majority, tables with a limit on age at first stayed offline, and the simulation mended the clocks to get them back. That broke the promise of 60 s, even with every clock right.
 - A new coordinator at first took the time from each server's *first* report. In `drill failover`, with the coordinator stopped nine tenths of the time, all of those reports had waited
-  4 s in a queue, and the whole cluster went back by that much. It now takes the latest time that it hears during its first minute.
+  4 s in a queue, and the whole cluster went back by that much. It now takes the latest time that it hears during its first minute, and for 10 s after it has been found behind.
 
 `RunningTimeTest`, `WrongClockTest` and `ColdStartRun` run the whole store in virtual time with wrong clocks, and `ClusterClockTest` checks the voting.
+The wide simulation stops the clocks of servers and coordinators, and makes them leap (`ClockFaults`).

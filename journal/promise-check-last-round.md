@@ -64,7 +64,7 @@ The runs at `d81606af` shared the machine with the whole of CI. **The outage of 
 A run that holds keeps no record, so its seed was run again to get one. The timing differed, and so did the faults, and the outage did not recur.
 
 Five of the hunt's reproductions also ran once each at `d81606af`, with real processes, and held: `rejected-link.sh` for the coordinator and for the client (K7), `ExpiredCertificate` (X5), `HelloFlood` (R1) and `SuspendedServer` (K6).
-None of these runs suspends the only coordinator, so they do not try its [catching up](bug-catching-up-expired-a-put.md#attempts-to-break-it), which can still lose a put.
+None of these runs suspends the only coordinator, so they do not try its [catching up](bug-catching-up-expired-a-put.md#attempts-to-break-it), which could then still lose a put.
 
 These are runs of `refloat drill chaos`, on four cores unless it says otherwise. Only 993923699 was a chosen seed: it is the one that once gave wrong answers.
 The nine runs on the old product are in [chaos-extras.md](chaos-extras.md#each-catches-its-bug).

@@ -6,7 +6,7 @@ All by reading, except the time and the quarantine, which were also run in virtu
 
 | fix | what was tried | found |
 |---|---|---|
-| The running time | One odd server when a coordinator wakes; a catching up beside a step; the new count of steps wherever it is stored or compared; a server whose first answer is ignored; mergers of lines that have not been left | A lost put, [now fixed](bug-catching-up-expired-a-put.md). Cells that come back, [still open](bug-woken-coordinator-takes-the-time-back.md) |
+| The running time | One odd server when a coordinator wakes; a catching up beside a step; the new count of steps wherever it is stored or compared; a server whose first answer is ignored; mergers of lines that have not been left | A lost put, [now fixed](bug-catching-up-expired-a-put.md). Cells that come back, [fixed later](bug-woken-coordinator-takes-the-time-back.md) |
 | The bound on former limits | Whether it counts the families as altered, and can refuse what does not grow | Nothing |
 | Conditions that are read early | A look ahead that ends within a column, negative limits, an alteration meanwhile, waiters that leave out of turn | Nothing |
 | Cut rows | Two readers at one instant, and sources that were let go | Nothing |
