@@ -66,7 +66,7 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 
 ### What it cost
 
-COSTS
+- Each request to a table with a limit on age waits for one or two round trips to two other servers.
 - A server that reaches neither a witness nor a coordinator refuses tables with a limit on age. If it reaches only the coordinator, each request to them takes a second or two. The only server of a cluster waits 100 ms for each while no coordinator runs.
 - While neither a coordinator nor the catalog can record the time, expiry stands still. A server that is paused or suspended then refuses those tables until one of them is back.
 - Other tables wait for one round after their server was paused for over 2 s, and are served whatever comes of it.
