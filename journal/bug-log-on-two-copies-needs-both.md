@@ -2,6 +2,8 @@
 
 Id: F3 (what is left of it). Status: open.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## What a user sees
 
 While one rack of three is away, logs go on with two copies. If one of those two nodes is then lost and the other restarts before repair has made a third, the log cannot be fenced and its shards stay offline.
@@ -12,4 +14,5 @@ Nothing is lost. Start the lost node again, with an empty disk if its own is gon
 The restarted node's disk may be an old one, and only the lost node could tell. To go on could lose acknowledged writes without a word. [The page of F3](bug-unused-spares-blocked-the-fence.md) has the argument.
 To refuse writes instead while a rack is away would make every lost rack an outage on three racks. On four racks or more a log has three copies also then.
 
-`TwoCopiesTest` shows it, and is expected to fail.
+`TwoCopiesTest` has both histories, which look the same to every node that runs. In one the restarted node's disk is sound, and the test, which wants the fence to end, is expected to fail.
+In the other that disk is old: the fence is refused, and has every entry once the lost node is back. A rule that passed the first would lose an acknowledged entry in the second.

@@ -2,14 +2,30 @@
 
 Id: K34. Status: open.
 
+Found by: a review, by reading.
+
 ## What a user sees
 
-If two of the three disks of a log's last segment go back in time or lose their end, and the third does not answer, a recovery can miss the last writes without an error. The coordinator catches this, unless they were in the
+If two of the three disks of a log's last segment go back in time or lose their end, and the third node is down or takes over 3 s to answer, a recovery can miss the last writes without an error. The coordinator catches this, unless they were in the
 server's last quarter of a second or it has died too. Never restore more than one file node from a snapshot before `refloat repair status` lacks no copy.
 
-## Why there is no fix
+## What was cured
 
-It takes two bad disks among one segment's copies, which is past the fault model; the brief's promise is about crashes. Two restarted nodes that have five entries each, with the third node down, are just what a power cut
-leaves of a sound log when one rack stays down. The brief wants that log fenced within 60 s. Nothing tells the two cases apart, unless every acknowledgement is also recorded in a fourth place, which could go back in time as well.
+The third node did not have to be down. Once two restarted nodes had answered, a fence waited for the third only twice as long as they had taken, and 25 ms more. A sound node that needed a quarter of a second for a sync was passed over, and its entry was lost.
 
-`BeyondTheModelTest.twoOldDisksDoNotPassForAShorterLog` shows it, and is expected to fail.
+When all that have answered have restarted, a fence now waits a whole call's time (`--call-ms`, 3 s) for a node whose heartbeats arrive. `BeyondTheModelTest.norWhileTheThirdNodeRunsOnASlowDisk` found five entries of six without that.
+It costs up to those 3 s for a fence, and only after two of a segment's nodes have restarted while the third is slow. A longer wait would let one slow disk, or one cut link, keep shards offline after every power cut.
+
+## Why the rest has no fix
+
+Take a log on the nodes A, B and C, and two histories. Both end with a power cut, after which C's rack stays down.
+
+1. Five entries were written. The disks of A and B are sound.
+2. Six were written and acknowledged. The disks of A and B are then put back to their state in the first history.
+
+The server and the coordinator have lost their memory, and every disk that can be reached holds the same bytes in both. So a fence does the same in both. If it waits for C, then the first history, which has only crashes, keeps shards offline
+for as long as a rack is down, and the brief allows 60 s. If it goes on, the second loses an entry. The brief promises that a write survives crashes, and the second history needs two disks that break their word, so we keep the promise that it makes.
+
+The histories differ only if each append is also stored in a fourth place before it is acknowledged. Every write would then wait for one more machine, and a third old disk would bring the same fault back.
+
+`BeyondTheModelTest.twoOldDisksDoNotPassForAShorterLog` is the second history, and is expected to fail. `UnusedSparesTest` has power cuts like the first.

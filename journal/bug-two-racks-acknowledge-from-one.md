@@ -2,13 +2,26 @@
 
 Id: K38. Status: open.
 
+Found by: a review, by reading.
+
 ## What a user sees
 
 While one rack of two is silent, writes are stored only in the other. If that one then fails before repair has spread them, they cannot be read until it returns, and they are lost if its disks are. Use three racks or more.
 
 ## Why there is no fix
 
-With one rack silent, a cluster of two can either acknowledge from the other or stop. Stopping would keep every shard offline after the loss of one rack, which the brief forbids. Going on still puts each write on two disks or more,
-so it survives any crashes, as the brief promises, and the loss of one disk. [The earlier decision](storage-two-racks.md) lists the options.
+While one rack of two is down, there is no place outside the other to store anything. So whatever the design, a write is then either acknowledged from one rack or not at all, and a rack that is down cannot be told from one that is silent.
+The choice is between two failures:
 
-`BeyondTheModelTest.whatAClusterOfTwoRacksAcknowledgesOutlivesEitherOfThem` shows it, and is expected to fail.
+| rule | what breaks | what it takes |
+|---|---|---|
+| Refuse | Every shard is offline for as long as the rack is down, where the brief allows 60 s | One lost rack, which is the fault that the brief is about |
+| Go on, as we do | Those writes are lost | One lost rack, and then every disk that has the write destroyed, of which there are two or three |
+
+Going on keeps all of the brief's promises about crashes. If the second rack only crashes, a read or a fence is refused, and is never answered from the rack that missed the writes. When it returns they are all there, and repair spreads them over both racks.
+`BeyondTheModelTest.whatOneRackOfTwoAcknowledgedIsRefusedWhileItIsAwayAndSpreadWhenItReturns` checks each of these, for a file and for a log.
+
+Refusing would not even make two racks safe from the destruction of one. The catalog commits on a majority of its members, and one rack of two holds that majority by itself.
+[The earlier decision](storage-two-racks.md) lists the other options.
+
+`BeyondTheModelTest.whatAClusterOfTwoRacksAcknowledgesOutlivesEitherOfThem` shows the fault, and is expected to fail.

@@ -203,6 +203,10 @@ final class Sealer {
     if (choice.witnessed() && unheard.stream().allMatch(nodes::isSilent)) {
       return Duration.ZERO;
     }
+    if (!choice.witnessed() && !unheard.stream().allMatch(nodes::isSilent)) {
+      // Those heard have all restarted, and only this answer can show that two disks are old.
+      return nodes.timeouts().call();
+    }
     if (!choice.witnessed() || needsCopying(choice)) {
       // One more answer spares the fence a copy, or is slack beyond the fault model.
       return nodes.health().limit(soFar, Cost.EXTRA_CALL);

@@ -1,9 +1,11 @@
 package io.refloat.drill.simulated.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,33 @@ class TwoCopiesTest {
           it.node("file-node-1").start();
           it.node("file-node-2").start();
 
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  /** The nodes that run see just what they do above, and to go on would lose the sixth entry. */
+  @Test
+  void theFenceWaitsBecauseTheOneThatRestartedMayHaveAnOldDisk() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.node("file-node-1").process().pause();
+          it.node("file-node-2").files().save();
+          writer.append(new byte[1]).join();
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          it.node("file-node-2").files().rollBack();
+          it.node("file-node-1").start();
+          it.node("file-node-2").start();
+
+          assertThatThrownBy(() -> it.client.fenceLog(LOG)).isInstanceOf(StorageException.class);
+
+          it.node("file-node-3").start();
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
         });
   }
