@@ -26,3 +26,11 @@ The default cluster has one more server and one more file node.
 
 On three or four racks, or with three members, nothing is recovered if a rack is lost and one of the remaining members then restarts. Nothing is lost. `status` names the members that are waited for:
 start one of them again, anywhere under its old address, with an empty disk if need be. `FewRacksTest` shows it, and is expected to fail.
+
+## More members cure it
+
+Of n members a change is on a majority, q. Let a lost rack take r of them, and let one more restart. If r + 1 is q or more, those may be just the ones that have the newest change, and the restarted one may have forgotten it.
+The others cannot tell that from a history without the change, so no rule can let them go on. If r + 1 is less than q, and n is odd, the present rule does go on.
+
+So five members bear it with one in each rack, **seven on four racks, and nine on three** (`--catalog-members`). On two racks no number does. `CensusTest` has both shapes, and the warning of `status` names them.
+Five stays the default, since each change is otherwise synced on more disks.

@@ -24,7 +24,7 @@ public final class CatalogLayout {
     return Optional.of(
         ("A lost rack can leave %d of the catalog's %d members. If one of those then restarts,"
                 + " nothing is recovered until a lost one is started again. Five members on five"
-                + " racks bear that")
+                + " racks bear that, as do seven on four, or nine on three")
             .formatted(left, racks.size()));
   }
 }

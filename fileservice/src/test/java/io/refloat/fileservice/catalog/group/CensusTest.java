@@ -42,6 +42,8 @@ class CensusTest {
     "EUUU-, OVERLAPS_EVERY_MAJORITY",
     "EEUUU, COMPLETE",
     "EEEUU, TOO_MANY_DISKS_LOST",
+    "UUUUU--, OVERLAPS_EVERY_MAJORITY", // one rack of four is lost
+    "UUUUUU---, OVERLAPS_EVERY_MAJORITY", // one rack of three is lost
   })
   void decidesFromWhoAnsweredAndWhatTheyRemember(String disks, Verdict expected) {
     assertThat(census(disks, Roster.of(members(0, disks.length()))).verdict()).isEqualTo(expected);
