@@ -1,6 +1,8 @@
 # Two nodes could run under one name
 
-Id: K39. Status: fixed for file nodes and catalog members; see the end for the rest.
+Id: K39 (the nodes' half). Status: fixed.
+
+Found by: a review, by reading.
 
 ## How it showed
 
@@ -27,7 +29,7 @@ While a misconfigured member runs, the member whose name it has taken cannot rej
 
 ## What is left
 
-K39 has a second half, which was not tried: a coordinator that is pointed at the wrong storage, and has no `--cluster-id`, misleads new clients.
+K39 has a second half, about [a coordinator that is pointed at the wrong storage](bug-coordinator-on-the-wrong-storage.md).
 
 ## Attempts to break it
 

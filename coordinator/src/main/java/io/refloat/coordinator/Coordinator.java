@@ -15,6 +15,7 @@ import io.refloat.procedure.OverloadedException;
 import io.refloat.procedure.runner.Runner;
 import io.refloat.procedure.runner.RunnerStatus;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.ClusterBinding;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
@@ -42,9 +43,7 @@ public final class Coordinator implements AutoCloseable {
   private final Seekers seekers;
   private final KnownCoordinators known;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
-
-  /** Known from its first takeover on. A standby has nothing to say that could mislead. */
-  private volatile long clusterId;
+  private final SharedStorage storage;
 
   /**
    * Starts as a standby, and returns at once. The caller closes the network and the storage, after
@@ -64,6 +63,7 @@ public final class Coordinator implements AutoCloseable {
       Network network,
       SharedStorage storage) {
     this.settings = settings;
+    this.storage = storage;
     seekers = new Seekers(environment);
     known = new KnownCoordinators(environment, settings.timeouts());
     this.environment = environment;
@@ -150,8 +150,7 @@ public final class Coordinator implements AutoCloseable {
 
   private Leadership lead(
       Term term, CompletableFuture<Runner<ClusterState, Change, Effect>> started) {
-    clusterId = term.storage().clusterId();
-    term.network().bindTo(clusterId);
+    term.network().bindTo(storage.clusterId());
     started.thenCompose(Runner::whenActive).thenRun(seekers::tookOver);
     var next = new Leadership(term, settings, known::clocks, () -> leadership.set(null));
     leadership.set(next);
@@ -222,6 +221,8 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private LocateReply locate(RunnerStatus status) {
+    // Storage gives its id without blocking once it has answered any call.
+    long clusterId = status.generation() > 0 ? storage.clusterId() : ClusterBinding.UNKNOWN;
     return LocateReply.newBuilder()
         .setName(settings.name())
         .setRack(settings.rack())

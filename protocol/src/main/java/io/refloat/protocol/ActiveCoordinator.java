@@ -9,18 +9,23 @@ import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends idempotent calls to whichever coordinator is active. While a call is unanswered each of the
  * others holds a question, which it answers on taking over; so a silent one costs no timeout.
  *
- * <p>It binds its network to the cluster of the first that it finds active, and uses no other's.
+ * <p>It binds its network to the cluster that they {@linkplain ClusterChoice agree on}, and uses no
+ * other's.
  */
 public final class ActiveCoordinator {
   private static final Duration SEARCH_WHEN_LOST = Duration.ofMillis(40);
@@ -37,7 +42,11 @@ public final class ActiveCoordinator {
   // Guarded by this. Nothing is sent or completed while it is held.
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
   private final Set<Address> beingAsked = new HashSet<>();
+  private final ClusterChoice choice;
   private @Nullable Active active;
+
+  /** Those that said they were active, and of which cluster, before that was settled. */
+  private final Map<Long, Active> unconfirmed = new LinkedHashMap<>();
 
   private boolean closed;
   private boolean searchDue;
@@ -53,6 +62,7 @@ public final class ActiveCoordinator {
     this.coordinators = List.copyOf(coordinators);
     this.network = network;
     this.environment = environment;
+    this.choice = new ClusterChoice(Set.copyOf(coordinators), environment);
   }
 
   /**
@@ -130,7 +140,8 @@ public final class ActiveCoordinator {
       if (shouldAsk(address)) {
         Network.withoutThrowing(
                 () ->
-                    network.call(address, AdminGrpc.getLocateMethod(), question(), LOCATE_TIMEOUT))
+                    network.call(
+                        address, AdminGrpc.getLocateMethod(), question(address), LOCATE_TIMEOUT))
             .whenComplete(
                 (reply, failure) -> {
                   lastTrouble =
@@ -149,10 +160,11 @@ public final class ActiveCoordinator {
         .orElse("");
   }
 
-  private synchronized LocateRequest question() {
+  private synchronized LocateRequest question(Address to) {
+    boolean hold = network.cluster() != ClusterBinding.UNKNOWN || choice.hasHeard(to);
     return LocateRequest.newBuilder()
         .setKnownGeneration(active == null ? 0 : active.generation())
-        .setWaitMillis((int) LOCATE_WAIT.toMillis())
+        .setWaitMillis(hold ? (int) LOCATE_WAIT.toMillis() : 0)
         .build();
   }
 
@@ -166,21 +178,42 @@ public final class ActiveCoordinator {
     List<Call<?, ?>> resend;
     synchronized (this) {
       beingAsked.remove(address);
-
-      if (reply == null
-          || !reply.getActive()
-          || cluster.isForeign(reply.getClusterId())
-          || (active != null && active.generation() >= reply.getGeneration())) {
+      choice.heard(address, reply == null ? ClusterBinding.UNKNOWN : reply.getClusterId());
+      if (reply != null && reply.getActive() && !cluster.isForeign(reply.getClusterId())) {
+        unconfirmed.merge(
+            reply.getClusterId(),
+            new Active(address, reply.getGeneration()),
+            BinaryOperator.maxBy(Comparator.comparingLong(Active::generation)));
+      }
+      found = confirm();
+      if (found == null || (active != null && active.generation() >= found.generation())) {
         return;
       }
-      cluster.bindTo(reply.getClusterId());
-      network.bindTo(reply.getClusterId());
-
-      found = new Active(address, reply.getGeneration());
       active = found;
       resend = new ArrayList<>(calls);
     }
     resend.forEach(call -> call.sendTo(found));
+  }
+
+  /** A network that is bound already, as a server's is by its storage, needs no agreement. */
+  private synchronized @Nullable Active confirm() {
+    for (long id : unconfirmed.keySet()) {
+      if (id == cluster.id() || id == network.cluster() || choice.settlesOn(id)) {
+        Active confirmed = unconfirmed.get(id);
+        unconfirmed.clear();
+        cluster.bindTo(id);
+        network.bindTo(id);
+        return confirmed;
+      }
+    }
+    return null;
+  }
+
+  private synchronized String whyNoneAnswered(Duration timeout) {
+    return cluster.id() == ClusterBinding.UNKNOWN && choice.isDisputed()
+        ? choice.dispute()
+        : "no active coordinator among %s answered within %d ms%s"
+            .formatted(coordinators, timeout.toMillis(), lastTrouble);
   }
 
   private synchronized @Nullable Active knownActive() {
@@ -244,11 +277,7 @@ public final class ActiveCoordinator {
 
     void expire() {
       reply.completeExceptionally(
-          Status.DEADLINE_EXCEEDED
-              .withDescription(
-                  "no active coordinator among %s answered within %d ms%s"
-                      .formatted(coordinators, timeout.toMillis(), lastTrouble))
-              .asRuntimeException());
+          Status.DEADLINE_EXCEEDED.withDescription(whyNoneAnswered(timeout)).asRuntimeException());
     }
 
     void end() {

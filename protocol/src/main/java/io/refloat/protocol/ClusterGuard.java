@@ -36,6 +36,10 @@ final class ClusterGuard implements ServerInterceptor {
     binding.bindTo(clusterId);
   }
 
+  long cluster() {
+    return binding.id();
+  }
+
   void refuseUntilBound() {
     closedUntilBound = true;
   }

@@ -250,6 +250,11 @@ public final class GrpcNetwork implements Network {
   }
 
   @Override
+  public long cluster() {
+    return guard.cluster();
+  }
+
+  @Override
   public void refuseUntilBound() {
     guard.refuseUntilBound();
   }

@@ -49,6 +49,11 @@ public interface Network extends AutoCloseable {
    */
   default void bindTo(long clusterId) {}
 
+  /** The cluster that it is bound to, or {@link ClusterBinding#UNKNOWN}. */
+  default long cluster() {
+    return ClusterBinding.UNKNOWN;
+  }
+
   /** Until {@link #bindTo}, refuses the calls of every process that is bound. */
   default void refuseUntilBound() {}
 

@@ -131,6 +131,11 @@ final class SimulatedNetwork implements Network {
   }
 
   @Override
+  public long cluster() {
+    return binding.id();
+  }
+
+  @Override
   public void close() {
     ports.forEach(Port::close);
     List.copyOf(outgoing.values()).forEach(stream -> stream.cancel("the network has closed", null));

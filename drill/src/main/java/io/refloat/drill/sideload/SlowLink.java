@@ -40,6 +40,11 @@ final class SlowLink implements Network {
   }
 
   @Override
+  public long cluster() {
+    return network.cluster();
+  }
+
+  @Override
   public Listener listen(Address address, Routes routes) {
     return network.listen(address, routes);
   }

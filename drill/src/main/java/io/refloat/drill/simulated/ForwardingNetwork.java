@@ -29,6 +29,11 @@ abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public final long cluster() {
+    return network.cluster();
+  }
+
+  @Override
   public final void close() {
     network.close();
   }

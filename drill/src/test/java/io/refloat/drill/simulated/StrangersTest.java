@@ -1,14 +1,24 @@
 package io.refloat.drill.simulated;
 
+import static io.refloat.drill.simulated.PlainCluster.COORDINATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.client.ClientOptions;
+import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
 import io.refloat.client.RowChange;
 import io.refloat.client.Table;
+import io.refloat.coordinator.Coordinator;
+import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.Address;
+import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A slip with an address must end in an error, never in a write that lands in another cluster. */
@@ -23,6 +33,80 @@ class StrangersTest {
           assertThat(cluster.status().getServersList())
               .extracting(ServerStatus::getName)
               .doesNotContain("stray");
+        });
+  }
+
+  /** On empty storage the stray is active at once, and has no tables. */
+  @Test
+  void aNewClientIsNotMisledByACoordinatorOnTheWrongStorage() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          Address stray = startCoordinator(cluster, "stray", otherStorage(cluster));
+          RefloatClient client = newClient(cluster, stray, COORDINATOR);
+
+          assertThatThrownBy(() -> client.admin().tables())
+              .hasMessageContaining("different clusters")
+              .hasMessageContaining("stray:1");
+        });
+  }
+
+  @Test
+  void norWhileItsOwnClusterHasOnlyAStandbyInReach() {
+    PlainCluster.run(
+        cluster -> {
+          Address standby = startCoordinator(cluster, "standby", cluster.storage);
+          Address stray = startCoordinator(cluster, "stray", otherStorage(cluster));
+          RefloatClient client = newClient(cluster, stray, standby);
+
+          assertThatThrownBy(() -> client.admin().tables())
+              .hasMessageContaining("different clusters");
+        });
+  }
+
+  @Test
+  void mostOfANewClientsCoordinatorsOutvoteAStray() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          Address standby = startCoordinator(cluster, "standby", cluster.storage);
+          Address stray = startCoordinator(cluster, "stray", otherStorage(cluster));
+
+          for (int i = 0; i < 10; i++) {
+            assertThat(newClient(cluster, stray, standby, COORDINATOR).admin().tables()).hasSize(1);
+          }
+        });
+  }
+
+  @Test
+  void aSilentCoordinatorHoldsANewClientUpOnlyBriefly() {
+    PlainCluster.run(
+        cluster -> {
+          SimulatedNode silent = cluster.simulation.node("silent");
+          silent.network().listen(new Address("silent", 1), new Routes());
+          silent.pause();
+          SimulatedNode driver = cluster.simulation.driver();
+          long start = driver.nanos();
+
+          assertThat(newClient(cluster, new Address("silent", 1), COORDINATOR).admin().tables())
+              .isEmpty();
+
+          assertThat(driver.since(start)).isLessThan(Duration.ofMillis(1_200));
+        });
+  }
+
+  /** The client sees just what it would of a sound cluster with one coordinator down. */
+  @Test
+  @KnownBug("K39")
+  void norWhenTheStrayAloneAnswers() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          Address stray = startCoordinator(cluster, "stray", otherStorage(cluster));
+          cluster.kill(COORDINATOR.host());
+          RefloatClient client = newClient(cluster, stray, COORDINATOR);
+
+          assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
         });
   }
 
@@ -46,5 +130,27 @@ class StrangersTest {
                   failure -> assertThat(failure.effect()).isEqualTo(RefloatException.Effect.NONE));
           assertThatThrownBy(cluster::status).hasMessageContaining("it belongs to cluster 2");
         });
+  }
+
+  private static MemoryStorage otherStorage(PlainCluster cluster) {
+    return new MemoryStorage(cluster.simulation.driver(), 2);
+  }
+
+  private static Address startCoordinator(PlainCluster cluster, String name, MemoryStorage storage)
+      throws InterruptedException {
+    SimulatedNode node = cluster.simulation.node(name);
+    var address = new Address(name, 1);
+    var settings = CoordinatorSettings.of(name, "rack", address);
+    node.start(
+        "main", () -> Coordinator.start(settings, node, node.network(), storage.connect(node)));
+    cluster.sleep(Duration.ofSeconds(5));
+    return address;
+  }
+
+  private static RefloatClient newClient(PlainCluster cluster, Address... coordinators) {
+    SimulatedNode node =
+        cluster.simulation.node("client-" + cluster.simulation.elapsed().toNanos());
+    var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+    return RefloatClient.connect(List.of(coordinators), options, node.network(), node);
   }
 }

@@ -1,0 +1,35 @@
+# A coordinator on the wrong storage misled new clients
+
+Id: K39 (the coordinator's half). Status: open.
+
+Found by: a review, by reading.
+
+It is cured while any of the right coordinators answers. What is left has no cure but `--cluster-id`.
+
+## What a user sees
+
+If a coordinator was started with another cluster's storage, and no other coordinator in a *new* client's list answers within a second, that client uses the other cluster without an error.
+So does one whose list is mostly of such coordinators. Give each coordinator the `--cluster-id` that `status` shows: it then refuses to start on any other storage.
+
+## How it showed
+
+A coordinator has no disk, so it belongs to whichever cluster its storage does. A new client believed the first coordinator that said it was active. In `StrangersTest` a stray one ran beside a sound cluster, and a new client
+was told that there were no tables. With tables of the same name it would have read and written the other cluster's.
+
+## The fix
+
+Standbys now name their cluster too. A new client asks its whole list at once (`ClusterChoice`). It takes a cluster that most of the list names, or else one that nobody disputes, once all have answered or a second has passed.
+Otherwise its calls fail at their deadline, with an error that says which coordinator named which cluster. A server does not wait, since its storage has told it its cluster.
+
+Three cases of `StrangersTest` failed without the fix.
+
+## What it cost
+
+- A new client's first call waits a second if half of its coordinators or more are *silent*. One that is down and refuses the connection costs nothing.
+- With two coordinators of which one is a stray, new clients are refused, also where the stray was a harmless standby. A client that has seen the dispute stays refused until the stray answers for the right cluster, or it is made anew.
+
+## Why the rest has no cure
+
+Take a client that is given the addresses a and b. In one history a is down and b is its sound standby, which has taken over. In the other a is down and b was started on the wrong storage. The client sees the same, and in the first it must be served.
+Nor can b tell: the address of its storage is all that it was given. Calls from another cluster's servers prove nothing to it either, or one stray server could stop a sound coordinator.
+Somebody must name the cluster a second time, which is what `--cluster-id` does. `StrangersTest.norWhenTheStrayAloneAnswers` shows it, and is expected to fail.
