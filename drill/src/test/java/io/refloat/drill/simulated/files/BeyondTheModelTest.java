@@ -29,6 +29,7 @@ class BeyondTheModelTest {
         3,
         it -> {
           loseTheSixthEntryOnTwoDisks(it);
+          startTheOldDisks(it);
 
           assertThatThrownBy(() -> it.client.fenceLog(LOG)).isInstanceOf(StorageException.class);
         });
@@ -44,7 +45,9 @@ class BeyondTheModelTest {
           loseTheSixthEntryOnTwoDisks(it);
           FileNodeHost third = it.service.fileNodes.getLast();
           third.start();
+          it.driver.sleep(SECOND.dividedBy(2));
           third.disk().setLatency(SECOND.dividedBy(4));
+          startTheOldDisks(it);
 
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
         });
@@ -109,7 +112,7 @@ class BeyondTheModelTest {
         });
   }
 
-  /** Leaves the third node, which has the entry, down. */
+  /** Leaves all three nodes down. */
   private static void loseTheSixthEntryOnTwoDisks(RepairScenario it)
       throws IOException, InterruptedException {
     LogWriter writer = it.startLog(LOG, 5);
@@ -124,6 +127,11 @@ class BeyondTheModelTest {
     }
     for (FileNodeHost node : old) {
       node.files().rollBack();
+    }
+  }
+
+  private static void startTheOldDisks(RepairScenario it) throws IOException {
+    for (FileNodeHost node : it.service.fileNodes.subList(0, 2)) {
       node.start();
     }
   }
