@@ -26,5 +26,6 @@ nothing is unsynced when a file is closed. We read that in its code, and have no
 ## Attempts to break it
 
 An independent reviewer read it, and ran nothing new. Only frames that have just passed their checksums are written, over themselves, so a power cut leaves the same bytes unless the disk garbles a sector that it is writing.
-A rewrite goes on when its caller has given up, so a slow one delays a fence and cannot stop it. Two weak spots were left as they are. If a full disk refuses the rewrite only at its *sync*, that node cannot vouch for the copy until it has room.
-And the rewrite of a large file is not paced, and ends in one great sync, during which log writers may leave that node.
+A rewrite goes on when its caller has given up, so a slow one delays a fence and cannot stop it. If a full disk refuses the rewrite only at its *sync*, that node cannot vouch for the copy until it has room. That stays, since a sync has then really failed.
+The rewrite of a large file was not paced, and ended in one great sync, during which log writers could leave that node. It now goes at the pace of any other fetch, with a sync for each megabyte, or for each eight if somebody waits.
+`FileNodeTest.aCopyThatRepairWritesAgainIsSyncedPieceByPiece` failed without that.

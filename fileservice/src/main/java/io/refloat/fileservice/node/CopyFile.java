@@ -174,16 +174,14 @@ final class CopyFile implements AutoCloseable {
     }
   }
 
-  /** Writes the valid frames over themselves, so that the next sync has to store them. */
-  void rewrite() throws IOException {
-    for (FrameRange done = FrameRange.EMPTY; ; ) {
-      Frames more = read(done.length(), Long.MAX_VALUE, TRANSFER_BYTES, done.nextNumber());
-      if (more.range().isEmpty()) {
-        return;
-      }
-      write(done.length(), more);
-      done = done.plus(more.range());
-    }
+  /**
+   * Writes the valid frames that follow {@code done} over themselves, up to about {@code maxBytes},
+   * so that the next sync has to store them. Returns them; none at the end.
+   */
+  FrameRange rewriteAfter(FrameRange done, int maxBytes) throws IOException {
+    Frames more = read(done.length(), Long.MAX_VALUE, maxBytes, done.nextNumber());
+    write(done.length(), more);
+    return more.range();
   }
 
   /**

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class CopyStore {
   private static final Logger log = LoggerFactory.getLogger(CopyStore.class);
 
+  /** One great sync would hold up every log on the disk, even where somebody waits for it. */
+  static final int URGENT_SYNC_EVERY_BYTES = 8 << 20;
+
   private static final Duration SHUN_AFTER_FAILURE = Duration.ofSeconds(2);
 
   private final Environment environment;
@@ -85,7 +88,7 @@ final class CopyStore {
   Survey survey(SegmentId segment) throws IOException {
     try (CopyFile file = folder.open(segment)) {
       FrameRange valid = file.scan(Long.MAX_VALUE, bytes -> {});
-      makeDurable(segment, file);
+      makeDurable(segment, file, URGENT_SYNC_EVERY_BYTES, bytes -> {});
       return new Survey(valid, file.isDamagedAt(valid.length()));
     }
   }
@@ -105,27 +108,34 @@ final class CopyStore {
    * not on the disk, and are skipped by every later sync unless they are written again. They
    * outlast a restart, and a failing disk is no place to note them, so every such copy is suspect.
    */
-  void makeDurable(SegmentId segment, CopyFile file) throws IOException {
+  void makeDurable(SegmentId segment, CopyFile file, int syncEvery, IntConsumer pace)
+      throws IOException {
     sync(segment, file);
     if (syncFailed.contains(segment)) {
-      rewrite(segment, file);
+      rewrite(segment, file, syncEvery, pace);
     } else if (!live.containsKey(segment) && !rewritten.contains(segment)) {
-      rewriteIfThereIsRoom(segment, file);
+      rewriteIfThereIsRoom(segment, file, syncEvery, pace);
     }
     folder.syncName(segment);
   }
 
-  private void rewrite(SegmentId segment, CopyFile file) throws IOException {
-    file.rewrite();
-    sync(segment, file);
+  private void rewrite(SegmentId segment, CopyFile file, int syncEvery, IntConsumer pace)
+      throws IOException {
+    for (FrameRange done = FrameRange.EMPTY, more;
+        !(more = file.rewriteAfter(done, syncEvery)).isEmpty();
+        done = done.plus(more)) {
+      sync(segment, file);
+      pace.accept((int) more.length());
+    }
     syncFailed.remove(segment);
     rewritten.add(segment);
   }
 
   /** Some file systems need room even to overwrite, and a mere suspicion must not stop a fence. */
-  private void rewriteIfThereIsRoom(SegmentId segment, CopyFile file) throws IOException {
+  private void rewriteIfThereIsRoom(
+      SegmentId segment, CopyFile file, int syncEvery, IntConsumer pace) throws IOException {
     try {
-      rewrite(segment, file);
+      rewrite(segment, file, syncEvery, pace);
     } catch (IOException e) {
       if (syncFailed.contains(segment) || !folder.disk().isForLackOfRoom(e)) {
         throw e;

@@ -35,7 +35,6 @@ import java.util.function.IntConsumer;
  */
 final class Fetcher {
   private static final int READ_BYTES = 1 << 20;
-  private static final int URGENT_SYNC_EVERY_BYTES = 8 << 20;
 
   private final Network network;
   private final Duration readTimeout;
@@ -78,7 +77,7 @@ final class Fetcher {
     try {
       // Else a slow writer could take the copy past this length, and a rival sealer count on that.
       store.live(segment).ifPresent(LiveCopy::revoke);
-      if (!holds(segment, request.getLength(), pace)) {
+      if (!holds(segment, request, pace)) {
         download(segment, request, pace);
         folder.adoptDraft(segment);
         store.forget(segment);
@@ -120,16 +119,21 @@ final class Fetcher {
     }
   }
 
-  private boolean holds(SegmentId segment, long length, IntConsumer pace) {
+  private boolean holds(SegmentId segment, FetchRequest request, IntConsumer pace) {
+    long length = request.getLength();
     try (CopyFile file = folder.open(segment)) {
       if (file.size() < length || file.scan(length, pace).length() < length) {
         return false;
       }
-      store.makeDurable(segment, file);
+      store.makeDurable(segment, file, syncEvery(request), pace);
       return true;
     } catch (IOException e) {
       return false; // missing, or on a bad part of the disk
     }
+  }
+
+  private static int syncEvery(FetchRequest request) {
+    return request.getUrgent() ? CopyStore.URGENT_SYNC_EVERY_BYTES : READ_BYTES;
   }
 
   private void download(SegmentId segment, FetchRequest request, IntConsumer pace)
@@ -138,7 +142,6 @@ final class Fetcher {
     try (CopyFile draft = folder.createDraft(segment)) {
       FrameRange have = FrameRange.EMPTY;
       long synced = 0;
-      int syncEvery = request.getUrgent() ? URGENT_SYNC_EVERY_BYTES : READ_BYTES;
       while (have.length() < request.getLength()) {
         Frames frames = readFromAny(sources, segment, have, request.getLength());
         pace.accept((int) frames.range().length());
@@ -150,7 +153,7 @@ final class Fetcher {
         draft.write(have.length(), frames);
         have = have.plus(frames.range());
         // One great sync at the end would hold up every log on this disk.
-        if (have.length() - synced >= syncEvery) {
+        if (have.length() - synced >= syncEvery(request)) {
           draft.sync();
           synced = have.length();
         }

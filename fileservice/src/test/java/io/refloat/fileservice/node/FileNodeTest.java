@@ -151,6 +151,19 @@ class FileNodeTest {
     }
   }
 
+  /** One great sync would hold up every log on the disk. */
+  @Test
+  void aCopyThatRepairWritesAgainIsSyncedPieceByPiece() throws Exception {
+    int frames = (5 << 20) / FRAME_BYTES;
+    calls.fill(frames);
+    node.start();
+    int before = node.disk().syncs();
+
+    calls.fetch(frames);
+
+    assertThat(node.disk().syncs() - before).isGreaterThanOrEqualTo(6);
+  }
+
   @Test
   void aFullDiskIsNeverAcknowledgedAndLeavesATornTail() throws Exception {
     long token = calls.create();
