@@ -173,8 +173,8 @@ final class Leader implements AutoCloseable {
       throw new IllegalArgumentException(
           "the old member must be one of %s, and the new one must not".formatted(before));
     }
-    if (before.contains(leaving) && !environment.await(hasJoined(joining), patience)) {
-      throw new TimeoutException("no catalog member is running at " + joining);
+    if (before.contains(leaving)) {
+      requireRunning(joining);
     }
     // A repeated request changes nothing here, but still waits for the first to be committed.
     environment.await(leadership.changeMembers(before, after), patience);
@@ -187,6 +187,18 @@ final class Leader implements AutoCloseable {
     gauges.forEach(Metrics.Gauge::remove);
     news.close();
     repair.close();
+  }
+
+  private void requireRunning(Address member) throws InterruptedException, TimeoutException {
+    try {
+      environment.await(leadership.termOf(member), patience);
+    } catch (ExecutionException e) {
+      Status refusal = Status.fromThrowable(e);
+      if (refusal.getCode() == Status.Code.INVALID_ARGUMENT) {
+        throw new IllegalArgumentException(refusal.getDescription(), e);
+      }
+      throw new TimeoutException("no catalog member is running at " + member);
+    }
   }
 
   private CompletableFuture<Boolean> hasJoined(Address member) {

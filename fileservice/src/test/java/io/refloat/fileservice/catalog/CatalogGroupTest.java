@@ -11,6 +11,7 @@ import io.refloat.fileservice.catalog.disk.RaftFolder;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.group.LogPosition;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -322,6 +323,48 @@ class CatalogGroupTest {
           .isInstanceOf(StorageException.class);
 
       assertThat(client.status(PATIENCE).getMembersCount()).isEqualTo(3);
+    }
+  }
+
+  /** A second name of the leader would be a majority with it, on one disk. */
+  @Test
+  void aMemberIsNotTakenInUnderAnotherNameThanItsOwn() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address leader = catalog.leader();
+      Address gone = catalog.membersOtherThan(leader).getFirst();
+      Address added = LocalCatalog.freeAddress();
+      catalog.stop(gone);
+      catalog.start(
+          added, Stream.concat(catalog.membersOtherThan(gone).stream(), Stream.of(added)).toList());
+      catalog.awaitJoined(added);
+
+      for (Address member : List.of(added, leader)) {
+        var alias = new Address("localhost", member.port());
+        assertThatThrownBy(() -> catalog.client().replaceMember(gone, alias, PATIENCE))
+            .isInstanceOf(IllegalArgumentException.class)
+            .hasMessageContaining("advertises " + member);
+      }
+
+      assertThat(catalog.client().status(PATIENCE).getMembersList())
+          .extracting(member -> Address.parse(member.getAddress()))
+          .containsExactlyInAnyOrderElementsOf(catalog.members());
+    }
+  }
+
+  /** An address may also come to lead to another member later, as when a name is moved. */
+  @Test
+  void aMemberAnswersNoCallThatIsMeantForAnother() throws IOException {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      List<Address> members = catalog.members();
+      var alias = new Address("localhost", members.getLast().port());
+      var last = LogPosition.newBuilder().setTerm(999).setIndex(999).build();
+      var candidate = new PlayedCandidate(catalog, members.getFirst(), 1_000, last);
+
+      catalog.stop(members.get(0));
+      catalog.stop(members.get(1));
+
+      await().atMost(PATIENCE).until(() -> candidate.winsTrialVoteOf(members.getLast()));
+      assertThat(candidate.winsVoteOf(alias)).isFalse();
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.refloat.fileservice.catalog.disk.MemberDisk;
+import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.Routes.BlockingHandler;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
@@ -14,6 +15,7 @@ import io.refloat.protocol.files.group.FallenBehindRequest;
 import io.refloat.protocol.files.group.ListFilesReply;
 import io.refloat.protocol.files.group.RaftMessage;
 import io.refloat.protocol.files.group.TermReply;
+import io.refloat.protocol.files.group.TermRequest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +27,7 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
   void addTo(Routes routes) {
     routes.add(
         CatalogPeerGrpc.getTermMethod(),
-        _ ->
-            CompletableFuture.completedFuture(
-                TermReply.newBuilder().setTerm(member.term()).build()));
+        request -> CompletableFuture.completedFuture(term(request)));
     add(routes, CatalogPeerGrpc.getRequestVoteMethod(), this::requestVote);
     add(routes, CatalogPeerGrpc.getAppendEntriesMethod(), this::appendEntries);
     add(routes, CatalogPeerGrpc.getFallenBehindMethod(), this::fallenBehind);
@@ -52,8 +52,16 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
         });
   }
 
+  private TermReply term(TermRequest request) {
+    if (!request.getMember().isEmpty()) {
+      peers.requireSelf(Address.parse(request.getMember()));
+    }
+    return TermReply.newBuilder().setTerm(member.term()).build();
+  }
+
   private RaftMessage requestVote(RaftMessage message) throws IOException {
     var request = RequestVoteRequestProto.parseFrom(contentOf(message));
+    peers.requireSelf(RaftNames.receiverOf(request.getServerRequest()));
     Replica voter = member.joined();
     byte[] vote = voter.requestVote(request, message.getNonce()).toByteArray();
     return wrap(vote).toBuilder().setNonce(voter.nonce()).build();
@@ -61,6 +69,7 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
 
   private RaftMessage appendEntries(RaftMessage message) throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(contentOf(message));
+    peers.requireSelf(RaftNames.receiverOf(request.getServerRequest()));
     return wrap(member.joined().appendEntries(request).toByteArray());
   }
 

@@ -89,6 +89,15 @@ final class Peers {
     }
   }
 
+  /** Refuses to be counted under a second name, which would make one disk two of a majority. */
+  void requireSelf(Address meant) {
+    if (!meant.equals(self)) {
+      throw new IllegalArgumentException(
+          "the catalog member at %s advertises %s, and must be given that name"
+              .formatted(meant, self));
+    }
+  }
+
   CompletableFuture<RaftMessage> requestVote(
       Address to, RequestVoteRequestProto request, long nonce) {
     Runnable arrived = electionTimeout.expectVote(to, othersNeeded());
@@ -105,8 +114,9 @@ final class Peers {
   }
 
   CompletableFuture<Long> term(Address of) {
+    var request = TermRequest.newBuilder().setMember(of.toString()).build();
     return network
-        .call(of, CatalogPeerGrpc.getTermMethod(), TermRequest.getDefaultInstance(), quick())
+        .call(of, CatalogPeerGrpc.getTermMethod(), request, quick())
         .thenApply(TermReply::getTerm);
   }
 

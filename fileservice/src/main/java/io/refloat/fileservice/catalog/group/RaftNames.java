@@ -6,6 +6,7 @@ import io.refloat.fileservice.catalog.disk.Roster;
 import io.refloat.protocol.Address;
 import java.util.Collection;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -27,6 +28,10 @@ final class RaftNames {
     String text = id.toString();
     int cut = text.lastIndexOf('_');
     return new Address(text.substring(0, cut), Integer.parseInt(text.substring(cut + 1)));
+  }
+
+  static Address receiverOf(RaftRpcRequestProto request) {
+    return addressOf(RaftPeerId.valueOf(request.getReplyId()));
   }
 
   static List<RaftPeer> peersOf(List<Address> members) {

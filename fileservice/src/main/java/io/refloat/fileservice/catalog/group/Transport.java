@@ -80,7 +80,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    Address to = RaftNames.addressOf(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+    Address to = RaftNames.receiverOf(request.getServerRequest());
     long nonce =
         request.getPreVote() ? VoteNonce.NONE : candidacy.nonceFor(to, request.getCandidateTerm());
     // Also a reply that comes after Ratis has stopped waiting is of use to the next election.
