@@ -121,11 +121,13 @@ final class CopyStore {
 
   private void rewrite(SegmentId segment, CopyFile file, int syncEvery, IntConsumer pace)
       throws IOException {
-    for (FrameRange done = FrameRange.EMPTY, more;
-        !(more = file.rewriteAfter(done, syncEvery)).isEmpty();
-        done = done.plus(more)) {
+    FrameRange done = FrameRange.EMPTY;
+    FrameRange more = file.rewriteAfter(done, syncEvery);
+    while (!more.isEmpty()) {
       sync(segment, file);
       pace.accept((int) more.length());
+      done = done.plus(more);
+      more = file.rewriteAfter(done, syncEvery);
     }
     syncFailed.remove(segment);
     rewritten.add(segment);
