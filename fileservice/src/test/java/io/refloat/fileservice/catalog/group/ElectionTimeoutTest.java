@@ -6,6 +6,7 @@ import static io.refloat.fileservice.catalog.group.ElectionTimeout.SHORTEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Environment;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
@@ -78,6 +79,22 @@ class ElectionTimeoutTest {
 
           simulation.driver().sleep(Duration.ofMinutes(2));
           assertThat(timeout.current()).isEqualTo(SHORTEST);
+        });
+  }
+
+  /** A candidate waits for under twice the timeout, so such members never elect anybody. */
+  @Test
+  @KnownBug("K25")
+  void membersThatAllTakeSixSecondsToAnswerLearnToWaitForThat() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var timeout = new ElectionTimeout(simulation.driver());
+          Duration roundTrip = Duration.ofSeconds(6);
+          for (int rounds = 0; rounds < 10; rounds++) {
+            hearAfter(roundTrip, timeout, simulation.driver());
+          }
+          assertThat(timeout.current().multipliedBy(2)).isGreaterThan(roundTrip);
         });
   }
 
