@@ -30,7 +30,12 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
   private static final long MAX_BYTES_READ = 32 << 20;
 
   /** Tens of thousands of small columns. */
-  private static final long LOOK_AHEAD_BYTES = 1 << 20;
+  private static final long FIRST_LOOK_AHEAD_BYTES = 1 << 20;
+
+  /** Each read whose columns have expired before they were used is followed by a longer one. */
+  static long lookAheadAfter(long bytes) {
+    return Math.clamp(2 * bytes, FIRST_LOOK_AHEAD_BYTES, MAX_BYTES_READ);
+  }
 
   /** Reads them, with every edit up to {@code through}, be it durable or not. */
   record Reader(Contents contents, LongSupplier through) {
@@ -47,16 +52,17 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
     /**
      * The same, to be used later.
      *
-     * @param looksAhead past a limit on columns, for those that take the place of expired ones
+     * @param lookAheadBytes how much to read in spite of a limit on columns, for those that take
+     *     the place of expired ones
      */
     Early readEarly(
-        Change change, Schema schema, ClusterInstant now, boolean looksAhead, ReadScope scope) {
+        Change change, Schema schema, ClusterInstant now, long lookAheadBytes, ReadScope scope) {
       Selection selection =
           change.condition() instanceof Condition.OnCells it ? it.selection() : Selection.NEWEST;
       int limit = selection.maxColumns() > 0 ? selection.maxColumns() : Integer.MAX_VALUE;
-      if (looksAhead && limit < Integer.MAX_VALUE) {
+      if (lookAheadBytes > 0 && limit < Integer.MAX_VALUE) {
         var plan = new ReadPlan(selection.withAllColumns(), schema, now);
-        Row row = contents.row(through, change.row(), () -> plan, LOOK_AHEAD_BYTES, scope);
+        Row row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
         if (!row.more() || columnsIn(row.cells()) > limit) {
           var read = new Premises(schema, newest(change, schema, now, scope), row.cells());
           return new Early(read, limit, row.more());

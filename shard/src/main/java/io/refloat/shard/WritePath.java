@@ -93,7 +93,7 @@ final class WritePath {
     }
     CompletableFuture<Outcome> outcome = tryToWrite(change, underLock, scope);
     if (outcome == null && !claims.isClaimed(change.row())) {
-      scope.rehearse(() -> readWithoutLock(change, false, scope));
+      scope.rehearse(() -> readWithoutLock(change, 0, scope));
       scope.dropResult();
       outcome = tryToWrite(change, underLock, scope);
     }
@@ -106,9 +106,9 @@ final class WritePath {
    * Goes round again only if the table was altered, or the columns that it has read have expired.
    */
   private CompletableFuture<Outcome> writeClaimed(Change change, ReadScope scope) {
-    for (boolean again = false; ; again = true) {
+    for (long lookAhead = 0; ; lookAhead = Premises.lookAheadAfter(lookAhead)) {
       CompletableFuture<Outcome> outcome =
-          tryToWrite(change, readWithoutLock(change, again, scope), scope);
+          tryToWrite(change, readWithoutLock(change, lookAhead, scope), scope);
       if (outcome != null) {
         return outcome;
       }
@@ -116,10 +116,10 @@ final class WritePath {
     }
   }
 
-  private Source readWithoutLock(Change change, boolean looksAhead, ReadScope scope) {
+  private Source readWithoutLock(Change change, long lookAheadBytes, ReadScope scope) {
     try {
       Premises.Early read =
-          reader.readEarly(change, host.schema(), host.expiry(), looksAhead, scope);
+          reader.readEarly(change, host.schema(), host.expiry(), lookAheadBytes, scope);
       return (schema, now) -> {
         Premises premises = read.at(schema, now);
         if (premises == null) {

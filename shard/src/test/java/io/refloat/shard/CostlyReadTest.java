@@ -191,6 +191,25 @@ class CostlyReadTest {
         .isEqualTo(show(shard.shard().get(bytes("r"), selection, 1 << 20)));
   }
 
+  /** The limit on columns alone takes more than the first look ahead does. */
+  @Test
+  void andAlsoIfThoseCellsAreLarge() throws InterruptedException {
+    int samples = 150;
+    cluster.alter(TestCluster.G, new Family(300, "h", 1, samples));
+    leaveDeadColumnsInFiles(200);
+    long oldest = cluster.wallMicros() - samples;
+    for (int i = 0; i < samples; i++) {
+      shard.write("r", putAt("h:%04d".formatted(i), "v".repeat(100_000), oldest + i));
+    }
+    atEachFetch(() -> cluster.moveClock(1));
+    List<Cell> judged = new ArrayList<>();
+    var selection = new Selection(List.of(), List.of(), 1, 0, 0, 12);
+
+    assertThat(putIf(selection, judged::addAll)).isEqualTo(APPLIED);
+
+    assertThat(judged.size()).isEqualTo(12);
+  }
+
   @Test
   void thousandsOfChangesThatGiveUpWaitingForARowLeaveItFree() {
     var claims = new RowClaims(new ReentrantLock());
