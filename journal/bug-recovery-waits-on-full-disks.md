@@ -1,28 +1,40 @@
-# On full disks, a recovery that must write files waits for room
+# On full disks, a recovery that had to write files waited for room
 
-Id: K13. Status: open.
+Id: K13. Status: fixed.
 
-## What a user sees
+Found by: the independent hunt at `0c425d1a`, with real processes (`FullDisksStopRecovery`).
 
-If a server dies while the disks are full, and its unsplit log is larger than the memory that the other servers have left, some of its shards stay offline. Their heirs log "there is no room for sorted/...".
-Nothing is lost, and they come back once space is freed or a server is added. With the shipped options a log is split ahead and stays short, so this needs `--split-ahead-kb=0`, or storage too slow to keep up.
+## How it showed
 
-## Cause
+If a server died while the disks were full, and its unsplit log was larger than the memory that the other servers had left, some of its shards stayed offline until space was freed. Their heirs logged "there is no room for sorted/...".
+With the shipped options a log is split ahead and stays short, so this needs `--split-ahead-kb=0`, or storage too slow to keep up.
 
-An heir replays a dead server's edits into memory, and writes what does not fit to files before it serves. Full disks refuse those files.
+## The cause
 
-## What was done
+An heir replays a dead server's edits into memory, and wrote what did not fit to files before it served. Full disks refuse those files.
 
-A replay got half of the free memory at most, so it wrote files long before it had to. When storage is full it now gets all that is free, and up to a quarter more than the limit on memory tables, since no puts need
-memory then. It also waits for other replays to end, rather than write a file (`MemoryGauge.promiseWithoutSpilling`). The cost is that such an heir may refuse deletes until it can flush.
+## The fix
 
-`RecoveryTest.onFullDisksALogThatJustFitsInTheHeirsMemoryIsRecovered` was seen to fail without that. The hunt's reproduction, `FullDisksStopRecovery`, now holds (one run).
+While storage is full a replay writes no file. It takes all the memory that is free (`MemoryGauge.promiseWithoutSpilling`), and leaves the other edits in the dead log (`LeftInLog`).
+It sorts them 2 MB at a time, as if for a file, and keeps only that file's index and filter. A read that needs a block of such a file fetches that part of the log again, and builds the same file once more (`RebuiltFiles`).
+To the rest of the shard these files are like inherited runs: their blocks are cached, and the first flush ends them. The log is kept until then, as it always was.
 
-## What is left
+## The tests
 
-Edits that fit neither in memory nor on disk can be served only from the dead log itself, which has no index. That was not built.
-`RecoveryTest.onFullDisksALogThatIsLargerThanTheHeirsMemoryIsRecovered` shows it, and is expected to fail.
+`RecoveryTest.onFullDisksALogThatIsLargerThanTheHeirsMemoryIsRecovered` and `editsThatWereLeftInTheLogAreScannedAndAtLastFlushed` were both seen to fail without the fix.
 
-## Attempts to break it
+With real processes, an heir with a heap of 256 MB took about 200 MB of unsplit log on full disks, while clients read values of 10 MB from it. Its ten shards served after 27 s, and every value that was read was right.
+Once there was room, flushing and scanning the table took 69 s together. All nine nodes shared three cores of a very busy machine, and this was one run.
 
-An independent reviewer read the change to the memory for replays, and found nothing. It was not tried on real full disks again.
+## What it cost
+
+- **Those shards read slowly until they are flushed.** A block that is not cached costs a read of up to 16 MB of log, and a server builds one file at a time. In another such run, a scan of the table's 400 MB took 86 s.
+  Reads can time out if there are many. Such a shard's flush is slower too.
+- An heir that is out of memory refuses deletes until it can flush. The indexes and the last few files may take a quarter more than the limit on memory tables, since no puts need memory then.
+- A replay no longer writes into the disks' reserve while that still has room.
+- If the dead log then loses all of its copies too, `lost list` names it only once the heir has been restarted.
+
+## Failed attempts
+
+The first fix only gave a replay more memory, up to a quarter over the limit. That moved the bound and did not remove it.
+The first version of this one let replays take turns even when there was no memory to wait for. Each then read the whole log by itself, and the run above took 52 s.

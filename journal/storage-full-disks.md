@@ -77,8 +77,8 @@ The drill then got through its fault, and filled the disk afterwards, since it n
 ## What is still weak
 
 - A program that never stops writing uses up a catalog member's ballast in seconds, and a file node's slowly. Then those nodes wait for room.
-- If another program fills the disks at a stroke, large memtables cannot be flushed. So moves and splits of those shards wait, and so does
-  a recovery whose heir has too little memory to replay without writing files.
+- If another program fills the disks at a stroke, large memtables cannot be flushed. So moves and splits of those shards wait.
+  An heir that has too little memory [reads from the dead log](bug-recovery-waits-on-full-disks.md), which is slow.
 - A server with the default heap can hold more unflushed than fits in the last 4 GB. It then stays full until a table with files is dropped, or space is added.
 - Deleted rows free space only when compaction gets to them. Nothing compacts for the sake of space.
 - The copies of a file whose writer died half way stay for an hour, as they always have.

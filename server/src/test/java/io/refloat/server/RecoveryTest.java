@@ -2,7 +2,6 @@ package io.refloat.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.CommandResult.State;
 import io.refloat.protocol.control.DeadLog;
@@ -13,6 +12,7 @@ import io.refloat.server.ahead.AheadPace;
 import io.refloat.storage.memory.Faults.Call;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -166,9 +166,52 @@ class RecoveryTest {
   }
 
   @Test
-  @KnownBug("K13")
   void onFullDisksALogThatIsLargerThanTheHeirsMemoryIsRecovered() {
     assertRecoveredOnFullDisks(4 << 20);
+  }
+
+  /** The first heir dies too, and the second goes on until there is room again. */
+  @Test
+  void editsThatWereLeftInTheLogAreScannedAndAtLastFlushed() {
+    Testbed.run(
+        2,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(AheadPace.OFF));
+          TestServer first = bed.server("first", settings -> settings.withHeap(1 << 20));
+          TestServer second = bed.server("second", settings -> settings.withHeap(1 << 20));
+          List<ShardRecord> shards =
+              Stream.generate(() -> bed.newShardOn(server)).limit(3).toList();
+          String padding = "v".repeat(5_000);
+          for (String version : List.of("old", "new")) {
+            for (String row : rows(150)) {
+              shards.forEach(shard -> server.put(shard, row, version + row + padding));
+            }
+          }
+          server.node().kill();
+          bed.storage.setCapacity(1 << 30);
+          bed.storage.leaveFree(0);
+          Consumer<TestServer> hasAll =
+              heir -> {
+                for (ShardRecord shard : shards) {
+                  assertThat(heir.rowsOf(shard)).isEqualTo(rows(150));
+                  for (String row : rows(150)) {
+                    assertThat(heir.valueOf(shard, row)).isEqualTo("new" + row + padding);
+                  }
+                }
+              };
+
+          bed.recover(server.incarnation(), first);
+          hasAll.accept(first);
+          assertThat(first.inspect().getMemoryTableBytes()).isLessThan(500_000);
+          first.node().kill();
+          bed.recover(first.incarnation(), second);
+          hasAll.accept(second);
+
+          bed.storage.setCapacity(1L << 40);
+          shards.forEach(shard -> second.obey(shard.flush(1)));
+          bed.storage.delete(server.log());
+          hasAll.accept(second);
+        });
   }
 
   /** The log has 6 MB, and memory tables get two fifths of a heap. */

@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.budget.MemoryBudget.Use;
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.cells.CellCursor;
@@ -15,6 +16,7 @@ import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.file.SortedFileWriter;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.model.Schema;
 import io.refloat.storage.FileReader;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.StorageException;
@@ -27,6 +29,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Writes a shard's new sorted files, and keeps the names of those that it did not finish. */
 final class FileMaker {
@@ -145,6 +148,13 @@ final class FileMaker {
         check(cancelled);
       }
     }
+  }
+
+  /** Sieves that all keep the same cells, whenever they are used. */
+  Supplier<Sieve> sievesAsOfNow(Reach reach) {
+    Schema schema = host.schema();
+    ClusterInstant agreed = host.agreed();
+    return () -> new Sieve(schema, agreed, reach);
   }
 
   int blockBytes() {

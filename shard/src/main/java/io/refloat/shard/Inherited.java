@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /**
  * The edits of earlier epochs that are in no recorded file. The first flush ends all of this.
  *
- * @param runs read where their dead owners wrote them
+ * @param runs read where their dead owners wrote them, or {@linkplain LeftInLog from their logs}
  * @param tables replayed edits
  * @param spilled files of replayed edits, which wait to be reported
  * @param isEmpty the earlier epochs left no edit at all, so a flush needs no file for them

@@ -1,6 +1,7 @@
 package io.refloat.shard;
 
 import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.file.SortedFile;
 import io.refloat.shard.memory.LiveTable;
 import io.refloat.shard.model.CorruptDataException;
@@ -48,7 +49,12 @@ final class Loader {
         opening.replayMemoryBytes() - runs.stream().mapToLong(SortedFile::heapBytes).sum();
     dedup.reserveBuffers(inheritances.stream().mapToLong(Inheritance::bufferBytes).max().orElse(0));
     var spills = new Spills(context.environment(), files, cancelled);
-    var replay = new Replay(dedup, spills, runs, memoryBytes, cancelled);
+    LeftInLog left =
+        opening
+            .inPlaceOfSpills()
+            .map(rebuilt -> new LeftInLog(rebuilt, opening, files.sievesAsOfNow(Reach.SCATTERED)))
+            .orElse(null);
+    var replay = new Replay(dedup, spills, left, runs, memoryBytes, cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     for (Inheritance inheritance : inheritances) {
@@ -107,7 +113,7 @@ final class Loader {
         Strand.requireFiled(inheritance.epoch(), inheritance.flushedThrough(), filed);
       }
       var strand = new Strand(inheritance, rangeOf(inheritance), runs);
-      replay.takeAll(strand, inheritance.tail());
+      replay.takeAll(strand, inheritance.tail(), inheritance.tailAgain());
     } catch (CorruptDataException e) {
       throw new CorruptDataException("the log of " + inheritance.epoch(), e);
     }

@@ -4,7 +4,9 @@ import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.FileRef;
 import io.refloat.shard.model.Inheritance;
 import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.run.RebuiltFiles;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A shard's record, as the coordinator gave it.
@@ -15,6 +17,7 @@ import java.util.List;
  *     reported with the first flush
  * @param filesLostThroughEpoch flushed edits of this epoch and earlier ones may be in no file,
  *     since an operator has given up some; 0 if none
+ * @param inPlaceOfSpills set if storage is too full for spills. Those edits then stay in the log
  */
 public record Opening(
     Epoch epoch,
@@ -22,7 +25,8 @@ public record Opening(
     List<FileRef> files,
     List<Inheritance> inheritances,
     long replayMemoryBytes,
-    long filesLostThroughEpoch) {
+    long filesLostThroughEpoch,
+    Optional<RebuiltFiles> inPlaceOfSpills) {
   /** Of a shard that has lost nothing. */
   public Opening(
       Epoch epoch,
@@ -30,6 +34,6 @@ public record Opening(
       List<FileRef> files,
       List<Inheritance> inheritances,
       long replayMemoryBytes) {
-    this(epoch, range, files, inheritances, replayMemoryBytes, 0);
+    this(epoch, range, files, inheritances, replayMemoryBytes, 0, Optional.empty());
   }
 }

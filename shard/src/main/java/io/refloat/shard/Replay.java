@@ -9,9 +9,13 @@ import io.refloat.shard.memory.MemoryTable;
 import io.refloat.shard.memory.ReplayedTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes logged edits back into memory. An edit holds its own results, and its cells their own
@@ -31,11 +35,15 @@ final class Replay {
   /** Two tables that share an array both pay for it, so an array is a small part of the memory. */
   private static final int ARRAYS_IN_MEMORY = 16;
 
+  /** The edits, and an index of even the smallest cells. */
+  private static final int HEAP_PER_LOG_BYTE = 3;
+
   /** Receipts are noted after this much log. Decoded, they take a few times as much at most. */
   private static final int UNNOTED_BYTES = 256 << 10;
 
   private final DedupLoader history;
   private final Spills spills;
+  private final @Nullable LeftInLog left;
   private final List<SortedFile> runs;
   private final long memoryBytes;
   private final long tableBytes;
@@ -47,15 +55,20 @@ final class Replay {
   private long unnotedBytes;
   private boolean sawEdit;
 
-  /** {@code runs} hold the inherited edits that need no replay. */
+  /**
+   * {@code runs} hold the inherited edits that need no replay. With {@code left}, nothing is
+   * spilled.
+   */
   Replay(
       DedupLoader history,
       Spills spills,
+      @Nullable LeftInLog left,
       List<SortedFile> runs,
       long memoryBytes,
       BooleanSupplier cancelled) {
     this.history = history;
     this.spills = spills;
+    this.left = left;
     this.runs = runs;
     this.memoryBytes = memoryBytes;
     this.tableBytes = Math.max(memoryBytes / TABLES_IN_MEMORY, SMALLEST_TABLE_BYTES);
@@ -63,16 +76,48 @@ final class Replay {
   }
 
   /** Throws if the opening is cancelled. */
-  void takeAll(Strand strand, Iterator<ByteBuffer> buffers) {
-    while (buffers.hasNext()) {
-      ByteBuffer buffer = buffers.next().duplicate();
+  void takeAll(Strand strand, Iterator<ByteBuffer> buffers, IntFunction<ByteBuffer> again) {
+    for (int place = 0; buffers.hasNext(); place++) {
+      int at = place;
+      ByteBuffer buffer = buffers.next().slice();
       while (buffer.hasRemaining()) {
-        for (var edit = new EditScanner(takePiece(buffer)); edit.next(); ) {
-          take(strand, edit);
-          keepWithinMemory(edit);
+        if (left != null && !hasRoomForPiece(buffer)) {
+          leavePiece(left, strand, buffer, () -> again.apply(at));
+        } else {
+          for (var edit = new EditScanner(takePiece(buffer)); edit.next(); ) {
+            take(strand, edit);
+            keepWithinMemory(edit);
+          }
         }
         FileMaker.check(cancelled);
       }
+    }
+  }
+
+  private boolean hasRoomForPiece(ByteBuffer edits) {
+    long bytes = EditScanner.wholeEditsWithin(edits, memoryBytes / ARRAYS_IN_MEMORY);
+    return keptBytes + building.peakBytes() + HEAP_PER_LOG_BYTE * bytes <= memoryBytes;
+  }
+
+  private void leavePiece(
+      LeftInLog left, Strand strand, ByteBuffer edits, Supplier<ByteBuffer> again) {
+    int offset = edits.position();
+    int bytes = EditScanner.wholeEditsWithin(edits, LeftInLog.PIECE_BYTES);
+    var edit = new EditScanner(edits.slice(offset, bytes));
+    edits.position(offset + bytes);
+    var table = new ReplayedTable.Builder();
+    var needed = new BitSet();
+    for (int place = 0; edit.next(); place++) {
+      if (strand.admit(edit)) {
+        receipts.add(table.add(edit));
+        needed.set(place);
+      }
+    }
+    sawEdit = true;
+    noteReceipts();
+    if (!table.isEmpty()) {
+      Supplier<ByteBuffer> piece = () -> again.get().slice().slice(offset, bytes);
+      keptBytes += left.leave(table.build(), needed, piece).heapBytes();
     }
   }
 
@@ -123,7 +168,7 @@ final class Replay {
       keep(building.build());
     }
     building = new ReplayedTable.Builder();
-    if (keptBytes > memoryBytes - memoryBytes / TABLES_IN_MEMORY) {
+    if (left == null && keptBytes > memoryBytes - memoryBytes / TABLES_IN_MEMORY) {
       kept.forEach(table -> spills.begin(() -> table, table.heapBytes(), reachOfSpills()));
       kept.clear();
       keptBytes = 0;
@@ -146,6 +191,7 @@ final class Replay {
     if (!building.isEmpty()) {
       keep(building.build());
     }
-    return new Inherited(runs, List.copyOf(kept), spills.finish(), runs.isEmpty() && !sawEdit);
+    List<SortedFile> unflushed = left == null ? runs : Sources.plus(runs, left.files());
+    return new Inherited(unflushed, List.copyOf(kept), spills.finish(), runs.isEmpty() && !sawEdit);
   }
 }

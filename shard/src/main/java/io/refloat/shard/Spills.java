@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  */
 final class Spills {
   /** A spilled file is only ever reported beside a flushed one, which has the checkpoint. */
-  private static final Checkpoint NO_CHECKPOINT = new History(0).checkpoint(Sequence.FIRST);
+  static final Checkpoint NO_CHECKPOINT = new History(0).checkpoint(Sequence.FIRST);
 
   private static final int MOST_AT_ONCE = 4;
 

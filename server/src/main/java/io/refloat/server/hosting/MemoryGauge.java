@@ -5,6 +5,8 @@ import io.refloat.server.inheritance.Heir;
 import io.refloat.server.log.WriteAheadLog;
 import io.refloat.shard.HeldTables;
 import io.refloat.shard.Shard;
+import io.refloat.shard.file.BlockCache;
+import io.refloat.shard.run.RebuiltFiles;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -120,18 +122,27 @@ public final class MemoryGauge implements Heir.Memory {
 
   /**
    * The same when storage is full, and a spill would be refused. A replay then waits for the others
-   * to give back what they did not need, and may take all that is free. It may also go a quarter
-   * over the limit, into memory that puts would need, since none are taken.
+   * to give back what they did not need, and may take all that is free. It goes on even if that is
+   * nothing, since no flush may come, and leaves in the log what does not fit.
    */
   synchronized long promiseWithoutSpilling(long logBytes) {
     long wanted = logBytes * HEAP_PER_REPLAYED_BYTE + HEAP_PER_REPLAY;
-    long room = limit + limit / 4 - bytes();
-    if (room <= 0 || (room < wanted && promised.get() > 0)) {
-      return promised.get() > 0 ? 0 : promiseForReplay(logBytes);
+    long free = freeBytes();
+    if (free < wanted && promised.get() > HEAP_PER_REPLAY) {
+      return 0;
     }
-    long promise = Math.min(wanted, room);
+    long promise = Math.clamp(free, 1, wanted);
     promised.addAndGet(promise);
     return promise;
+  }
+
+  /**
+   * For the edits that are left in dead logs. They may take a quarter more than the limit, which
+   * puts would need, since none are taken: a sixteenth for files, and the rest for indexes.
+   */
+  RebuiltFiles newRebuiltFiles(BlockCache cache, int blockBytes) {
+    return new RebuiltFiles(
+        cache, blockBytes, limit / 16, () -> bytes() < limit + limit / 4 - limit / 16);
   }
 
   /** Half of what is free; but with next to nothing, the log would be read too often. */

@@ -10,8 +10,10 @@ import io.refloat.shard.Opening;
 import io.refloat.shard.Shard;
 import io.refloat.shard.ShardContext;
 import io.refloat.shard.model.Inheritance;
+import io.refloat.shard.run.RebuiltFiles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ public final class Opener {
   private final ShardContext context;
   private final MemoryGauge memory;
   private final Heir heir;
+  private final RebuiltFiles rebuilt;
   private final CacheWarmer warmer;
   private final Lifetime lifetime;
   private final Environment environment;
@@ -44,6 +47,7 @@ public final class Opener {
     this.context = context;
     this.memory = memory;
     this.heir = heir;
+    this.rebuilt = memory.newRebuiltFiles(context.cache(), context.settings().blockBytes());
     this.lifetime = heir.lifetime();
     this.environment = lifetime.environment();
     this.counters = heir.counters();
@@ -100,16 +104,17 @@ public final class Opener {
     List<Inheritance> inheritances = share.inheritances();
     long inheritedBytes = share.bytes() + share.runTailBytes();
     if (inheritedBytes == 0) {
-      load(shard, inheritances, 0);
+      load(shard, inheritances, 0, false);
       return;
     }
     while (!shard.isLeaving()) {
+      boolean full = context.storage().space().isFull();
       long promise =
-          context.storage().space().isFull()
+          full
               ? memory.promiseWithoutSpilling(inheritedBytes)
               : memory.promiseForReplay(inheritedBytes);
       if (promise > 0) {
-        load(shard, inheritances, promise);
+        load(shard, inheritances, promise, full);
         Shard loaded = shard.loaded();
         memory.settle(promise, loaded == null ? 0 : loaded.usage().memoryTableBytes());
         return;
@@ -126,7 +131,11 @@ public final class Opener {
     shard.abandon(why.toString());
   }
 
-  private void load(HostedShard shard, List<Inheritance> inheritances, long replayMemoryBytes) {
+  private void load(
+      HostedShard shard,
+      List<Inheritance> inheritances,
+      long replayMemoryBytes,
+      boolean storageIsFull) {
     Assignment given = shard.assignment();
     var opening =
         new Opening(
@@ -135,7 +144,8 @@ public final class Opener {
             given.files(),
             inheritances,
             replayMemoryBytes,
-            given.filesLostThroughEpoch());
+            given.filesLostThroughEpoch(),
+            storageIsFull ? Optional.of(rebuilt) : Optional.empty());
     try {
       shard.load(Shard.open(context, opening, shard.newShardHost(), shard::isLeaving));
     } catch (RuntimeException e) {

@@ -57,14 +57,16 @@ public final class Inheritances {
       List<InheritedRun> runs = gatheringOf(bequest).runsOf(bequest);
       gatheringOf(bequest).hotBlocksOf(bequest).ifPresent(hotLists::add);
       Tail tail = gatheringOf(bequest).await(bequest.epoch());
+      TailReader contents = tail.contents();
       inheritances.add(
           new Inheritance(
               bequest.epoch(),
               bequest.range(),
               bequest.flushedThrough(),
               runs,
-              tail.contents(),
+              contents,
               tail.bufferBytes(),
+              contents::again,
               bequest.log().hasHoles()));
       bytes += tail.bytes();
       edits += tail.edits();

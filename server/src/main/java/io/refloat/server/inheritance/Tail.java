@@ -3,7 +3,6 @@ package io.refloat.server.inheritance;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
-import java.util.Iterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +124,7 @@ final class Tail {
   }
 
   /** Whole edits, in order. Each step may block, or throw. Once for each reader. */
-  synchronized Iterator<ByteBuffer> contents() {
+  synchronized TailReader contents() {
     return new TailReader(this, held.keySet(), leftOutBytes, readAheadBytes, heir.counters());
   }
 

@@ -1,9 +1,11 @@
 package io.refloat.server.inheritance;
 
 import io.refloat.server.life.Counters;
+import io.refloat.storage.StorageException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -28,6 +30,7 @@ final class TailReader implements Iterator<ByteBuffer> {
   private final long readAheadBytes;
   private final Counters counters;
   private final NavigableSet<Integer> stretches = new TreeSet<>();
+  private final List<Integer> allStretches;
   private final NavigableMap<Integer, Long> toFetch;
   private final Map<Integer, Coming> coming = new HashMap<>();
   private long comingBytes;
@@ -45,6 +48,7 @@ final class TailReader implements Iterator<ByteBuffer> {
     this.counters = counters;
     stretches.addAll(inMemory);
     stretches.addAll(leftOutBytes.keySet());
+    allStretches = List.copyOf(stretches);
   }
 
   @Override
@@ -68,6 +72,18 @@ final class TailReader implements Iterator<ByteBuffer> {
     ByteBuffer edits = fetched == null ? tail.take(stretch) : await(fetched.content()).slice();
     counters.recoveryBytes().add(edits.remaining());
     return edits;
+  }
+
+  /** What {@link #next} gave at that place, fetched anew. For any thread. */
+  ByteBuffer again(int place) {
+    try {
+      return await(tail.fetch(allStretches.get(place)));
+    } catch (IllegalStateException e) {
+      throw new StorageException(
+          StorageException.Reason.UNAVAILABLE,
+          "the dead log cannot be read again: " + e.getMessage(),
+          e);
+    }
   }
 
   private void fetchNext() {

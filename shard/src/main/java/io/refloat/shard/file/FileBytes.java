@@ -22,6 +22,11 @@ public interface FileBytes {
     return false;
   }
 
+  /** Whether a small read costs as much as a large one. */
+  default boolean isReadWhole() {
+    return false;
+  }
+
   /** Part of a stored file. */
   record Slice(FileReader file, long start, long length) implements FileBytes {
     public Slice {

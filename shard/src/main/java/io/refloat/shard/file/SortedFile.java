@@ -244,10 +244,12 @@ public final class SortedFile {
 
   /** A cursor for reading everything once, which leaves the cache to others. */
   public CellCursor uncachedCursor(ReadScope scope) {
+    var cells = new BlockReader(ref.path(), reader, null, scope, true);
+    cells.expectUpTo(reader.isReadWhole() ? ref.bytes() : 0);
     return new FileCursor(
         this,
         new BlockReader(ref.path(), reader, null, scope, false),
-        new BlockReader(ref.path(), reader, null, scope, true),
+        cells,
         new ValueChunks(new BlockReader(ref.path(), reader, null, scope, true)));
   }
 

@@ -3,6 +3,7 @@ package io.refloat.shard.model;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * What one dead epoch left unflushed. Counters must go on with no gap from {@code flushedThrough},
@@ -14,6 +15,8 @@ import java.util.List;
  * @param tail array-backed buffers of whole edits of the epoch, in order of counter, whose bytes
  *     never change. It is gone through once, by the opening thread, and may block or throw
  * @param bufferBytes the most memory that going through the tail takes, beyond what it has now
+ * @param tailAgain fetches one of the tail's buffers anew, by its place among them. It may block,
+ *     or throw a {@code StorageException}
  * @param hasHoles an operator has given up some of its edits, so gaps are no error. The tail may
  *     then have edits that come before a run
  */
@@ -24,8 +27,9 @@ public record Inheritance(
     List<InheritedRun> runs,
     Iterator<ByteBuffer> tail,
     long bufferBytes,
+    IntFunction<ByteBuffer> tailAgain,
     boolean hasHoles) {
-  /** One that has lost nothing. */
+  /** One that has lost nothing, and whose tail can be read only once. */
   public Inheritance(
       Epoch epoch,
       KeyRange range,
@@ -33,6 +37,16 @@ public record Inheritance(
       List<InheritedRun> runs,
       Iterator<ByteBuffer> tail,
       long bufferBytes) {
-    this(epoch, range, flushedThrough, runs, tail, bufferBytes, false);
+    this(
+        epoch,
+        range,
+        flushedThrough,
+        runs,
+        tail,
+        bufferBytes,
+        _ -> {
+          throw new UnsupportedOperationException();
+        },
+        false);
   }
 }

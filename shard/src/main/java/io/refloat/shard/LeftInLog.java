@@ -1,0 +1,82 @@
+package io.refloat.shard;
+
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.compaction.Sieve;
+import io.refloat.shard.edit.EditScanner;
+import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.file.SortedFileWriter;
+import io.refloat.shard.memory.ReplayedTable;
+import io.refloat.shard.model.Epoch;
+import io.refloat.shard.model.KeyRange;
+import io.refloat.shard.run.RebuiltFiles;
+import io.refloat.storage.StoragePath;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Replayed edits that do not fit in memory while storage is full. They are read from the log. */
+final class LeftInLog {
+  /** A file is built of this much log, in several times as much memory. */
+  static final long PIECE_BYTES = 2 << 20;
+
+  private final RebuiltFiles rebuilt;
+  private final Epoch epoch;
+  private final KeyRange range;
+  private final Supplier<Sieve> sieves;
+  private final List<SortedFile> files = new ArrayList<>();
+
+  /** All of the {@code sieves} must keep the same cells. */
+  LeftInLog(RebuiltFiles rebuilt, Opening opening, Supplier<Sieve> sieves) {
+    this.rebuilt = rebuilt;
+    this.epoch = opening.epoch();
+    this.range = opening.range();
+    this.sieves = sieves;
+  }
+
+  /**
+   * Makes a file of some of the edits in a piece of log.
+   *
+   * @param table has those that are {@code needed}, by their places in the piece
+   */
+  SortedFile leave(ReplayedTable table, BitSet needed, Supplier<ByteBuffer> pieceAgain) {
+    SortedFile file =
+        rebuilt.make(
+            new StoragePath("left/" + epoch.value() + "/" + files.size()),
+            range,
+            Spills.NO_CHECKPOINT,
+            writer -> write(table, writer),
+            writer -> write(tableOf(pieceAgain.get(), needed), writer));
+    files.add(file);
+    return file;
+  }
+
+  List<SortedFile> files() {
+    return List.copyOf(files);
+  }
+
+  private static ReplayedTable tableOf(ByteBuffer piece, BitSet needed) {
+    var table = new ReplayedTable.Builder();
+    var edit = new EditScanner(piece);
+    for (int place = 0; edit.next(); place++) {
+      if (needed.get(place)) {
+        var _ = table.add(edit);
+      }
+    }
+    return table.build();
+  }
+
+  private void write(ReplayedTable table, SortedFileWriter writer) {
+    Sieve sieve = sieves.get();
+    var cells =
+        new MergedCursor(
+            List.of(table.cursor(Long.MAX_VALUE)), StoredCell.beforeRow(range.start()));
+    for (StoredCell cell = cells.current(); cell != null; cells.next(), cell = cells.current()) {
+      if (sieve.keeps(cell)) {
+        writer.add(cell);
+      }
+    }
+  }
+}
