@@ -26,7 +26,9 @@ They must still read every entry and run that the record names, so a further los
 ## The tests
 
 `AbandonDamagedLogTest`, `AbandonLostTest.lostRunsDoNotCostTheWritesThatTheLogStillHas` and `aLostFileOfRunsDoesNotCostTheRunsInOtherFiles` run the whole store.
-`SalvageTest.theEntriesAfterDamageAreKeptWhereverItIs` and `eachCopyGivesWhatTheOthersLack` have the file service's part.
+`SalvageTest.theEntriesAfterDamageAreKeptWhereverItIs` and `eachCopyGivesWhatTheOthersLack` have the file service's part. All were seen to fail with the old code.
+
+With real processes, 100 rows were written, one entry and the next one's header were spoiled in all three copies, and the server was killed. After `lost abandon` exactly those two rows were missing (one run).
 
 ## What it cost
 

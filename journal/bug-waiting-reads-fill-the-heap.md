@@ -27,4 +27,8 @@ may wait takes one more lock, twice. `FloodTest` takes about twice as long.
 
 ## Attempts to break it
 
+The limits on memory were also reached together, with real processes. A server with a heap of 256 MB took puts and gets of 10 MB from eight clients, and small gets from four, until it refused requests for lack of memory.
+Meanwhile it inherited about 200 MB of unsplit log. It lived, no request failed, and no small value was wrong. The same held twice on full disks, without the puts.
+The dedup tables were not full in these runs, and they had only 20 shards.
+
 An independent reviewer read the fix, and ran `FloodTest` and `BusyWideRowTest`. Nothing was found.

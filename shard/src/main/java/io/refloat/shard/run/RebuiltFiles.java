@@ -45,6 +45,8 @@ public final class RebuiltFiles {
   }
 
   /**
+   * Builds a file for the first time, and keeps its index.
+   *
    * @param name by which the cache knows it, and no other file
    * @param cells writes them now
    * @param cellsAgain writes the very same later, and may block or throw a {@link StorageException}
