@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who is declared dead, how soon, and who is not. All times are virtual. */
@@ -442,6 +443,51 @@ class FailureDetectionTest {
           assertThat(cluster.recoveries()).hasSize(1);
           assertThat(walled.standIn().shardsServed()).isZero();
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, 3", "2, 4, 3", "3, 8, 7", "2, 8, 5"})
+  void ifMostServersDropEverybodysCallsTheRestGetTheirShardsAndTheCoordinatorsSettle(
+      int coordinators, int servers, int walled) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        servers,
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          cluster.servers.subList(0, walled).forEach(it -> dropCallsTo(cluster, it));
+
+          assertThat(cluster.awaitRecovered(walled)).isLessThan(Duration.ofSeconds(50));
+          cluster.sleep(Duration.ofMinutes(2));
+
+          assertThat(cluster.recoveries()).hasSize(walled);
+          assertThat(cluster.status().getGeneration()).isLessThanOrEqualTo(generation + 1);
+          assertThat(cluster.servers.subList(0, walled))
+              .allMatch(it -> it.standIn().shardsServed() == 0);
+        });
+  }
+
+  @Test
+  void ifAllServersDropEverybodysCallsNobodyIsEvictedUntilOneCanTakeTheirShards() {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          cluster.servers.forEach(it -> dropCallsTo(cluster, it));
+          cluster.sleep(Duration.ofMinutes(2));
+          assertThat(cluster.recoveries()).isEmpty();
+
+          cluster.simulation.links().heal();
+          cluster.servers.subList(1, 4).forEach(it -> dropCallsTo(cluster, it));
+          assertThat(cluster.awaitRecovered(3)).isLessThan(Duration.ofSeconds(35));
+        });
+  }
+
+  private static void dropCallsTo(SimulatedCluster cluster, SimulatedServer walled) {
+    Links links = cluster.simulation.links();
+    cluster.addresses.forEach(it -> links.ignore(it.host(), walled.name));
+    cluster.servers.forEach(it -> links.ignore(it.name, walled.name));
   }
 
   @Test

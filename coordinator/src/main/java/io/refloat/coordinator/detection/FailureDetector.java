@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Judges servers by a table of {@link Symptom}s. It does no I/O, and learns the time from {@link
@@ -170,17 +171,16 @@ public final class FailureDetector {
     return health != null && health.isOutOfReach();
   }
 
-  /** Whether its heartbeats come, but calls to it have long failed while those to most do not. */
+  /**
+   * Whether its heartbeats come, but calls to it have long failed while those to another do not.
+   * One other is enough, since a coordinator that loses most servers gives way long before this.
+   */
   boolean isWalledOff(Incarnation server) {
     ServerHealth health = servers.get(server);
     return health != null
         && health.isHeard(clock)
         && health.hasHungUpFor(timeouts.giveUp(), clock)
-        && 2 * countInTouch() >= liveServers();
-  }
-
-  private int countInTouch() {
-    return (int) servers.values().stream().filter(it -> it.isInTouch(clock)).count();
+        && count(it -> it.isInTouch(clock)) > 0;
   }
 
   /** Whether it is gone, or well on its way to being declared dead. */
@@ -229,7 +229,9 @@ public final class FailureDetector {
     fatal.forEach(this::assess);
     warnings.forEach(this::assess);
     assess(silentWithItsRack);
-    return new Verdict(findDead(), isolation.isCutOff(countInTouch(), liveServers(), clock));
+    int inTouch = count(it -> it.isInTouch(clock));
+    int neverReached = count(it -> it.isOnlyHeard(clock));
+    return new Verdict(findDead(), isolation.isCutOff(inTouch, neverReached, liveServers(), clock));
   }
 
   /**
@@ -265,9 +267,13 @@ public final class FailureDetector {
   }
 
   private int count(Cause cause) {
+    return count(health -> health.shows(cause, clock));
+  }
+
+  private int count(Predicate<ServerHealth> condition) {
     int count = 0;
     for (ServerHealth health : servers.values()) {
-      count += health.shows(cause, clock) ? 1 : 0;
+      count += condition.test(health) ? 1 : 0;
     }
     return count;
   }

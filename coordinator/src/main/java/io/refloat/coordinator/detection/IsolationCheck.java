@@ -28,11 +28,12 @@ final class IsolationCheck {
   }
 
   /**
-   * Called at every tick, with the number of servers that are heard and can be called, and that
-   * should be.
+   * Called at every tick, with the number of servers that are {@code heard} and can be called, and
+   * that should be. Those whose heartbeats come but that were {@code neverReached} have not been
+   * lost, or each coordinator in turn would lose the same servers behind their own firewalls.
    */
-  boolean isCutOff(int heard, int live, long now) {
-    if (2 * heard >= live) {
+  boolean isCutOff(int heard, int neverReached, int live, long now) {
+    if (2 * heard >= live - neverReached) {
       lastHeardMost = now;
       hasHeardMost = heard > 0;
     }

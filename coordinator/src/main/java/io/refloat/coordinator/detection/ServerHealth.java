@@ -116,7 +116,12 @@ final class ServerHealth {
 
   /** Whether it is heard, and can be called. One that could be has a while to be found again. */
   boolean isInTouch(long now) {
-    return isHeard(now) && (!hasHungUp() || (everAnswered && now - hungUpSince <= late));
+    return isHeard(now) && everAnswered && (!hasHungUp() || now - hungUpSince <= late);
+  }
+
+  /** Whether its heartbeats come, but it has answered no call in this term. */
+  boolean isOnlyHeard(long now) {
+    return isHeard(now) && !everAnswered;
   }
 
   /** What a server last said of itself counts only for as long as it is heard. */
