@@ -2,6 +2,8 @@
 
 Id: C8, C9, T3, K10, P3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 [Quarantine](recovery-quarantine.md) sets apart a *suspect*, a shard under which three servers in a row have crashed. It is tried on a *host*, a server that has no other shards.
 
 **How it showed.**
@@ -43,7 +45,9 @@ An independent reviewer broke the fix in two ways, both in virtual time. Both ar
   A server that is trying a suspect no longer counts as one that is left. `twoCulpritsAreNotTriedOnTheLastTwoServersAtOnce` failed before.
 
 The price is that a harmless shard whose last five heirs crashed, where it was eight, waits if only one server is left. [That is still open](bug-deadly-shard-uses-up-servers.md).
-By reading: a takeover starts the 20 s afresh, so a suspect without a host waits for as long as takeovers come faster than that.
+
+The reviewer also read that **a takeover started the 20 s afresh**, so that a suspect without a host waited for as long as takeovers came faster than that. The wait now counts from the fence of its last server's log, whose time is in the procedure log.
+That is a wall clock's time: a wrong one brings a try forward, or starts the wait afresh as before. `takeoversDoNotBeginASuspectsWaitAgain` failed before.
 
 With the new rule, the three cases of `InnocentQuarantine` and `SuspectsTakeTurns` were run again, and hold. So did 205 fresh seeds of `drill simulation`:
 25 each from 730510000 and 730520000, 20 from 730540000, and 45 each from 730600000, 730610000 and 730620000.

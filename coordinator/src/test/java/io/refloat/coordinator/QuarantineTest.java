@@ -153,6 +153,27 @@ class QuarantineTest {
         });
   }
 
+  @Test
+  void takeoversDoNotBeginASuspectsWaitAgain() {
+    SimulatedCluster.run(
+        1,
+        2,
+        5,
+        cluster -> {
+          long id = poison(cluster);
+          for (int death = 0; death < 4; death++) {
+            cluster.servers.get(awaitHeir(cluster, id)).node.kill();
+          }
+
+          cluster.world.stalling = _ -> false;
+          for (int seconds = 0; seconds < 25; seconds += 5) {
+            cluster.restartCoordinator(cluster.coordinators.indexOf(cluster.active()));
+            cluster.sleep(Duration.ofSeconds(5));
+          }
+          assertThat(cluster.status().getOfflineShards()).isZero();
+        });
+  }
+
   /** As with a bad release, or too small a heap, under a supervisor that restarts what dies. */
   @Test
   void whenALoopOfCrashesHasBeenCuredAllShardsAreBackInTime() {

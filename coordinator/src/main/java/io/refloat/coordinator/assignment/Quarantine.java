@@ -56,6 +56,9 @@ final class Quarantine {
   /** Fewer will do if they came while it was opened, and no other shard has been through them. */
   private static final int CRASHES_OF_A_CULPRIT = Shard.DEATHS_FOR_QUARANTINE + 2;
 
+  /** No suspect is kept waiting nearly as long. */
+  private static final Duration LONGEST_WAIT = Duration.ofDays(100);
+
   private final Environment environment;
   private final long patienceNanos;
   private final Map<ShardId, Suspect> waiting = new HashMap<>();
@@ -81,7 +84,7 @@ final class Quarantine {
   Quarantine(Term term) {
     this.environment = term.environment();
     this.patienceNanos = term.timeouts().giveUp().toNanos();
-    this.lastDeathNanos = environment.nanos();
+    this.lastDeathNanos = environment.nanos() - LONGEST_WAIT.toNanos();
     term.metrics()
         .gauge(
             "refloat_shards_quarantined",
@@ -108,15 +111,27 @@ final class Quarantine {
   void enqueue(ClusterState state, Shard shard) {
     CrashCount crashes = shard.assignment().crashes();
     int deaths = Math.max(crashes.whileOpening() - Shard.DEATHS_FOR_QUARANTINE, 0);
-    long due = environment.nanos() + BETWEEN_TRIES.after(deaths).toNanos();
+    long since = environment.nanos() - timeSinceFence(state, shard).toNanos();
+    long due = since + BETWEEN_TRIES.after(deaths).toNanos();
     var suspect = new Suspect(shard.id(), deaths, due, !crashes.blocksOpening());
     if (waiting.putIfAbsent(shard.id(), suspect) == null) {
       inTurn.add(suspect);
       unannounced.add(suspect);
       if (!state.servers().isLiving(shard.server())) {
-        lastDeathNanos = environment.nanos();
+        lastDeathNanos += Math.max(since - lastDeathNanos, 0);
       }
     }
+  }
+
+  /**
+   * How long it has been waiting, under earlier coordinators too. A wrong wall clock only brings a
+   * try forward, or begins the wait again.
+   */
+  private Duration timeSinceFence(ClusterState state, Shard shard) {
+    long now = environment.wallMicros();
+    long fenced =
+        state.servers().recoveryOf(shard.server()).map(it -> it.times().fenced()).orElse(now);
+    return Duration.ofMillis(Math.clamp((now - fenced) / 1_000, 0, LONGEST_WAIT.toMillis()));
   }
 
   void forget(ShardId shard) {

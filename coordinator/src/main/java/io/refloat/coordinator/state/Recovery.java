@@ -26,7 +26,10 @@ public record Recovery(
     ENDED
   }
 
-  /** When each stage was reached, in microseconds of the wall clock, or 0. Only for display. */
+  /**
+   * When each stage was reached, in microseconds of the wall clock, or 0. No answer depends on
+   * them.
+   */
   public record Times(long detected, long fenced, long opened) {}
 
   /** Whether the dead server's log holds edits that no shard refers to yet. */
