@@ -2,6 +2,8 @@
 
 Id: K21. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`, by reading.
+
 **How it showed.** In virtual time, with seven of eight heirs creeping, a dead server's shards were away for all of ten minutes, while the eighth heir stood idle.
 
 **Cause.** `Patience` judges an heir by the median of its peers, and the median crept too. Judging by the best peer would begin recoveries again and again on a network that is simply full.
@@ -17,5 +19,8 @@ If *all* heirs creep, there is nobody better to give the shards to, and they kee
 
 ## Attempts to break it
 
-An independent reviewer read `Patience`, and ran nothing new. No loss or endless loop was found, since each abandoned open doubles that shard's patience. There is one scout at a time,
-so a scout that no server can open prevents any other until its table is dropped or the coordinator changes.
+An independent reviewer read `Patience`, and ran nothing new. No loss or endless loop was found, since each abandoned open doubles that shard's patience. But there is one scout at a time,
+so **a scout that no server could open prevented any other**, and the rest stayed with their creeping heirs. That is fixed too. A scout that its new server fails to open, or is late with, is a scout no longer.
+
+That alone did not pass the test. Each server on which the bad shard had failed was avoided just like one that creeps, so soon all were, and the next scout went to a creeping heir. Now a server that creeps is avoided first.
+`aScoutThatNoServerCanOpenDoesNotKeepTheOthersWithHeirsThatCreep` failed without either half.

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.protocol.admin.Operation;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +109,41 @@ class SlowServersTest {
               .forEach(heir -> holdOpens(cluster, heir, Duration.ofMinutes(10), CREEPING));
           cluster.servers.get(0).node.kill();
           assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(30));
+        });
+  }
+
+  @Test
+  void aScoutThatNoServerCanOpenDoesNotKeepTheOthersWithHeirsThatCreep() {
+    SimulatedCluster.run(
+        1,
+        1,
+        9,
+        cluster -> {
+          cluster.complete(Ask.create("u", WIDE));
+          cluster
+              .servers
+              .subList(1, 8)
+              .forEach(heir -> holdOpens(cluster, heir, Duration.ofMinutes(10), CREEPING));
+          cluster.servers.get(0).node.kill();
+          cluster.sleep(Duration.ofSeconds(10));
+          long lastEpoch = cluster.image().counters().epoch();
+          var scout = new AtomicLong();
+          Predicate<ShardCommand> isScout =
+              it -> {
+                if (!it.hasOpen() || it.getEpoch() <= lastEpoch) {
+                  return false;
+                }
+                scout.compareAndSet(0, it.getShardId());
+                return it.getShardId() == scout.get();
+              };
+          cluster.servers.forEach(server -> server.standIn().failing = isScout);
+
+          Duration took =
+              cluster.await("the rest are back", () -> cluster.status().getOfflineShards() == 1);
+
+          assertThat(took).isLessThan(Duration.ofSeconds(25));
+          cluster.servers.forEach(server -> server.standIn().failing = _ -> false);
+          cluster.servers.forEach(server -> holdOpens(cluster, server, Duration.ZERO, 0));
         });
   }
 

@@ -68,17 +68,18 @@ final class Patience {
     return abandonedOpens.getOrDefault(shard, 0);
   }
 
-  /**
-   * Whether a shard has been taken from this server, and some such shard has yet to open; or it has
-   * lately been creeping for a long time.
-   */
+  /** Whether a shard has been taken from this server, and some such shard has yet to open. */
   boolean hasGivenUpOn(Incarnation server) {
+    return gaveUpOn.contains(server);
+  }
+
+  /** Whether it has lately been creeping for a long time. */
+  boolean creeps(Incarnation server) {
     Effort effort = efforts.get(server);
-    return gaveUpOn.contains(server)
-        || (effort != null
-            && effort.reaches(environment.nanos())
-            && effort.nanos() > timeouts.giveUp().toNanos()
-            && effort.bytesPerSecond() < LEAST_USUAL_BYTES_PER_SECOND);
+    return effort != null
+        && effort.reaches(environment.nanos())
+        && effort.nanos() > timeouts.giveUp().toNanos()
+        && effort.bytesPerSecond() < LEAST_USUAL_BYTES_PER_SECOND;
   }
 
   void abandon(Order open) {
@@ -126,8 +127,16 @@ final class Patience {
       order.advancedNanos = order.sinceNanos;
       return false;
     }
-    return order.need.kind() == Order.Kind.OPEN
-        && (order.failures >= OPEN_FAILURES || isOverdue(order) || leavesCreepingHeir(order));
+    if (order.need.kind() != Order.Kind.OPEN) {
+      return false;
+    }
+    if (order.failures < OPEN_FAILURES && !isOverdue(order)) {
+      return leavesCreepingHeir(order);
+    }
+    if (order.need.shard().equals(scout)) {
+      scout = null; // it may be one that no server can open, and so has shown nothing
+    }
+    return true;
   }
 
   /** Says yes for the scout, and for all the rest once that has opened quickly. */

@@ -107,18 +107,23 @@ final class PlacementQueue {
 
   /** A drained server is better than none. It is emptied again when another has come. */
   private static List<Server> withoutDrained(ClusterState state, List<Server> servers) {
-    if (state.directives().drains().isEmpty()) {
-      return servers;
-    }
-    List<Server> others =
-        servers.stream().filter(it -> !state.directives().isDrained(it.name())).toList();
-    return others.isEmpty() ? servers : others;
+    return state.directives().drains().isEmpty()
+        ? servers
+        : avoiding(servers, it -> state.directives().isDrained(it.name()));
   }
 
-  /** Having lost their shards they are the lightest, and would get each other's. */
+  /**
+   * Having lost their shards they are the lightest, and would get each other's. One that creeps is
+   * the worst, since a shard that cannot open anywhere is soon taken from all the rest.
+   */
   private List<Server> withoutStragglers(List<Server> servers) {
-    List<Server> others =
-        servers.stream().filter(server -> !patience.hasGivenUpOn(server.incarnation())).toList();
+    List<Server> quick = avoiding(servers, it -> patience.creeps(it.incarnation()));
+    return avoiding(quick, it -> patience.hasGivenUpOn(it.incarnation()));
+  }
+
+  /** The other servers, or all if there is no other. */
+  private static List<Server> avoiding(List<Server> servers, Predicate<Server> isWorse) {
+    List<Server> others = servers.stream().filter(isWorse.negate()).toList();
     return others.isEmpty() ? servers : others;
   }
 
