@@ -49,6 +49,6 @@ do their harm only once they have lasted: a catalog leader that hears no file no
 
 A silent rack with both leaders takes 6 to 9 s, because its steps come one after another: 1.5 s until the standby acts, 1.5 s or more for the takeover while
 storage still tries the silent file node, and then 2 s for the new coordinator's detector, which starts from nothing. Standbys that watched the servers would save the last of these.
-A coordinator with a slow processor is not replaced, since it never falls silent.
+A coordinator with a slow processor never falls silent, and was not replaced. [Now it is](bug-slow-coordinator-was-not-replaced.md).
 
 The cluster is small, the load is light, and each fault has one strength: 10% loss, 300 ms for a slow disk, a tenth of a processor.

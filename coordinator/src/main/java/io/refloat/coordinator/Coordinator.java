@@ -41,6 +41,7 @@ public final class Coordinator implements AutoCloseable {
   private final Network.Listener listener;
   private final Lookout lookout;
   private final Seekers seekers;
+  private final Starvation starvation;
   private final KnownCoordinators known;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
   private final SharedStorage storage;
@@ -65,6 +66,7 @@ public final class Coordinator implements AutoCloseable {
     this.settings = settings;
     this.storage = storage;
     seekers = new Seekers(environment);
+    starvation = new Starvation(environment, settings.timeouts());
     known = new KnownCoordinators(environment, settings.timeouts());
     this.environment = environment;
     // The port comes first. Holding it proves that an earlier process of this address is dead, and
@@ -85,7 +87,8 @@ public final class Coordinator implements AutoCloseable {
             settings.log(address));
     started.complete(runner);
     registerMetrics(environment.metrics(), runner);
-    lookout = new Lookout(runner, identity, known, environment, network, settings.timeouts());
+    lookout =
+        new Lookout(runner, identity, known, starvation, environment, network, settings.timeouts());
   }
 
   /** Where it listens. */
@@ -127,6 +130,7 @@ public final class Coordinator implements AutoCloseable {
   @Override
   public void close() {
     lookout.close();
+    starvation.close();
     runner.close();
     listener.close();
   }
@@ -230,6 +234,7 @@ public final class Coordinator implements AutoCloseable {
         .setClusterId(clusterId)
         .setGeneration(status.generation())
         .setWallMicros(environment.wallMicros())
+        .setStarvedPercent(starvation.percent())
         .setRecordsRead(status.recordsRead())
         .setRecordsWritten(status.recordsWritten())
         .build();

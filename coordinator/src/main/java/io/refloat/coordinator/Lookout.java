@@ -9,21 +9,29 @@ import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CoordinatorIdentity;
+import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets a standby take over as soon as the active coordinator's process is gone, rather than when
  * its log has been silent for long enough. The log gives that process's address as its name.
+ *
+ * <p>It also takes over from one that says that it hardly runs, if this process runs well.
  */
 final class Lookout implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Lookout.class);
+
   /** From a process that has never answered, a refusal may be left over from its predecessor. */
   private static final int REFUSALS_FROM_A_STRANGER = 4;
 
   private final Runner<?, ?, ?> runner;
   private final CoordinatorIdentity own;
   private final KnownCoordinators known;
+  private final Starvation starvation;
   private final Environment environment;
   private final Network network;
   private final Duration timeout;
@@ -40,12 +48,14 @@ final class Lookout implements AutoCloseable {
       Runner<?, ?, ?> runner,
       CoordinatorIdentity own,
       KnownCoordinators known,
+      Starvation starvation,
       Environment environment,
       Network network,
       Timeouts timeouts) {
     this.runner = runner;
     this.own = own;
     this.known = known;
+    this.starvation = starvation;
     this.environment = environment;
     this.network = network;
     this.timeout = timeouts.late();
@@ -92,9 +102,19 @@ final class Lookout implements AutoCloseable {
             (reply, failure) -> {
               if (failure == null) {
                 known.heard(KnownCoordinators.identity(reply.getName(), reply.getRack(), active));
+                relieveIfStarved(reply);
               }
               saw(active, failure);
             });
+  }
+
+  private void relieveIfStarved(LocateReply reply) {
+    if (reply.getActive() && starvation.shouldRelieve(reply.getStarvedPercent())) {
+      log.warn(
+          "Taking over from {}, which has lately been without a processor {}% of the time",
+          reply.getName(), reply.getStarvedPercent());
+      runner.takeOverFrom(reply.getGeneration());
+    }
   }
 
   private void saw(Address active, @Nullable Throwable failure) {

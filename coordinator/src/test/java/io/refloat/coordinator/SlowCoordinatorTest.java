@@ -1,0 +1,65 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.refloat.coordinator.SimulatedCluster.Member;
+import io.refloat.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A coordinator that hardly runs, but is never silent for long, gives way to one that runs. */
+class SlowCoordinatorTest {
+  private static final Duration BETWEEN_PAUSES = Duration.ofMillis(20);
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_000, 1_400, 2_500})
+  void aCoordinatorThatAloneIsSlowIsReplacedAndHoldsUpNoRecovery(int pauseMillis) {
+    SimulatedCluster.run(
+        1,
+        2,
+        4,
+        cluster -> {
+          Member slow = cluster.active();
+          // A pause that it has survived makes the standby more patient with the next.
+          pause(cluster, List.of(slow.node()), Duration.ofSeconds(1));
+          Duration end = cluster.simulation.elapsed().plusSeconds(15);
+          cluster.silence(cluster.servers.getFirst().node);
+          while (cluster.simulation.elapsed().compareTo(end) < 0) {
+            pause(cluster, List.of(slow.node()), Duration.ofMillis(pauseMillis));
+          }
+
+          assertThat(cluster.active()).isNotEqualTo(slow);
+          assertThat(cluster.recoveries()).singleElement().matches(it -> it.getOpenedMicros() > 0);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void itStaysIfNoStandbyWouldDoBetter(int coordinators) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        4,
+        cluster -> {
+          long generation = cluster.status().getGeneration();
+          List<SimulatedNode> all = cluster.coordinators.stream().map(Member::node).toList();
+          for (int pauses = 0; pauses < 100; pauses++) {
+            pause(cluster, all, Duration.ofMillis(500));
+          }
+          cluster.sleep(Duration.ofSeconds(30));
+
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
+  private static void pause(SimulatedCluster cluster, List<SimulatedNode> nodes, Duration time)
+      throws InterruptedException {
+    nodes.forEach(SimulatedNode::pause);
+    cluster.sleep(time);
+    nodes.forEach(SimulatedNode::resume);
+    cluster.sleep(BETWEEN_PAUSES);
+  }
+}
