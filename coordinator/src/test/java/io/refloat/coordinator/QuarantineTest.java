@@ -110,6 +110,35 @@ class QuarantineTest {
         });
   }
 
+  /**
+   * Until the last server is given it, the coordinator sees just what it sees of the harmless shard
+   * below, with five servers and four deaths. So one of the two tests must fail.
+   */
+  @Test
+  @KnownBug("K27")
+  void evenAmongSixServersACulpritSparesTheLast() {
+    SimulatedCluster.run(
+        1,
+        1,
+        6,
+        cluster -> {
+          long id = cluster.shardAt("m").getShardId();
+          cluster.world.stalling = command -> command.getShardId() == id;
+          var first = cluster.ownerOf("m");
+          first.node.kill();
+          for (int seconds = 0; seconds < 120; seconds++) {
+            cluster.sleep(Duration.ofSeconds(1));
+            if (isOwned(cluster, id)) {
+              cluster.ownerOf("m").node.kill();
+            }
+          }
+
+          assertThat(cluster.status().getOfflineShards()).isOne();
+          cluster.world.stalling = _ -> false;
+          cluster.restartServer(cluster.servers.indexOf(first));
+        });
+  }
+
   /** It looks just like the culprit for which the last server is spared. */
   @Test
   @KnownBug("K27")
