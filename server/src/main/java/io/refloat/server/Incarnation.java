@@ -117,7 +117,8 @@ final class Incarnation {
             shards,
             host,
             new Opener(
-                context, memory, heir, new CacheWarmer(shards, process.scheduler(), lifetime)));
+                context, memory, heir, new CacheWarmer(shards, process.scheduler(), lifetime)),
+            settings.mostShards());
 
     TimeMarks.start(shards, host, process.storage(), settings.timeouts());
     LocatorRefresher.start(shards, host, settings.timeouts().lastResort());

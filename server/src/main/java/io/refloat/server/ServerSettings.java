@@ -32,6 +32,12 @@ public record ServerSettings(
 
   private static final Duration MAX_LEASE = Duration.ofSeconds(10);
 
+  /** What a shard takes beside its rows, above all while it waits to be opened. */
+  private static final int HEAP_BYTES_PER_SHARD = 12 << 10;
+
+  /** Tables may be created with so many for each server, and the least heap allowed holds them. */
+  private static final int SHARDS_THAT_ALWAYS_FIT = 10_000;
+
   public ServerSettings {
     coordinators = List.copyOf(coordinators);
     require(!coordinators.isEmpty(), "a server needs the address of at least one coordinator");
@@ -107,6 +113,11 @@ public record ServerSettings(
   public ServerSettings withTimeouts(Timeouts timeouts) {
     return new ServerSettings(
         identity, coordinators, lease, gather, heapBytes, flush, ahead, timeouts);
+  }
+
+  /** Beyond these it refuses to open any, since to run out of memory would take them all away. */
+  long mostShards() {
+    return Math.max(heapBytes / HEAP_BYTES_PER_SHARD, SHARDS_THAT_ALWAYS_FIT);
   }
 
   /** For all work in progress. Past a heap of 1 GB, more memory does more good in the cache. */

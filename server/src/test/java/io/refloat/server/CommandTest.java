@@ -50,6 +50,27 @@ class CommandTest {
   }
 
   @Test
+  void aServerRefusesMoreShardsThanItsHeapHoldsUntilOneHasLeft() {
+    Testbed.run(
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(128 << 20));
+          ShardRecord first = bed.newShardOn(server);
+          var many = server.request().setWaitMillis(10_000);
+          for (int i = 0; i < 11_000; i++) {
+            many.addCommands(bed.assign(bed.newShard(), server).open());
+          }
+
+          assertThat(server.command(many)).startsWith(DONE).endsWith(FAILED);
+
+          assertThat(server.inspect().getOpenShards()).isBetween(10_000, 10_999);
+          server.obey(first.open());
+          server.put(first, "r", "1");
+          server.obey(first.close());
+          bed.newShardOn(server);
+        });
+  }
+
+  @Test
   void anOpenThatItsCloseOvertookIsRefusedForGood() {
     Testbed.run(
         bed -> {

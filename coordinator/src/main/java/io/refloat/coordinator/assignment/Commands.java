@@ -29,6 +29,7 @@ import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
@@ -153,6 +154,7 @@ final class Commands {
     var done = new ArrayList<ShardId>();
     var working = new ArrayList<Order>();
     var failed = new ArrayList<Order>();
+    var reasons = new LinkedHashMap<String, List<Order>>();
     for (int i = 0; i < batch.size(); i++) {
       Order order = batch.get(i);
       if (!book.isCurrent(order)) {
@@ -173,15 +175,22 @@ final class Commands {
           order.begun = false;
           order.failures++;
           failed.add(order);
-          log.warn("{} failed: {}", order.need, results.get(i).getMessage());
+          reasons.computeIfAbsent(results.get(i).getMessage(), _ -> new ArrayList<>()).add(order);
         }
       }
     }
+    reasons.forEach(Commands::logFailure);
     if (!done.isEmpty()) {
       transaction.change(new Change.ShardsAdvanced(resultOf(batch.getFirst().need.kind()), done));
     }
     followUp(transaction, working, BREATH);
     followUp(transaction, failed, RETRY.after(batch.getFirst().calls));
+  }
+
+  /** One line for each reason, since a full server refuses thousands of opens. */
+  private static void logFailure(String why, List<Order> orders) {
+    String others = orders.size() == 1 ? "" : " (and " + (orders.size() - 1) + " more)";
+    log.warn("{} failed: {}{}", orders.getFirst().need, why, others);
   }
 
   private static Advance resultOf(Kind kind) {

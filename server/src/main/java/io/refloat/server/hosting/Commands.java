@@ -33,13 +33,15 @@ public final class Commands {
   private final Opener opener;
   private final Environment environment;
   private final Schemas schemas;
+  private final long mostShards;
 
   // Guarded by this.
   private final NavigableSet<Long> closedEpochs = new TreeSet<>();
   private final NavigableSet<Long> discardedEpochs = new TreeSet<>();
   private long opensSettledBelow;
 
-  public Commands(HostedShards shards, Host host, Opener opener) {
+  public Commands(HostedShards shards, Host host, Opener opener, long mostShards) {
+    this.mostShards = mostShards;
     this.shards = shards;
     this.host = host;
     this.opener = opener;
@@ -117,6 +119,9 @@ public final class Commands {
     }
     if (epoch < opensSettledBelow || closedEpochs.contains(epoch)) {
       return failed("the epoch has been closed, or is no longer wanted");
+    }
+    if (present == null && shards.all().size() >= mostShards) {
+      return failed("this server's heap holds no more than " + mostShards + " shards");
     }
     if (awaitsTime) {
       return failed("the latest step of the cluster's time is not known here yet");
