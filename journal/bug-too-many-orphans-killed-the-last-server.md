@@ -13,5 +13,4 @@ To the coordinator that is a failed open like any other: it tries another server
 
 **Tests.** `CommandTest.aServerRefusesMoreShardsThanItsHeapHoldsUntilOneHasLeft` failed before. In the tester's case, run once more, the third server lived, with 16,384 shards and 80 MB of its heap in use.
 
-**Cost.** The other 12,616 shards stay offline in that case until a second server is back, and the coordinator's log says why. Some that are refused might have fitted, if they are empty.
-No cure is possible in general, since the memory of the servers that are left is what it is. We did not lower the limit for creating tables: 10,000 shards for each server bears the loss of one server in three even on the least heap.
+**Cost.** The other 12,616 shards [stay offline](bug-survivors-cannot-hold-every-shard.md) in that case until a second server is back, so the tester's program still reports a broken promise. Some that are refused might have fitted, if they are empty.

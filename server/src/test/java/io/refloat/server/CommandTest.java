@@ -10,7 +10,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.Inquiry;
 import io.refloat.protocol.control.ShardCommand;
@@ -55,12 +57,8 @@ class CommandTest {
         bed -> {
           TestServer server = bed.server("a", settings -> settings.withHeap(128 << 20));
           ShardRecord first = bed.newShardOn(server);
-          var many = server.request().setWaitMillis(10_000);
-          for (int i = 0; i < 11_000; i++) {
-            many.addCommands(bed.assign(bed.newShard(), server).open());
-          }
 
-          assertThat(server.command(many)).startsWith(DONE).endsWith(FAILED);
+          assertThat(server.command(opens(bed, server, 11_000))).startsWith(DONE).endsWith(FAILED);
 
           assertThat(server.inspect().getOpenShards()).isBetween(10_000, 10_999);
           server.obey(first.open());
@@ -68,6 +66,25 @@ class CommandTest {
           server.obey(first.close());
           bed.newShardOn(server);
         });
+  }
+
+  /** Two servers may be given a table of up to 20,000. */
+  @Test
+  @KnownBug("C31")
+  void theLastServerOpensEveryShardOfATableThatWasAccepted() {
+    Testbed.run(
+        bed -> {
+          TestServer last = bed.server("a", settings -> settings.withHeap(128 << 20));
+          assertThat(last.command(opens(bed, last, 11_000)).getLast()).isEqualTo(DONE);
+        });
+  }
+
+  private static CommandRequest.Builder opens(Testbed bed, TestServer server, int shards) {
+    var request = server.request().setWaitMillis(10_000);
+    for (int i = 0; i < shards; i++) {
+      request.addCommands(bed.assign(bed.newShard(), server).open());
+    }
+    return request;
   }
 
   @Test
