@@ -27,6 +27,9 @@ public final class FolderFormat {
   /** Of the builds that recorded none. */
   private static final int UNNUMBERED = 0;
 
+  private static final String IF_LOST =
+      ". If this build did, the file `format` has been lost: copy it from another node's folder";
+
   private static final int BYTES = 2 * Integer.BYTES;
 
   private FolderFormat() {}
@@ -43,8 +46,8 @@ public final class FolderFormat {
     if (found != CURRENT) {
       throw new IllegalStateException(
           ("%s holds data of format %d, and this build reads only format %d. Nothing was changed;"
-                  + " start the build that wrote it")
-              .formatted(folder, found, CURRENT));
+                  + " start the build that wrote it%s")
+              .formatted(folder, found, CURRENT, found == UNNUMBERED ? IF_LOST : ""));
     }
   }
 
