@@ -6,6 +6,7 @@ import io.refloat.environment.Timeouts;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class PeerHealth {
   private final Timeouts timeouts;
   private final Metrics.Counter suspicions;
   private final Map<String, Suspicion> suspects = new ConcurrentHashMap<>();
+  private final Set<String> unproven = ConcurrentHashMap.newKeySet();
   private final Map<String, Latency> readsByNode = new ConcurrentHashMap<>();
   private final AtomicReference<Latency> allReads = new AtomicReference<>(new Latency(0, 0, 0));
   private final AtomicReference<Latency> scatter = new AtomicReference<>(new Latency(0, 0, 0));
@@ -126,6 +128,7 @@ final class PeerHealth {
 
   /** The node has straggled or failed at a write. */
   void suspect(Node node) {
+    unproven.add(node.name());
     add(node, false);
   }
 
@@ -137,7 +140,13 @@ final class PeerHealth {
 
   /** The node has just synced something. */
   void clear(Node node) {
+    unproven.remove(node.name());
     suspects.computeIfPresent(node.name(), (_, known) -> known.readsOnly ? known : null);
+  }
+
+  /** Whether it has been a suspect, however long ago, and has not been seen to sync since. */
+  boolean isUnproven(Node node) {
+    return unproven.contains(node.name());
   }
 
   boolean isSuspect(Node node) {

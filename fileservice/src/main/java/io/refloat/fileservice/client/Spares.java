@@ -54,6 +54,7 @@ final class Spares {
     List<String> racks = culprits.stream().map(Node::rack).toList();
     return all()
         .filter(spare -> count(spare, node -> barred.contains(node.name())) == 0)
+        .filter(spare -> !couldBlockAFence(spare))
         .min(
             Comparator.<OpenSegment>comparingLong(
                     spare -> count(spare, node -> !nodes.isUnchanged(node)))
@@ -78,7 +79,10 @@ final class Spares {
   /** Removes the spares that would not serve any more, or that could now be placed better. */
   synchronized List<OpenSegment> takeStale() {
     var stale = new ArrayList<OpenSegment>();
-    if (successor != null && (isDoubtful(successor) || isOutdated(successor, node -> true))) {
+    if (successor != null
+        && (isDoubtful(successor)
+            || couldBlockAFence(successor)
+            || isOutdated(successor, node -> true))) {
       stale.add(successor);
     }
     refuges.stream()
@@ -133,6 +137,16 @@ final class Spares {
             other -> !other.rack().equals(node.rack()), other -> !other.name().equals(node.name()))
         .filter(allowed -> !placement.best(allowed).isBelow(least))
         .findFirst();
+  }
+
+  /**
+   * Once it is claimed, a seal after a restart needs both of two copies, so neither may be on a
+   * disk that still hangs. A successor is then made anew, which tests the disks.
+   */
+  private boolean couldBlockAFence(OpenSegment spare) {
+    return spare.unused()
+        && spare.nodes().size() < Placement.COPIES
+        && count(spare, nodes.health()::isUnproven) > 0;
   }
 
   private boolean isDoubtful(OpenSegment spare) {

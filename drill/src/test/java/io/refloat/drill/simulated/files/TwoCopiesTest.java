@@ -8,8 +8,11 @@ import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log that had to go on with two copies, because one rack of three was away. */
 class TwoCopiesTest {
@@ -36,6 +39,33 @@ class TwoCopiesTest {
           it.node("file-node-2").start();
 
           assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isEqualTo(6);
+        });
+  }
+
+  /** It would need the hung disk after a restart, though nothing could be stored there. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_000, 3_050, 3_150, 3_250, 3_350})
+  void aHiccupDoesNotDriveALogToTwoCopiesOfWhichOneIsOnAHungDisk(int hungMillis) {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          LogWriter writer = it.startLog(LOG, 5);
+          it.node("file-node-1").disk().setLatency(Duration.ofDays(1));
+          writer.append(new byte[1]).join();
+          it.driver.sleep(Duration.ofMillis(hungMillis));
+          it.node("file-node-2").process().pause();
+          var _ = writer.append(new byte[1]);
+          it.driver.sleep(RepairScenario.SECOND);
+          it.service.clients.getLast().kill();
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          it.node("file-node-2").start();
+          it.node("file-node-3").start();
+
+          assertThat(it.entriesIn(LOG, it.client.fenceLog(LOG))).isBetween(6, 7);
         });
   }
 
