@@ -40,9 +40,14 @@ final class Spares {
     return Optional.ofNullable(successor).filter(spare -> !isDoubtful(spare)).map(this::take);
   }
 
-  /** Whether the successor is spread better than {@code current}, which was made in worse times. */
+  /**
+   * Whether the successor is spread better than {@code current}, which was made in worse times. A
+   * node that was left may still be slow, so the way back to the present ones must be ready.
+   */
   synchronized boolean hasBetterThan(OpenSegment current) {
-    return successor != null && current.spread().isBelow(successor.spread());
+    return successor != null
+        && current.spread().isBelow(successor.spread())
+        && lackingRefuge(newcomersIn(successor)).isEmpty();
   }
 
   /**
@@ -107,8 +112,16 @@ final class Spares {
     if (successor == null) {
       return Optional.of(new Need(true, node -> true));
     }
-    return Stream.concat(inUse.stream(), successor.nodes().stream())
-        .flatMap(node -> escapeFrom(node).stream())
+    return lackingRefuge(Stream.concat(newcomersIn(successor), inUse.stream()));
+  }
+
+  /** The last to make its copy comes first, since it is the likeliest to be left. */
+  private Stream<Node> newcomersIn(OpenSegment spare) {
+    return spare.nodes().reversed().stream().filter(node -> !inUse.contains(node));
+  }
+
+  private Optional<Need> lackingRefuge(Stream<Node> from) {
+    return from.flatMap(node -> escapeFrom(node).stream())
         .filter(
             allowed ->
                 refuges.stream()

@@ -3,7 +3,6 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
@@ -18,7 +17,6 @@ class SlowDiskOfThreeTest {
   @TempDir Path scratch;
 
   @Test
-  @KnownBug("F8")
   void noAppendWaitsForTheSlowDisk() {
     RepairScenario.run(
         scratch,
