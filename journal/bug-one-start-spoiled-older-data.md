@@ -13,7 +13,7 @@ The manual now says that an upgrade works only within one format.
 Four cases of `FolderFormatTest` failed without the fix. The hunt's reproduction `old-data.sh` holds: this build refuses the data of 8b81dd5, and that build still serves it afterwards.
 
 **What it cost.** Folders that were written at 0c425d1a or before are refused, and their data must be copied with `scan --tsv` and `import`. Those older builds do not know the file, so they must not be started on newer data.
-Nothing yet makes a developer raise the number: there is no test with stored bytes.
+`StoredFormatsTest` holds the number beside checksums of what eleven encoders make of their samples, so it fails when one of them changes. It does not see a change that no sample reaches, nor the layout of files of runs.
 
 ## Attempts to break it
 
@@ -22,4 +22,4 @@ An independent reviewer read both kinds of node against a power cut at a first s
 **A folder that was being emptied under a running catalog member did.** If `format` and `lock` had gone and a `raft-N` had not, the member took its own files for an older build's, and ended. A member that already belongs to a cluster now
 writes the file again when it finds its folder emptied. `LateMountTest.aMemberWhoseFolderIsHalfEmptiedDoesNotTakeTheRestForAnOlderBuilds` failed without that.
 
-A folder that loses just that one file in another way still looks like an older build's. The node refuses it, the cluster goes on without that node, and the manual says how to mend it.
+A folder that loses just that one file in another way still looks like an older build's. The node refuses it, the cluster goes on without that node, and the error and the manual say how to mend it. That stays: to guess would bring the first fault back.
