@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.refloat</groupId>
       <artifactId>refloat-client</artifactId>
     </dependency>

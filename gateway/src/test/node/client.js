@@ -43,6 +43,10 @@ async function rows(table) {
   assert.equal((await row.exists())[0], false);
 
   const large = 'large'.repeat(400_000);
+  for (const text of ['日本語'.repeat(50_000), `a${'é😀'.repeat(50_000)}`]) {
+    await table.row('text').save({f: {q: text}});
+    assert.ok((await table.row('text').get())[0].data.f.q[0].value === text, 'the text is spoilt');
+  }
   await table.row('large').save({f: {q: large}});
   assert.ok((await table.row('large').get())[0].data.f.q[0].value === large);
 }

@@ -75,6 +75,14 @@ public final class RowChange {
   }
 
   /**
+   * Stamps the increments and {@link #putNewest}s after this as Bigtable does: with the whole
+   * millisecond, or in place of the newest version if that is no older.
+   */
+  public RowChange inWholeMillis() {
+    return add(Mutation.newBuilder().setWholeMillis(true));
+  }
+
+  /**
    * Adds one to the result's {@linkplain WriteResult#counters counters}: the timestamp of the
    * cell's newest version, as the mutations so far have left it, or -1 if it has none.
    */

@@ -99,7 +99,15 @@ public final class Table {
    * not sent, unless it was invalid and is certain to have had no effect.
    */
   public List<CompletableFuture<WriteResult>> writeAllAsync(List<RowChange> changes) {
-    List<Change> messages = changes.stream().map(RowChange::toMessage).toList();
+    var messages = new ArrayList<Change>();
+    var invalid = new TreeMap<Integer, RefloatException>();
+    for (RowChange change : changes) {
+      try {
+        messages.add(change.toMessage());
+      } catch (RefloatException e) {
+        invalid.put(messages.size() + invalid.size(), e);
+      }
+    }
     var firstOfRow = new LinkedHashMap<ByteString, Change>();
     messages.forEach(change -> firstOfRow.putIfAbsent(change.getRow(), change));
     var sent = sendAll(List.copyOf(firstOfRow.values())).iterator();
@@ -111,6 +119,7 @@ public final class Table {
               change.getRow(),
               (row, before) -> before == null ? resultOf(sent.next()) : sendAfter(before, change)));
     }
+    invalid.forEach((index, e) -> results.add(index, CompletableFuture.failedFuture(e)));
     return results;
   }
 

@@ -17,9 +17,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnknownFieldSet;
+import io.grpc.Attributes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -241,8 +243,35 @@ class HostileCallerTest extends BigtableTestCase {
     Throwable ending =
         catchThrowable(() -> call(READ, costly, CallOptions.DEFAULT.withDeadlineAfter(1, SECONDS)));
 
-    assertThat(Status.fromThrowable(ending).getCode()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+    assertThat(Status.fromThrowable(ending).getCode())
+        .as("%s", ending)
+        .isEqualTo(Status.Code.DEADLINE_EXCEEDED);
     await().atMost(PATIENCE).until(() -> metric("refloat_gateway_memory_bytes") == 0);
+  }
+
+  /** A caller's own timer may be late, and a bare reset must not get in before it. */
+  @Test
+  void aCallerThatDoesNotWatchItsDeadlineIsToldThatItHasPassed() throws IOException {
+    fill(1, 2 << 20);
+    Empty costly = untyped(scan(FILTERS.value().regex("(?:.*a){1000}b")));
+    var oneSecond =
+        new ClientStreamTracer() {
+          @Override
+          public void streamCreated(Attributes transport, Metadata headers) {
+            headers.put(Metadata.Key.of("grpc-timeout", Metadata.ASCII_STRING_MARSHALLER), "1S");
+          }
+        };
+    var options =
+        CallOptions.DEFAULT.withStreamTracerFactory(
+            new ClientStreamTracer.Factory() {
+              @Override
+              public ClientStreamTracer newClientStreamTracer(
+                  ClientStreamTracer.StreamInfo stream, Metadata headers) {
+                return oneSecond;
+              }
+            });
+
+    assertFails(Status.Code.DEADLINE_EXCEEDED, "deadline", () -> call(READ, costly, options));
   }
 
   @Test

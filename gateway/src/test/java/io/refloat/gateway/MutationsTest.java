@@ -18,11 +18,13 @@ import com.google.cloud.bigtable.data.v2.models.RowCell;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import io.grpc.Status;
 import io.refloat.client.RowChange;
+import io.refloat.knownbug.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -189,7 +191,7 @@ class MutationsTest extends BigtableTestCase {
                 .increment("g", "n", 3)
                 .append("f", "text", "c"));
     assertThat(mixed).isEqualTo(data.readRow(table, "r", FILTERS.limit().cellsPerColumn(1)));
-    assertThat(cellsOf(mixed)).first().isEqualTo("f:text@" + (FUTURE + 1) + "=abc");
+    assertThat(cellsOf(mixed)).first().isEqualTo("f:text@" + FUTURE + "=abc");
 
     Row counted =
         data.readModifyWriteRow(
@@ -249,5 +251,93 @@ class MutationsTest extends BigtableTestCase {
 
   private static long counterIn(Row row) {
     return row.getCells("g", "n").getFirst().getValue().asReadOnlyByteBuffer().getLong();
+  }
+
+  /** HBase's API shows and takes only milliseconds. */
+  private void assertAPutAtTheMillisecondShownReplaces(Consumer<String> write) {
+    for (String row : List.of("a", "b", "c", "d", "e")) {
+      write.accept(row);
+      long micros = data.readRow(table, row).getCells().getFirst().getTimestamp() / 1_000 * 1_000;
+
+      write(row, set("f", "q", micros, "new"));
+
+      assertThat(read(row)).containsExactly("f:q@" + micros + "=new");
+    }
+  }
+
+  @Test
+  void aPutAtTheMillisecondOfAnIncrementReplacesIt() {
+    assertAPutAtTheMillisecondShownReplaces(
+        row ->
+            data.readModifyWriteRow(ReadModifyWriteRow.create(table, row).increment("f", "q", 1)));
+  }
+
+  @Test
+  void aPutAtTheMillisecondOfAnAppendReplacesIt() {
+    assertAPutAtTheMillisecondShownReplaces(
+        row ->
+            data.readModifyWriteRow(ReadModifyWriteRow.create(table, row).append("f", "q", "x")));
+  }
+
+  @Test
+  @KnownBug("G4")
+  void aPutAtTheMillisecondOfANativePutReplacesIt() {
+    assertAPutAtTheMillisecondShownReplaces(
+        row ->
+            cluster.direct.table(name).write(RowChange.of(row).put("f", bytes("q"), bytes("old"))));
+  }
+
+  @Test
+  void anEntryThatIsTooLargeFailsAlone() {
+    String large = "v".repeat(9 << 20);
+    BulkMutation batch =
+        BulkMutation.create(table)
+            .add("a", set("f", "q", 0, "v"))
+            .add("b", set("f", "q", 0, large).setCell("f", "r", 0, large))
+            .add("c", set("f", "q", 0, "v"));
+
+    assertThat(
+            catchThrowableOfType(MutateRowsException.class, () -> data.bulkMutateRows(batch))
+                .getFailedMutations())
+        .extracting(MutateRowsException.FailedMutation::getIndex)
+        .containsExactly(1);
+    assertThat(read("c")).containsExactly("f:q@0=v");
+  }
+
+  @Test
+  @KnownBug("G6")
+  void aPredicateOnOneSmallCellOfALargeRowIsAnswered() {
+    for (int column = 0; column < 4; column++) {
+      write("r", set("f", "large" + column, 0, "v".repeat(9 << 20)));
+    }
+    write("r", set("f", "lock", 0, "free"));
+    var free =
+        FILTERS
+            .chain()
+            .filter(FILTERS.qualifier().exactMatch("lock"))
+            .filter(FILTERS.value().exactMatch("free"));
+
+    assertThat(
+            data.checkAndMutateRow(
+                ConditionalRowMutation.create(table, "r")
+                    .condition(free)
+                    .then(set("f", "lock", 0, "mine"))))
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug("G6")
+  void aFewOfVeryManyVersionsCanBeDeleted() {
+    for (long part = 0; part < 11; part++) {
+      Mutation versions = Mutation.create();
+      for (long version = 0; version < 10_000; version++) {
+        versions.setCell("f", "q", (part * 10_000 + version) * 1_000, "v");
+      }
+      write("r", versions);
+    }
+
+    write("r", Mutation.create().deleteCells("f", bytes("q"), TimestampRange.create(0L, 10_000L)));
+
+    assertThat(read("r")).hasSize(110_000 - 10);
   }
 }

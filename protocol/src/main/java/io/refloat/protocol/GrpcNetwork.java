@@ -18,6 +18,7 @@ import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
@@ -45,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +137,7 @@ public final class GrpcNetwork implements Network {
             .map(service -> RequestScreen.guardService(service, memory))
             .toList();
     Server server =
-        serverFor(address)
+        serverFor(address, UnaryOperator.identity())
             .intercept(guard)
             .addStreamTracerFactory(StreamGuard.factoryFor(routes, streaming))
             .addServices(services)
@@ -152,7 +154,11 @@ public final class GrpcNetwork implements Network {
    */
   public Listener listenForForeignCallers(
       Address address, List<ServerServiceDefinition> services, ServerStreamTracer.Factory tracer) {
-    Server server = serverFor(address).addStreamTracerFactory(tracer).addServices(services).build();
+    Server server =
+        serverFor(address, it -> Negotiators.preparing(it, ForeignResets::watch))
+            .addStreamTracerFactory(tracer)
+            .addServices(services)
+            .build();
     return start(server, address, Timeouts.DEFAULT.call());
   }
 
@@ -166,9 +172,9 @@ public final class GrpcNetwork implements Network {
     return new GrpcListener(new Address(address.host(), server.getPort()), server, draining);
   }
 
-  private NettyServerBuilder serverFor(Address address) {
+  private NettyServerBuilder serverFor(Address address, UnaryOperator<ProtocolNegotiator> wrap) {
     NettyServerBuilder port =
-        guardedServerFor(new InetSocketAddress(address.host(), address.port()));
+        guardedServerFor(new InetSocketAddress(address.host(), address.port()), wrap);
     if (portHasOwnLoops) {
       port.bossEventLoopGroup(EventLoops.Port.GROUP)
           .workerEventLoopGroup(EventLoops.Port.GROUP)
@@ -182,13 +188,14 @@ public final class GrpcNetwork implements Network {
         .permitKeepAliveTime(1, TimeUnit.SECONDS);
   }
 
-  private NettyServerBuilder guardedServerFor(InetSocketAddress address) {
+  private NettyServerBuilder guardedServerFor(
+      InetSocketAddress address, UnaryOperator<ProtocolNegotiator> wrap) {
     var limit = ConnectionLimit.forHeap(MAX_CALLS_PER_CONNECTION);
     if (tls.isEmpty()) {
       return NettyServerBuilder.forAddress(
-          address, limit.around(InternalProtocolNegotiators.serverPlaintext()));
+          address, limit.around(wrap.apply(InternalProtocolNegotiators.serverPlaintext())));
     }
-    ServerCredentials credentials = limit.around(Negotiators.forServing(tls.get()));
+    ServerCredentials credentials = limit.around(wrap.apply(Negotiators.forServing(tls.get())));
     var control = new AccessControl(metrics);
     return NettyServerBuilder.forAddress(address, credentials)
         .addTransportFilter(control)

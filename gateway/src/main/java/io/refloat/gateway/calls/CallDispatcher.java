@@ -66,7 +66,9 @@ public final class CallDispatcher {
     return new ServerStreamTracer.Factory() {
       @Override
       public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-        return new GatewayCall(memory, environment).tracer();
+        var call = new GatewayCall(memory, environment);
+        call.takeTimeoutFrom(headers);
+        return call.tracer();
       }
     };
   }

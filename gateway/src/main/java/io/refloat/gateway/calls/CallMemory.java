@@ -177,7 +177,7 @@ public final class CallMemory {
     private boolean tryAdd(long more, long mostUsed) {
       synchronized (CallMemory.this) {
         if (closed) {
-          throw failure(Status.CANCELLED, "the call has ended");
+          throw failure(Status.UNAVAILABLE, "the call has ended");
         }
         if (account.bytes + more > limitBytes) {
           throw failure(

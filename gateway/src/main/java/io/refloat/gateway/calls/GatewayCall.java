@@ -9,6 +9,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.internal.GrpcUtil;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
 import io.refloat.gateway.calls.CallMemory.Reservation;
@@ -46,6 +47,7 @@ public final class GatewayCall {
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private volatile Context.@Nullable CancellableContext context;
   private volatile Optional<String> caller = Optional.empty();
+  private volatile Optional<Duration> timeout = Optional.empty();
   private volatile @Nullable Status ended;
 
   // Guarded by this, since gRPC's calls are not safe to share.
@@ -73,6 +75,7 @@ public final class GatewayCall {
       call.stream = stream;
     }
     call.caller = AccessControl.caller().map(CertificateHolder::name);
+    call.timeout.ifPresent(call::finishAfter);
     call.holdArriving(() -> call.onStream.admit(BYTES_OF_ANY_CALL));
     return call;
   }
@@ -181,6 +184,18 @@ public final class GatewayCall {
     }
     end.complete(true);
     writable.raise();
+  }
+
+  /** Takes the caller's timeout away from gRPC, which would end the call by a bare reset. */
+  void takeTimeoutFrom(Metadata headers) {
+    timeout = Optional.ofNullable(headers.get(GrpcUtil.TIMEOUT_KEY)).map(Duration::ofNanos);
+    headers.discardAll(GrpcUtil.TIMEOUT_KEY);
+  }
+
+  private void finishAfter(Duration time) {
+    Status late = Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed");
+    Environment.Alarm alarm = environment.after(time, () -> finish(late));
+    var _ = end.thenRun(alarm::cancel);
   }
 
   /** Nothing is left but for the caller to read the end. */

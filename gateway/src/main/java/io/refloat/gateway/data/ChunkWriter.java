@@ -35,8 +35,9 @@ final class ChunkWriter {
       }
       ByteString value = cell.value();
       while (value.size() > RESPONSE_BYTES) {
-        add(chunk.setValue(value.substring(0, RESPONSE_BYTES)).setValueSize(cell.value().size()));
-        value = value.substring(RESPONSE_BYTES);
+        int cut = cutOf(value);
+        add(chunk.setValue(value.substring(0, cut)).setValueSize(cell.value().size()));
+        value = value.substring(cut);
         chunk = CellChunk.newBuilder();
       }
       chunk.setValue(value);
@@ -57,6 +58,15 @@ final class ChunkWriter {
       pending = ReadRowsResponse.newBuilder();
       pendingBytes = 0;
     }
+  }
+
+  /** Never inside a character of UTF-8, since Google's Node client decodes each chunk alone. */
+  private static int cutOf(ByteString value) {
+    int cut = RESPONSE_BYTES;
+    while (cut > RESPONSE_BYTES - 3 && (value.byteAt(cut) & 0xc0) == 0x80) {
+      cut--;
+    }
+    return cut;
   }
 
   /** A chunk names only what differs from the one before it. */

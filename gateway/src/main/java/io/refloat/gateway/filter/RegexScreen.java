@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * \C}, and no mode for bytes. Mistakes of syntax are left for it to find.
  */
 final class RegexScreen {
-  private static final long MAX_INSTRUCTIONS = 50_000;
+  private static final long MAX_INSTRUCTIONS = 60_000;
 
   /** A Unicode class is one instruction with hundreds of ranges. */
   private static final int UNICODE_CLASS_WEIGHT = 50;
+
+  /** From here on no character is a byte, or has another case. */
+  private static final int FIRST_MARK = 0xf0000;
 
   private static final Pattern REPEAT = Pattern.compile("\\{(\\d++)(?:,(\\d*+))?}");
   private static final Pattern FLAGS = Pattern.compile("\\(\\?[a-zA-Z-]*+\\)");
@@ -30,6 +33,7 @@ final class RegexScreen {
   private final Deque<Long> groupStarts = new ArrayDeque<>();
   private int at;
   private long instructions = 3;
+  private int nextMark = FIRST_MARK;
 
   /** The size of what a repeat here would repeat. */
   private long operand;
@@ -46,6 +50,9 @@ final class RegexScreen {
         readToken();
         at = Math.min(at, pattern.length());
         translated.append(pattern, start, at);
+        if (pattern.charAt(start) == '|') {
+          markAlternative();
+        }
       }
       if (instructions > MAX_INSTRUCTIONS) {
         throw invalid("a regular expression is too large once its repeats are written out");
@@ -60,6 +67,20 @@ final class RegexScreen {
   /** No fewer than the program will have. */
   long instructions() {
     return instructions;
+  }
+
+  /**
+   * RE2/J takes a common start out of neighbouring alternatives, and thinks that {@code Y} and
+   * {@code [Yy]} are the same. So each begins with an optional character of its own, which no byte
+   * matches. A repeat here is a mistake, and must stay one.
+   */
+  private void markAlternative() {
+    if (at < pattern.length()
+        && "*+?".indexOf(pattern.charAt(at)) < 0
+        && !here(REPEAT).lookingAt()) {
+      translated.append("(?:").appendCodePoint(nextMark++).append("?)");
+      grow(2);
+    }
   }
 
   private void readToken() {

@@ -1,6 +1,7 @@
 package io.refloat.gateway.filter;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import com.google.re2j.PatternSyntaxException;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,5 +133,41 @@ class ByteRegexTest {
     assertThat(regex.matches(ByteString.EMPTY, matching)).isTrue();
 
     assertThat(matching.steps).isGreaterThan(200);
+  }
+
+  @Test
+  void alternativesThatDifferInCaseMatchWhatTheJdkSaysTheyDo() {
+    var random = new Random(5);
+    String[] tokens =
+        "Y y e [Yy] (?i:y) (?i:e) Y{2} [Yy]{2} | | | ( (?: ) ) * ? [|] \\|".split(" ", -1);
+    List<String> texts =
+        List.of("", "Y", "y", "e", "E", "|", "YY", "Yy", "yY", "yy", "Ye", "ye", "eY", "ey", "yye");
+    int compared = 0;
+    for (int round = 0; round < 30_000; round++) {
+      var pattern = new StringBuilder();
+      random.ints(random.nextInt(3, 9), 0, tokens.length).forEach(i -> pattern.append(tokens[i]));
+      try {
+        var expected = java.util.regex.Pattern.compile(pattern.toString());
+        ByteRegex regex = ByteRegex.compile(ByteString.copyFromUtf8(pattern.toString()), meter);
+        for (String text : texts) {
+          assertThat(regex.matches(ByteString.copyFromUtf8(text), meter))
+              .as("%s on %s", pattern, text)
+              .isEqualTo(expected.matcher(text).matches());
+        }
+        compared++;
+      } catch (java.util.regex.PatternSyntaxException | StatusRuntimeException _) {
+        // Many random patterns are not valid.
+      }
+    }
+    assertThat(compared).isGreaterThan(5_000);
+  }
+
+  @Test
+  void aListOfThousandsOfKeysIsStillAPattern() {
+    String keys = IntStream.range(0, 4_000).mapToObj("key-%06d"::formatted).collect(joining("|"));
+
+    assertThat(matches(keys, "key-003999")).isTrue();
+    assertThat(matches(keys, "key-004000")).isFalse();
+    assertThatThrownBy(() -> matches("a|*", "a")).hasMessageStartingWith("INVALID_ARGUMENT");
   }
 }

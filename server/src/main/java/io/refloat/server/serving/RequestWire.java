@@ -125,6 +125,7 @@ final class RequestWire {
     return switch (mutation.getKindCase()) {
       case PUT -> put(mutation.getPut());
       case INCREMENT -> increment(mutation.getIncrement());
+      case WHOLE_MILLIS -> new Mutation.WholeMillis();
       case PUT_NEWEST -> putNewest(mutation.getPutNewest());
       case READ_TIMESTAMP -> new Mutation.ReadTimestamp(column(mutation.getReadTimestamp()));
       case DELETE_COLUMN -> new Mutation.DeleteColumn(column(mutation.getDeleteColumn()));

@@ -38,6 +38,7 @@ public final class Draft {
 
   private final List<Long> counters = new ArrayList<>();
   private final Outcome.Decided outcome;
+  private boolean wholeMillis;
 
   /** For a change with no condition on cells. */
   public Draft(
@@ -115,6 +116,7 @@ public final class Draft {
           NewCell newest = newest(column);
           counters.add(newest == null ? -1 : newest.timestamp());
         }
+        case Mutation.WholeMillis _ -> wholeMillis = true;
         case Mutation.DeleteColumn(Column column) -> delete(tombstone(column));
         case Mutation.DeleteFamily(String name) ->
             delete(NewCell.deleteFamily(schema.named(name).id()));
@@ -163,6 +165,11 @@ public final class Draft {
 
   /** A client may have chosen a timestamp in the future. */
   private long timestampAbove(@Nullable NewCell newest) {
+    if (wholeMillis) {
+      // Never a step up, or a busy counter would run ahead of the time and hide later puts.
+      long whole = pickedTimestamp - pickedTimestamp % 1_000;
+      return newest == null ? whole : Math.max(whole, newest.timestamp());
+    }
     return newest == null || newest.timestamp() <= pickedTimestamp
         ? pickedTimestamp
         : Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;

@@ -16,6 +16,9 @@ public sealed interface Mutation {
   /** Changes nothing. Adds the newest version's timestamp, or -1, to the outcome's counters. */
   record ReadTimestamp(Column column) implements Mutation {}
 
+  /** Later increments and newest puts take the whole millisecond, or replace what is no older. */
+  record WholeMillis() implements Mutation {}
+
   record DeleteColumn(Column column) implements Mutation {}
 
   record DeleteFamily(String family) implements Mutation {}
