@@ -66,6 +66,26 @@ class SplitAheadTest {
         });
   }
 
+  /** An operator flushes a server whose runs storage has lost. */
+  @Test
+  void soonAfterAFlushOfEverythingNoEarlierFileIsNeeded() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(AheadPace.DEFAULT));
+          ShardRecord shard = bed.newShardOn(server);
+          server.put(shard, "row", "1");
+          bed.sleep(Duration.ofSeconds(62));
+          long withTheRun = reportOf(bed, server).getManifest().getFile();
+
+          server.obey(shard.flush(1));
+          bed.sleep(Duration.ofSeconds(2));
+
+          assertThat(reportOf(bed, server).getManifest().getFile()).isGreaterThan(withTheRun);
+          assertThat(reportOf(bed, server).getEarlierFilesList()).isEmpty();
+        });
+  }
+
   @Test
   void aManifestWaitsUntilTheFlushThatItCountsOnIsRecorded() {
     run(
