@@ -19,7 +19,7 @@ The 1,500 disturbed reads of that class now run both with and without room to ke
 
 **Cost.** Memory, within the limit on memory tables.
 
-**What is left.** A try still fails if the row changes and its shard is also compacted or moved during the read, or if the server is short of memory. A reader so slow that this happens ten times in a row gets the same clear error.
+**What is left.** A try still fails if the row changes and its shard is also moved during the read ([compactions no longer matter](bug-compactions-made-a-wide-row-unreadable.md)), or if the server is short of memory. A reader so slow that this happens ten times in a row gets the same clear error.
 
 ## Attempts to break it
 

@@ -77,16 +77,23 @@ final class Contents {
     heldTables.keep(new FirstPiece(this, view.through(), micros), view.sources());
   }
 
-  /** Null if it has been let go, or if some of its files may be deleted by now. */
+  /** Null if it has been let go. */
   @Nullable View enterKept(long counter, long micros) {
     Sources kept = heldTables.keptAt(new FirstPiece(this, counter, micros));
-    return kept != null && kept.readers().equals(current().readers()) && kept.readers().enter()
-        ? new View(kept, counter)
-        : null;
+    return kept != null && kept.readers().enter() ? new View(kept, counter) : null;
   }
 
   void finishKept(long counter, long micros) {
     heldTables.finished(new FirstPiece(this, counter, micros));
+  }
+
+  boolean keepsReplacedFiles() {
+    return heldTables.keepsReplacedFilesOf(this);
+  }
+
+  /** For one who is about to wait for the readers of those files. */
+  void letGoOfReplacedFiles() {
+    heldTables.letGoOfReplacedFilesOf(this);
   }
 
   /** Has the server count the memory tables of {@code held}, even once they are replaced. */

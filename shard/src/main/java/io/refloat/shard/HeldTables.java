@@ -1,9 +1,12 @@
 package io.refloat.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -14,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  * or flushed it, but the table stays on the heap until its last reader has left. Thread-safe.
  *
  * <p>Some are held by reads that are under way. Others are <em>kept</em> between the pieces of a
- * cut row, so that it can be read as of its first piece. Those can be taken back at any time.
+ * cut row, so that it can be read as of its first piece. Those can be taken back at any time. Until
+ * then each counts as one of the {@link Readers} of its files.
  */
 public final class HeldTables {
   /** A client that has not asked for the next piece by then has probably left. */
   private static final Duration KEPT_FOR = Duration.ofSeconds(10);
+
+  /** Meanwhile the files that compactions have replaced cannot be deleted. */
+  private static final Duration KEPT_AT_MOST = Duration.ofMinutes(5);
 
   private static final int MOST_KEPT = 1_024;
 
@@ -27,7 +34,15 @@ public final class HeldTables {
    */
   record FirstPiece(Contents shard, long counter, long micros) {}
 
-  private record Kept(Sources sources, int readers, long usedNanos) {}
+  private record Kept(Sources sources, int readers, long sinceNanos, long usedNanos) {
+    Kept usedBy(int others, long nanos) {
+      return new Kept(sources, others, sinceNanos, nanos);
+    }
+
+    void letGo() {
+      sources.readers().leave();
+    }
+  }
 
   private final Environment environment;
 
@@ -55,7 +70,9 @@ public final class HeldTables {
       Map<Object, Long> tables = outdated(shard, entry.getValue().sources(), counted);
       if (shard.isAbandoned()
           || environment.since(entry.getValue().usedNanos()).compareTo(KEPT_FOR) > 0
+          || environment.since(entry.getValue().sinceNanos()).compareTo(KEPT_AT_MOST) > 0
           || (!tables.isEmpty() && bytes + sum(tables) > room)) {
+        entry.getValue().letGo();
         entries.remove();
       } else {
         bytes += count(tables, counted);
@@ -70,14 +87,42 @@ public final class HeldTables {
     return hold;
   }
 
-  /** {@code sources} must show exactly the edits up to the piece's counter. */
+  /**
+   * {@code sources} must show exactly the edits up to the piece's counter. They are not kept if
+   * some of their files have been replaced already, since somebody may be waiting for those.
+   */
   synchronized void keep(FirstPiece piece, Sources sources) {
     Kept before = kept.get(piece);
-    int readers = before == null ? 1 : before.readers() + 1;
-    kept.putLast(piece, new Kept(sources, readers, environment.nanos()));
-    if (kept.size() > MOST_KEPT) {
-      kept.pollFirstEntry();
+    long now = environment.nanos();
+    if (before != null) {
+      kept.putLast(piece, before.usedBy(before.readers() + 1, now));
+    } else if (hasPresentFiles(piece, sources) && sources.readers().enter()) {
+      kept.putLast(piece, new Kept(sources, 1, now, now));
     }
+    if (kept.size() > MOST_KEPT) {
+      kept.pollFirstEntry().getValue().letGo();
+    }
+  }
+
+  /** Whether something is kept of the shard that may need files which it has replaced. */
+  synchronized boolean keepsReplacedFilesOf(Contents shard) {
+    return !withReplacedFiles(shard).isEmpty();
+  }
+
+  synchronized void letGoOfReplacedFilesOf(Contents shard) {
+    withReplacedFiles(shard).forEach(piece -> requireNonNull(kept.remove(piece)).letGo());
+  }
+
+  private List<FirstPiece> withReplacedFiles(Contents shard) {
+    return kept.entrySet().stream()
+        .filter(it -> it.getKey().shard().equals(shard))
+        .filter(it -> !hasPresentFiles(it.getKey(), it.getValue().sources()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static boolean hasPresentFiles(FirstPiece piece, Sources sources) {
+    return sources.readers().equals(piece.shard().current().readers());
   }
 
   synchronized @Nullable Sources keptAt(FirstPiece piece) {
@@ -85,16 +130,19 @@ public final class HeldTables {
     if (found == null) {
       return null;
     }
-    kept.putLast(piece, new Kept(found.sources(), found.readers(), environment.nanos()));
+    kept.putLast(piece, found.usedBy(found.readers(), environment.nanos()));
     return found.sources();
   }
 
   /** One of those who read as of {@code piece} has had its last. */
   synchronized void finished(FirstPiece piece) {
-    kept.computeIfPresent(
-        piece,
-        (_, it) ->
-            it.readers() == 1 ? null : new Kept(it.sources(), it.readers() - 1, it.usedNanos()));
+    Kept found = kept.get(piece);
+    if (found != null && found.readers() > 1) {
+      kept.put(piece, found.usedBy(found.readers() - 1, found.usedNanos()));
+    } else if (found != null) {
+      kept.remove(piece);
+      found.letGo();
+    }
   }
 
   private static Map<Object, Long> outdated(Contents shard, Sources held, Set<Object> counted) {

@@ -42,8 +42,12 @@ final class Readers {
    * Waits for the last read, once the files have been replaced. Every read ends in bounded time.
    */
   void drain() {
+    retire().join();
+  }
+
+  /** The same without the wait. Only one of the two may be called, and only once. */
+  CompletableFuture<Void> retire() {
     leave();
-    drained.join();
-    earlierDrained.join();
+    return CompletableFuture.allOf(drained, earlierDrained);
   }
 }

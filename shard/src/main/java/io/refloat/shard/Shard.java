@@ -141,6 +141,14 @@ public final class Shard {
     return unhurried(scope -> scan(scan, scope));
   }
 
+  /**
+   * Reports the compactions whose inputs a row that was read in pieces needed until now. To be
+   * called every so often. Never blocks.
+   */
+  public void reportCompactions() {
+    upkeep.reportCompactions();
+  }
+
   /** Where it would best be split for its size. Reads some blocks of each file's index. */
   public Midpoint midpoint() {
     return contents.midpoint(file -> unhurried(scope -> FileSample.of(file, scope)));

@@ -5,6 +5,9 @@ import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.SortedFile;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -19,6 +22,10 @@ final class Upkeep {
   /** What the reported files hold. */
   record Flushed(long through, boolean inheritance) {}
 
+  /** A compaction whose inputs can be deleted once they are {@code unread}. */
+  private record Unreported(
+      SortedFile output, List<SortedFile> inputs, CompletableFuture<Void> unread) {}
+
   private final ShardHost host;
   private final Contents contents;
   private final WritePath writes;
@@ -28,6 +35,9 @@ final class Upkeep {
 
   /** Held from installing a flushed file to reporting it, so that its removal is reported later. */
   private final Lock reporting = new ReentrantLock();
+
+  /** In order. They are taken only while {@link #reporting} is held. */
+  private final Queue<Unreported> unreported = new ConcurrentLinkedQueue<>();
 
   private volatile Flushed flushed;
 
@@ -64,6 +74,7 @@ final class Upkeep {
     try {
       Sources before = contents.replace(current -> current.withFlushed(file));
       if (!inherited.runs().isEmpty()) {
+        contents.letGoOfReplacedFiles();
         try (var _ = contents.count(before)) {
           before.readers().drain(); // the report lets their files be deleted
         }
@@ -109,6 +120,8 @@ final class Upkeep {
       while (!left.isEmpty()) {
         List<SortedFile> present = contents.current().files();
         left = compactWhatFits(CompactionPlan.ofAll(left, present), cancelled, pace);
+        contents.letGoOfReplacedFiles();
+        awaitReadersAndReport();
       }
     } finally {
       compacting.unlock();
@@ -135,9 +148,40 @@ final class Upkeep {
       throws InterruptedException {
     // The inputs' checkpoints go with them, and the present one knows all that they did.
     SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled, pace);
-    contents.replace(sources -> sources.withCompacted(plan.inputs(), output)).readers().drain();
-    report(List.of(output), plan.inputs());
+    Sources before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
+    unreported.add(new Unreported(output, plan.inputs(), before.readers().retire()));
+    // A row that is read in pieces may take minutes, and must not hold up further compactions.
+    if (!contents.keepsReplacedFiles()) {
+      awaitReadersAndReport();
+    }
     return output;
+  }
+
+  private void awaitReadersAndReport() {
+    unreported.forEach(compaction -> compaction.unread().join());
+    reporting.lock();
+    try {
+      reportCompactions();
+    } finally {
+      reporting.unlock();
+    }
+  }
+
+  /** Those whose inputs nobody reads any more. Never waits. */
+  void reportCompactions() {
+    if (unreported.isEmpty() || !reporting.tryLock()) {
+      return;
+    }
+    try {
+      for (Unreported next = unreported.peek();
+          next != null && next.unread().isDone();
+          next = unreported.peek()) {
+        unreported.remove();
+        report(List.of(next.output()), next.inputs());
+      }
+    } finally {
+      reporting.unlock();
+    }
   }
 
   private void report(List<SortedFile> added, List<SortedFile> removed) {

@@ -84,6 +84,27 @@ class CutRowTest {
   }
 
   @Test
+  void andSoIsOneThatIsCompactedWhoseOldFilesGoAfterItsLastPiece() throws InterruptedException {
+    shard.write("row", put("g:1", "old"), put("g:2", "old"));
+    shard.flush();
+    RowPosition after = piece(null).cut();
+    for (int i = 0; i < 8; i++) {
+      shard.write("row", put("g:2", "new"));
+      shard.flush();
+      shard.compact();
+      shard.shard().reportCompactions();
+    }
+    assertThat(shard.changes()).allMatch(change -> change.removed().isEmpty());
+    assertThat(shard.shard().needsCompaction()).isFalse();
+
+    assertThat(piece(after).rows()).flatMap(Words::show).containsExactly("g:2=old");
+
+    shard.shard().reportCompactions();
+    assertThat(shard.changes()).filteredOn(change -> !change.removed().isEmpty()).hasSize(8);
+    assertThat(cluster.open(shard.crash()).read("row")).containsExactly("g:1=old", "g:2=new");
+  }
+
+  @Test
   void whatIsKeptForARowsPiecesIsTakenBackWhenThereIsNoRoom() throws InterruptedException {
     shard.write("row", put("g:1", "old"), put("g:2", "old"));
     RowPosition after = piece(null).cut();
