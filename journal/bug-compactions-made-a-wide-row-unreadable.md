@@ -20,7 +20,7 @@ when the row has had its last piece (`Upkeep.reportCompactions`). Reports keep t
 
 ## The test
 
-`CutRowTest.andSoIsOneThatIsCompactedWhoseOldFilesGoAfterItsLastPiece`, which was seen to fail without the fix.
+`CutRowTest.andSoIsOneThatIsCompactedWhoseOldFilesGoAfterItsLastPiece`, which was seen to fail without the fix. The tester's case was run again, and all three gets succeeded at their first try, in 10 to 26 s.
 
 ## What it cost
 
