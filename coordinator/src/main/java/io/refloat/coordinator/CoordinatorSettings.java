@@ -30,6 +30,9 @@ public record CoordinatorSettings(
   public static final long USUAL_SHORT_TAIL_BYTES = 16 << 20;
 
   public CoordinatorSettings {
+    if (snapshotEvery < 0) {
+      throw new IllegalArgumentException("the records between snapshots cannot be negative");
+    }
     if (shortTailBytes < 0) {
       throw new IllegalArgumentException("the size of a short tail cannot be negative");
     }

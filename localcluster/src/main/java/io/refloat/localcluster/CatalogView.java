@@ -23,6 +23,24 @@ public record CatalogView(CatalogStatus status) {
     return call.answers().values().stream().findAny().map(CatalogView::new);
   }
 
+  /** The same, for a list that may be partial or old: its members name the others. */
+  public static Optional<CatalogView> find(Network network, List<Address> some, Duration timeout) {
+    return ask(network, some, timeout)
+        .or(() -> ask(network, othersKnownTo(network, some, timeout), timeout));
+  }
+
+  private static List<Address> othersKnownTo(
+      Network network, List<Address> members, Duration timeout) {
+    var request = LocateRequest.getDefaultInstance();
+    return new RollCall<>(network, members, CatalogAdminGrpc.getLocateMethod(), request, timeout)
+        .answers().values().stream()
+            .flatMap(reply -> reply.getMembersList().stream())
+            .distinct()
+            .map(Address::parse)
+            .filter(member -> !members.contains(member))
+            .toList();
+  }
+
   /** Why those of {@code members} that cannot join do not, in their own words. */
   public static List<String> obstacles(Network network, List<Address> members, Duration timeout) {
     var request = LocateRequest.getDefaultInstance();

@@ -3,6 +3,7 @@ package io.refloat.localcluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -42,6 +43,7 @@ public final class DeployedMachine {
       Optional<DeployedMachine> before = open(path);
       if (before.isPresent()) {
         before.get().requireMayBecome(plan);
+        requireStartable(plan, folder);
       } else {
         LocalCluster.killStrays(path);
       }
@@ -76,6 +78,14 @@ public final class DeployedMachine {
   public void down() throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       processes.stop(nodes());
+      var site = new Site.Deployed(plan, folder);
+      for (Node node : nodes()) {
+        if (Ports.accepts(site.listen(node))) {
+          throw new IllegalStateException(
+              "no process of %s is left to be found, but something still listens on its port %d"
+                  .formatted(node, node.port()));
+        }
+      }
     }
   }
 
@@ -89,6 +99,18 @@ public final class DeployedMachine {
       if (process(node).isPresent() && !next.nodes().contains(node)) {
         throw new IllegalStateException(
             node + " is running, and would be dropped or moved; first run 'refloat machine down'");
+      }
+    }
+  }
+
+  /** Nodes that are running would meet a mistake only at their next start, with nobody there. */
+  private static void requireStartable(MachinePlan next, ClusterFolder folder)
+      throws IOException, InterruptedException {
+    var launcher = new NodeLauncher(folder, new Site.Deployed(next, folder));
+    var checked = EnumSet.noneOf(Role.class);
+    for (Node node : next.nodes()) {
+      if (checked.add(node.role())) {
+        launcher.check(node);
       }
     }
   }

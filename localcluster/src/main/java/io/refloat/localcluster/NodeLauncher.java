@@ -1,5 +1,7 @@
 package io.refloat.localcluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.refloat.protocol.Address;
 import io.refloat.protocol.security.AccessRole;
 import java.io.IOException;
@@ -36,6 +38,24 @@ record NodeLauncher(ClusterFolder folder, Site site) {
             .start();
     process.getOutputStream().close();
     return new OsProcess(process.toHandle());
+  }
+
+  /** Throws if the node would refuse its options. It may be running meanwhile. */
+  void check(Node node) throws IOException, InterruptedException {
+    List<String> command = Jvm.command(folder.root().resolve("check.options"));
+    // The JVM's other options may name a log or a port that the running node has.
+    site.jvmOptions(node).stream().filter(it -> it.matches("-X(X:|m).*")).forEach(command::add);
+    command.addAll(List.of("-XX:-AlwaysPreTouch", Jvm.MAIN_CLASS));
+    command.addAll(arguments(node));
+    command.add("--check");
+    Path home = Files.isDirectory(folder.home(node)) ? folder.home(node) : folder.root();
+    Process process = Jvm.attached(command).directory(home.toFile()).start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    if (process.waitFor() != 0) {
+      throw new IllegalStateException(
+          "%s could not start with these options, so the old ones stay: %s"
+              .formatted(node, said.replace("refloat: ", "").replace('\n', ' ')));
+    }
   }
 
   List<String> arguments(Node node) {

@@ -1,5 +1,9 @@
 package io.refloat.localcluster;
 
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -29,12 +33,26 @@ final class ProcessTable {
     Pattern marked = Pattern.compile("/java " + Pattern.quote(mark(folder)) + "([\\w.-]+) ");
     var found = new LinkedHashMap<String, OsProcess>();
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
-      Matcher node = marked.matcher(process.info().commandLine().orElse(""));
+      Matcher node = marked.matcher(commandLine(process));
       if (node.find()) {
         found.put(node.group(1), new OsProcess(process));
       }
     }
     return found;
+  }
+
+  /**
+   * The words that the process was started with. Java's own answer begins with the present name of
+   * the program's file instead, which changes when the JDK is updated or moved.
+   */
+  private static String commandLine(ProcessHandle process) {
+    try {
+      byte[] words = Files.readAllBytes(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+      return new String(words, Charset.forName(System.getProperty("native.encoding")))
+          .replace('\0', ' ');
+    } catch (IOException e) {
+      return process.info().commandLine().orElse("");
+    }
   }
 
   /** Kills all at one instant, and returns when they are gone. */

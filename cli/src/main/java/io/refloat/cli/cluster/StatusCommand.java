@@ -181,7 +181,7 @@ public final class StatusCommand extends Subcommand {
     if (view.answers().isEmpty()) {
       throw new CommandFailure("no coordinator answers at " + coordinators + tlsHint());
     }
-    Optional<CatalogView> catalog = CatalogView.ask(network, members, TIMEOUT);
+    Optional<CatalogView> catalog = CatalogView.find(network, members, TIMEOUT);
     var nodes = new ArrayList<NodeStatus>();
     catalog.ifPresent(leader -> nodes.addAll(remoteStorage(leader.status())));
     coordinators.forEach(address -> nodes.add(remoteCoordinator(address, view)));

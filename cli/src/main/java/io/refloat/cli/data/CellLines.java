@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and checks lines of row, F:Q, value and perhaps a timestamp, with tabs between them. Blank
- * lines are skipped.
+ * lines are skipped. Only its newline shows that a line is whole.
  */
 final class CellLines {
   /** The largest change, with every byte escaped. */
@@ -114,7 +114,11 @@ final class CellLines {
         return withoutReturn(line.toString(ISO_8859_1));
       }
     }
-    return line.size() == 0 ? null : withoutReturn(line.toString(ISO_8859_1));
+    if (line.size() > 0) {
+      throw new IllegalArgumentException(
+          "it does not end with a newline, so the input may have been cut off");
+    }
+    return null;
   }
 
   private boolean refill() throws IOException {

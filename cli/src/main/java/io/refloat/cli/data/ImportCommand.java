@@ -30,8 +30,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Write the cells on standard input: row, F:Q and value, with tabs between them.",
       "A fourth field, @MICROS, gives the version's timestamp, as 'scan --tsv --versions N' prints it.",
-      "Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. The input is first copied to a temporary"
-          + " file and checked, so a bad line changes nothing. Of two lines for one version the later"
+      "Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. Every line ends with a newline. The input"
+          + " is first copied to a temporary file and checked, so a bad line changes nothing. Of two lines for one version the later"
           + " wins. Exit code 0 means that every cell was acknowledged."
     },
     footer = "refloat import metrics < cells.tsv")

@@ -17,6 +17,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.TypeConversionException;
 
 /** A tree of commands, which all get the same options, style of help and way of failing. */
@@ -92,10 +94,23 @@ public final class Commands {
         .registerConverter(StorageKind.class, converter(StorageKind::parse))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(Commands::run)
         .setUsageHelpWidth(100)
         .setOut(new PrintWriter(output.helpStream(), true, output.helpStream().charset()))
         .setParameterExceptionHandler(this::misused)
         .setExecutionExceptionHandler((failure, _, _) -> failed(failure));
+  }
+
+  /** A key or a value may look like a call for help, which must not pass for a write. */
+  private static int run(ParseResult parsed) {
+    CommandLine command = parsed.asCommandLineList().getLast();
+    if (command.isUsageHelpRequested()
+        && !command.getParseResult().matchedPositionals().isEmpty()) {
+      throw new ParameterException(
+          command, "help takes no arguments; put -- before a key or value that begins with '-'");
+    }
+    return new RunLast().execute(parsed);
   }
 
   private static void styleHelp(CommandLine command) {

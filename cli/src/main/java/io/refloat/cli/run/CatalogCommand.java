@@ -42,15 +42,20 @@ final class CatalogCommand extends NodeCommand {
   private Duration replaceAfter = CatalogSettings.USUAL_REPLACE_AFTER;
 
   @Override
+  void check() {
+    var _ = settings();
+  }
+
+  @Override
   void start(GrpcNetwork network, NodeProcess process) {
-    process.own(
-        CatalogNode.start(
-            new CatalogSettings(advertised(), catalog.members, dataDir)
-                .withListen(listen)
-                .withSnapshotEvery(snapshotEvery)
-                .withReplaceAfter(replaceAfter)
-                .withTimeouts(timeouts.get()),
-            network,
-            process.environment()));
+    process.own(CatalogNode.start(settings(), network, process.environment()));
+  }
+
+  private CatalogSettings settings() {
+    return new CatalogSettings(advertised(), catalog.members, dataDir)
+        .withListen(listen)
+        .withSnapshotEvery(snapshotEvery)
+        .withReplaceAfter(replaceAfter)
+        .withTimeouts(timeouts.get());
   }
 }

@@ -68,19 +68,12 @@ final class CoordinatorCommand extends NodeCommand {
   @Override
   void check() {
     shared.check();
-    var _ = balancer.get();
+    var _ = settings();
   }
 
   @Override
   void start(GrpcNetwork network, NodeProcess process) throws InterruptedException {
-    var settings =
-        CoordinatorSettings.of(name, rack, listen)
-            .withAdvertised(advertised())
-            .withTimeouts(timeouts.get())
-            .withBalancer(balancer.get())
-            .withShortTailBytes((long) shortTailKib << 10)
-            .withTrustClocks(trustClocks)
-            .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
+    CoordinatorSettings settings = settings();
     Logging.inBackground(OperationLog.class);
     SharedStorage storage =
         clusterId.check(
@@ -95,5 +88,15 @@ final class CoordinatorCommand extends NodeCommand {
                 () -> coordinator.status().activeName(),
                 network,
                 process.environment()));
+  }
+
+  private CoordinatorSettings settings() {
+    return CoordinatorSettings.of(name, rack, listen)
+        .withAdvertised(advertised())
+        .withTimeouts(timeouts.get())
+        .withBalancer(balancer.get())
+        .withShortTailBytes((long) shortTailKib << 10)
+        .withTrustClocks(trustClocks)
+        .withSnapshotEvery(noSnapshots ? 0 : snapshotEvery);
   }
 }

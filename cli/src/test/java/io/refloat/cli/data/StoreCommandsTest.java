@@ -98,7 +98,50 @@ class StoreCommandsTest {
     assertThat(succeed("scan copy --versions 3").out())
         .isEqualTo(succeed("scan original --versions 3").out());
     for (String bad : List.of("5", "@", "@-5", "@" + "9".repeat(19), "@5\t@6")) {
-      assertThat(importInto("copy", "a\tm:q\tv\t" + bad).err()).contains("nothing was imported");
+      assertThat(importInto("copy", "a\tm:q\tv\t" + bad + "\n").err())
+          .contains("nothing was imported");
+    }
+  }
+
+  @Test
+  void anInputThatWasCutOffWithinALineIsRefused() {
+    succeed("table create cut --family m");
+    for (String last : List.of("b\tm:q\tval", "b\tm:q\tvalue\t@17", "b\tm:q\tvalue\r")) {
+      assertThat(importInto("cut", "a\tm:q\tvalue\t@1700\n" + last).err())
+          .contains("line 2", "cut off", "nothing was imported");
+    }
+    assertThat(succeed("scan cut --tsv").out()).isEmpty();
+  }
+
+  @Test
+  void keysAndValuesThatLookLikeOptionsAreStoredAsTheyAreOrRefused() {
+    succeed("table create dashes --family m");
+    for (String word : List.of("-hQ3xZk9", "-h", "--help", "-h=true")) {
+      fail("put dashes " + word + " m:q v", "--help");
+      fail("put dashes row m:q " + word, "--help");
+      fail("delete dashes " + word, "--help");
+    }
+    assertThat(succeed("scan dashes --tsv").out()).isEmpty();
+
+    for (String word : List.of("-h", "-hQ", "--", "@pom.xml", "${user.home}", "\"a\"", "_NULL_")) {
+      var put =
+          Invocation.inProcess("put", "--cluster=" + folder, "--", "dashes", "row", "m:q", word);
+      assertThat(put.exitCode()).as(put.err()).isZero();
+      assertThat(succeed("get dashes row --tsv").out()).isEqualTo("row\tm:q\t" + word + "\n");
+      assertThat(refloat("put dashes other m:q v --if-value=" + word).exitCode())
+          .as(word)
+          .isNotZero();
+    }
+  }
+
+  @Test
+  void anyMemberOfTheCatalogLeadsStatusToItsLeader() {
+    var layout = LocalCluster.open(folder).layout();
+    for (var member : layout.catalog()) {
+      var status =
+          Invocation.inProcess(
+              "status", "--cluster=" + layout.coordinators().getFirst(), "--catalog=" + member);
+      assertThat(status.out()).contains("file-node-1").doesNotContain("No leader");
     }
   }
 
@@ -243,7 +286,8 @@ class StoreCommandsTest {
             .redirectErrorStream(true)
             .start();
     assertThat(new String(hello.getInputStream().readAllBytes(), UTF_8))
-        .contains("host-1 0.93", "host-2 0.12", "run number 1");
+        .contains("host-1 0.93", "host-2 0.12", "run number 1")
+        .doesNotContain("DEBUG");
   }
 
   @Test

@@ -9,6 +9,8 @@ import io.refloat.cli.Invocation;
 import io.refloat.cli.Main;
 import io.refloat.localcluster.LocalCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,6 +73,31 @@ class MachineCommandsTest {
 
     assertThat(start.exitCode()).isEqualTo(1);
     assertThat(start.err()).contains(STORE + "-server-1 did not start: the read lease is");
+  }
+
+  @Test
+  void optionsWithWhichANodeCouldNotRestartAreNotSaved() throws IOException {
+    succeed(up(STORE, "--file-nodes 1"));
+    Path config = Files.writeString(folder.resolve("bad.toml"), "[all]\nsilense-ms = 1\n");
+
+    assertThat(refloat(up(STORE, "--file-nodes 1 --config " + config)).err())
+        .contains("unknown key 'silense-ms'");
+    assertThat(refloat(up(STORE, "--file-nodes 1 --jvm-option=-XX:+Nonsense")).err())
+        .contains("Nonsense");
+
+    succeed("machine down" + dirOf(STORE));
+    succeed("machine up" + dirOf(STORE));
+    succeed(up(STORE, "--file-nodes 1 --file-node-option=--no-http"));
+  }
+
+  @Test
+  void downFailsWhileAProcessThatItCannotFindHasANodesPort() throws IOException {
+    succeed(up(STORE, "--file-nodes 1"));
+    succeed("machine down" + dirOf(STORE));
+
+    try (var _ = new ServerSocket(7201, 1, InetAddress.getByName(STORE))) {
+      assertThat(refloat("machine down" + dirOf(STORE)).err()).contains("still listens", "7201");
+    }
   }
 
   @Test

@@ -21,7 +21,7 @@ class NodeOptionsTest {
       name = "n1"
       rack = "r1"
       listen = "127.0.0.1:7401"
-      catalog = ["a:7100", "b:7100"]
+      catalog = ["127.0.0.1:7401", "b:7100"]
       coordinators = ["a:7300"]
       data-dir = "/data"
       """;
@@ -58,6 +58,17 @@ class NodeOptionsTest {
 
     assertThat(check.exitCode()).isNotZero();
     assertThat(check.err()).contains(complaint).hasLineCount(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "catalog, --snapshot-every=0",
+    "catalog, --advertise=stranger:7100",
+    "coordinator, --snapshot-every=-1",
+    "coordinator, --short-tail-kb=-1"
+  })
+  void whatWouldStopANodeFailsItsCheck(String role, String option) throws IOException {
+    assertThat(check(role, SOUND, option).exitCode()).isEqualTo(1);
   }
 
   @Test

@@ -35,6 +35,6 @@ public final class CellLinesFuzz implements FuzzTarget {
 
   @Override
   public List<byte[]> seeds() {
-    return List.of("row\tf:q\tvalue\r\n\n\\x00\tf:\\t\t\\\\ é".getBytes(UTF_8));
+    return List.of("row\tf:q\tvalue\r\n\n\\x00\tf:\\t\t\\\\ é\n".getBytes(UTF_8));
   }
 }
