@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Resource;
 import io.refloat.procedure.lab.Script;
@@ -96,6 +97,24 @@ class SnapshotsTest {
 
           assertThat(first.runner().status().recordsWritten()).isEqualTo(1000);
           assertThat(fleet.startActive("a").runner().status().recordsRead()).isEqualTo(1000);
+        });
+  }
+
+  /** A replay takes time for each record, so only a bound on them could keep it within 30 s. */
+  @Test
+  @KnownBug("K19")
+  void whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var fleet = new Fleet(simulation, OFTEN);
+          Member first = fleet.startActive("a");
+          first.storage().inject(Faults.on(Call.COMMIT_FILE, "", new Fate.Refuse()));
+          // At the usual interval between snapshots, these would be ten million.
+          write(first, 100 * (int) OFTEN);
+          first.node().kill();
+
+          assertThat(fleet.startActive("a").runner().status().recordsRead()).isLessThan(50 * OFTEN);
         });
   }
 
