@@ -17,7 +17,7 @@ Nothing could be stored there. But after a restart [a segment of two copies need
 
 A writer claims no spare of two copies while one of its nodes has been slow, however long ago, and has not been seen to sync since. It stays where it is, and makes a new spare, which tests the disks.
 
-`TwoCopiesTest.aHiccupDoesNotDriveALogToTwoCopiesOfWhichOneIsOnAHungDisk` failed without the fix.
+`TwoCopiesTest.aHiccupDoesNotDriveALogToTwoCopiesOfWhichOneIsOnAHungDisk` failed without the fix. The tester's program holds with it.
 
 ## What it cost
 
