@@ -3,7 +3,7 @@
 Id: X5, and the part of K28 about open connections. Status: fixed.
 
 **How it showed.** In the hunt's reproduction `ExpiredCertificate`, an admin connected 20 s after her certificate had expired, and dropped a table.
-A connection that was open already went on for as long as its caller liked. Expiry is the only way to shut one person out.
+A connection that was open already went on for as long as its caller liked. Expiry was then the only way to shut one person out.
 
 **Cause.** TLS looks at a certificate's dates only in a full handshake. It does not when an earlier session is resumed, and never again on an open connection.
 
@@ -12,7 +12,7 @@ earliest expiry in both chains, and closes the connection then, with all its cal
 
 That alone would break the calls of those who have renewed, since a connection keeps the certificate that it began with. So a gRPC port gives notice (HTTP/2's GOAWAY) five to ten minutes before the end,
 or in the last half of a shorter time, and again on each new connection that would end as soon. Open calls finish, and new ones use a new connection. The client library used to read its files only at the start, and now reads them again
-when it connects in the last ten minutes of its certificate.
+when it connects in the last ten minutes of its certificate ([since then](bug-new-authority-cut-off-clients.md), whenever it connects).
 
 The wall clock is read once for each connection, and the rest is timed by the monotonic clock. We chose that over a check at each call, with which a clock that jumps ahead would cut a node off at once.
 So a connection that is made while the node's clock is behind ends late by as much.
@@ -32,4 +32,4 @@ still showed signs of life, so no other way was sought until the certificate exp
 That breaks its open calls once. `PeerPathsTest.aBusyStreamDoesNotKeepATunnelInUseAfterThePeerHasAskedForANewConnection` got no answer for a minute without the fix.
 
 `CertificateExpiryTest` has our own client at the calling end, which hangs up by itself, and the JDK's TLS. `ExpiryOnEveryPortTest` now has a caller who does not hang up, and the native TLS that nodes use.
-An open stream on a gateway's kind of port and an idle HTTP connection both end at expiry, and the same HTTP client gets no page afterwards. A tunnel is such a stream, and has no test of its own.
+An open stream on a gateway's kind of port and an idle HTTP connection both end at expiry, and the same HTTP client gets no page afterwards. A tunnel is such a stream, and `CertificateExpiryTest.expiryEndsAConnectionInsideARelaysTunnel` shows that the connection inside one ends too.

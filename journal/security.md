@@ -8,7 +8,7 @@ shared storage, and a record of who did what. It had to cost a recovery little, 
 ## The choices
 
 **Who is calling.** Passwords or tokens need a store of users, which every file node would have to reach, and would still need TLS around them. A certificate
-carries its holder's name and role (`CN=alice, OU=refloat-admin`), and any node can check it alone. The price is that one certificate cannot be revoked by itself.
+carries its holder's name and role (`CN=alice, OU=refloat-admin`), and any node can check it alone. The price is that one certificate can be revoked only by [a list on every machine](bug-one-certificate-cannot-be-revoked.md).
 The role has a prefix because a company's own authority may well have issued `OU=admin` to somebody already. We added a fifth role, `monitor`, when we saw that
 Prometheus would otherwise hold a certificate that can read all rows.
 

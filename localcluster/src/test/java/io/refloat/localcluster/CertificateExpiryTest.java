@@ -1,11 +1,20 @@
 package io.refloat.localcluster;
 
 import static io.refloat.protocol.security.AccessRole.ADMIN;
+import static io.refloat.protocol.security.AccessRole.MONITOR;
 import static io.refloat.protocol.security.AccessRole.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.ClientCalls;
 import io.refloat.environment.Metrics;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
@@ -14,10 +23,15 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.relay.RelayGrpc;
+import io.refloat.protocol.relay.TunnelChunk;
 import io.refloat.protocol.security.AccessRole;
 import io.refloat.protocol.security.CertificateHolder;
 import io.refloat.protocol.security.TlsCredentials;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +40,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -89,6 +104,85 @@ class CertificateExpiryTest {
             .matches(it -> it.isOk() || String.valueOf(it.getDescription()).contains("GOAWAY"));
       }
     }
+  }
+
+  /** The tunnel lasts for a day, and its caller never hangs up, so only the target can end it. */
+  @Test
+  void expiryEndsAConnectionInsideARelaysTunnel() throws Exception {
+    try (var node = network(read(NODE));
+        var target = listen(node);
+        var other = network(read(NODE));
+        var relay = listen(other);
+        var caller = network(read(MONITOR));
+        var door = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      TlsCredentials brief = TlsCredentials.read(issue(ADMIN, BRIEF));
+      ManagedChannel inner =
+          NettyChannelBuilder.forAddress(
+                  door.getInetAddress().getHostAddress(), door.getLocalPort())
+              .sslContext(brief.forCalling())
+              .overrideAuthority(TlsCredentials.NODE_HOST_NAME)
+              .build();
+      var options = CallOptions.DEFAULT.withDeadlineAfter(BRIEF.multipliedBy(3));
+      var held =
+          ClientCalls.futureUnaryCall(inner.newCall(AdminGrpc.getLocateMethod(), options), HELD);
+      try (Socket socket = door.accept()) {
+        socket.setSoTimeout((int) BRIEF.multipliedBy(3).toMillis());
+        carry(socket, caller.stream(relay.address(), RelayGrpc.getTunnelMethod()), target);
+
+        assertThat(Status.fromThrowable(catchThrowable(held::get)).getCode())
+            .isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(Instant.now()).isAfter(brief.expiry().minusSeconds(1));
+      } finally {
+        inner.shutdownNow();
+      }
+    }
+  }
+
+  /** Passes the socket's bytes through the tunnel, both ways, until the tunnel ends. */
+  private static void carry(
+      Socket socket, ClientCall<TunnelChunk, TunnelChunk> tunnel, Network.Listener to) {
+    var headers = new Metadata();
+    headers.put(
+        Metadata.Key.of("refloat-tunnel-to", Metadata.ASCII_STRING_MARSHALLER),
+        to.address().toString());
+    var greeted = new CompletableFuture<Boolean>();
+    tunnel.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(TunnelChunk chunk) {
+            greeted.complete(true);
+            untilClosed(() -> chunk.getData().writeTo(socket.getOutputStream()));
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            greeted.complete(false);
+            untilClosed(socket::close);
+          }
+        },
+        headers);
+    tunnel.request(Integer.MAX_VALUE);
+    assertThat(greeted.join()).isTrue();
+    untilClosed(
+        () -> {
+          var bytes = new byte[4 << 10];
+          for (int read; (read = socket.getInputStream().read(bytes)) > 0; ) {
+            tunnel.sendMessage(
+                TunnelChunk.newBuilder().setData(ByteString.copyFrom(bytes, 0, read)).build());
+          }
+        });
+  }
+
+  private static void untilClosed(SocketWork work) {
+    try {
+      work.run();
+    } catch (IOException e) {
+      // The other way has ended first.
+    }
+  }
+
+  private interface SocketWork {
+    void run() throws IOException;
   }
 
   private Path issue(AccessRole role, Duration validity) throws IOException {

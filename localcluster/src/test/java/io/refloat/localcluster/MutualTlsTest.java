@@ -7,12 +7,12 @@ import static io.refloat.protocol.security.AccessRole.READ_ONLY;
 import static io.refloat.protocol.security.AccessRole.READ_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.refloat.environment.Metrics;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,14 +141,74 @@ class MutualTlsTest {
   }
 
   @Test
-  @KnownBug("K28")
-  void aCertificateThatHasBeenReplacedIsShutOutBeforeItExpires() throws IOException {
-    var alice = new CertificateHolder("alice", ADMIN);
-    Path stolen = Files.move(authority.issue(alice, List.of(), DAY), folder.resolve("stolen"));
+  void aRunningClientTakesUpANewAuthority() throws IOException {
+    var next = CertificateAuthority.create(folder.resolve("next"), List.of(), DAY);
+    try (var client = network(authority.folderOf(ADMIN));
+        var node = network(next.folderOf(NODE));
+        var port = node.listen(ANY_PORT, locating())) {
+      for (String file : List.of(TlsFiles.AUTHORITIES, TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
+        Files.copy(
+            next.folderOf(ADMIN).resolve(file),
+            authority.folderOf(ADMIN).resolve(file),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
 
-    authority.issue(alice, List.of(), DAY);
+      assertThat(call(client, port.address(), AdminGrpc.getLocateMethod()))
+          .isEqualTo(Status.Code.OK);
+    }
+  }
 
-    assertThat(locate(read(authority.folderOf(NODE)), stolen)).isNotEqualTo(Status.Code.OK);
+  @Test
+  void aRevokedHolderIsShutOutBeforeItsCertificateExpiresAndNobodyElseIs() throws IOException {
+    Path stolen = authority.issue(new CertificateHolder("alice", ADMIN), List.of(), DAY);
+    TlsCredentials ofNode = read(authority.folderOf(NODE));
+    var handled = new AtomicInteger();
+    var routes =
+        locating()
+            .add(
+                AdminGrpc.getGetStatusMethod(),
+                _ -> {
+                  handled.incrementAndGet();
+                  return new CompletableFuture<>();
+                });
+    TlsCredentials ofThief = read(stolen);
+    try (var node = new GrpcNetwork(Optional.of(ofNode), Metrics.NONE);
+        var port = node.listen(ANY_PORT, routes);
+        var thief = new GrpcNetwork(Optional.of(ofThief), Metrics.NONE);
+        var resuming = new GrpcNetwork(Optional.of(ofThief), Metrics.NONE)) {
+      var held =
+          CompletableFuture.supplyAsync(
+              () -> call(thief, port.address(), AdminGrpc.getGetStatusMethod()));
+      await().until(() -> handled.get() == 1);
+
+      Files.writeString(ofNode.folder().resolve(TlsFiles.REVOKED), "bob\n alice\r\n\n");
+      ofNode.renew();
+
+      assertThat(held.join()).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(call(resuming, port.address(), AdminGrpc.getGetStatusMethod()))
+          .isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(handled).hasValue(1);
+      assertThat(locate(port.address(), stolen)).isNotEqualTo(Status.Code.OK);
+      assertThat(locate(port.address(), authority.folderOf(ADMIN))).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  void aCallerSendsNothingToARevokedNode() throws IOException {
+    Files.writeString(authority.folderOf(ADMIN).resolve(TlsFiles.REVOKED), "node\n");
+
+    assertThat(locate(read(authority.folderOf(NODE)), authority.folderOf(ADMIN)))
+        .isNotEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  void aNodeRefusesAListThatWouldShutOutItsOwnName() throws IOException {
+    TlsCredentials ofNode = read(authority.folderOf(NODE));
+
+    Files.writeString(ofNode.folder().resolve(TlsFiles.REVOKED), "node\n");
+
+    assertThatThrownBy(ofNode::renew).hasMessageContaining("own holder");
+    assertThat(ofNode.revoked()).isEmpty();
   }
 
   @Test

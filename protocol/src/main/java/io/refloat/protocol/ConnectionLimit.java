@@ -154,8 +154,7 @@ final class ConnectionLimit {
   private void evict(Connection connection) {
     forget(connection);
     Channel channel = connection.channel;
-    // From the head of the pipeline, or gRPC would first wait for the streams to end.
-    channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
+    channel.eventLoop().execute(() -> Connections.cut(channel));
   }
 
   private synchronized void forget(Connection connection) {

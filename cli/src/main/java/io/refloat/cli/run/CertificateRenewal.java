@@ -27,6 +27,7 @@ final class CertificateRenewal {
             "refloat_certificate_expiry_timestamp_seconds",
             "When the certificate that this node uses will expire.",
             () -> (double) credentials.expiry().getEpochSecond());
+    credentials.noteWatched();
     var renewal = new CertificateRenewal(credentials);
     environment.startDedicated("certificate-renewal", () -> renewal.run(environment));
   }
@@ -45,7 +46,10 @@ final class CertificateRenewal {
   private void look() {
     try {
       if (credentials.renew()) {
-        log.info("Using new credentials, which expire at {}", credentials.expiry());
+        log.info(
+            "Using new credentials, which expire at {} and shut out {}",
+            credentials.expiry(),
+            credentials.revoked());
       }
       lastComplaint = "";
     } catch (IllegalArgumentException e) {

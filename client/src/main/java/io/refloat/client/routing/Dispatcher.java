@@ -7,6 +7,7 @@ import io.refloat.protocol.WrongClusterException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the router's calls to servers, and asks for each further part of their replies. */
@@ -101,7 +102,8 @@ final class Dispatcher {
     boolean denied = code == Status.Code.PERMISSION_DENIED && !sent.isHeardOf();
     String trouble =
         WrongClusterException.messageIn(failure)
-            .orElse("the call to " + sent.call.link().server + " ended with " + code);
+            .orElse(
+                "the call to " + sent.call.link().server + " ended with " + code + inTls(status));
     var loss =
         new Loss(
             invalid ? trouble + ": " + status.getDescription() : trouble,
@@ -109,5 +111,15 @@ final class Dispatcher {
             denied,
             invalid);
     sent.lose().forEach(attempt -> listener.lost(attempt, loss));
+  }
+
+  /** A certificate that is refused would otherwise look like a server that is down. */
+  private static String inTls(Status status) {
+    for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
+      if (cause instanceof SSLException) {
+        return ", in TLS: " + cause.getMessage();
+      }
+    }
+    return "";
   }
 }

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.refloat.environment.Environment;
+import io.refloat.protocol.Connections;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Future;
@@ -12,7 +13,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Ends one connection when the certificate of either end expires. TLS looks at the dates only in a
- * full handshake: neither while a connection lasts, nor when a session is resumed.
+ * full handshake: neither while a connection lasts, nor when a session is resumed. For the same
+ * reason it hands the connection to {@link Revocation}.
  *
  * <p>The end that serves gives notice first. The caller's calls are finished and its next ones make
  * a new connection, so a certificate that has been renewed takes over without a failure.
@@ -22,15 +24,17 @@ import java.util.concurrent.TimeUnit;
  */
 final class CertificateExpiry extends ChannelInboundHandlerAdapter {
   /** Notice is given at most this long before the end, and within the last half of the time. */
-  static final Duration LONGEST_NOTICE = Duration.ofMinutes(10);
+  private static final Duration LONGEST_NOTICE = Duration.ofMinutes(10);
 
   /** With less time left, another connection is not worth its handshake. */
   private static final Duration SHORTEST_NOTICE = Duration.ofSeconds(1);
 
   private final Instant ownExpiry;
   private final boolean givesNotice;
+  private final Revocation revocation;
 
-  CertificateExpiry(Instant ownExpiry, boolean givesNotice) {
+  CertificateExpiry(Instant ownExpiry, boolean givesNotice, Revocation revocation) {
+    this.revocation = revocation;
     this.ownExpiry = ownExpiry;
     this.givesNotice = givesNotice;
   }
@@ -46,6 +50,7 @@ final class CertificateExpiry extends ChannelInboundHandlerAdapter {
               if (handshake.isSuccess()) {
                 Instant peers = CertificateHolder.expiryOf(tls.engine().getSession());
                 endAt(channel, peers.isBefore(ownExpiry) ? peers : ownExpiry);
+                revocation.watch(channel, tls);
               }
             });
     context.pipeline().remove(this);
@@ -54,8 +59,7 @@ final class CertificateExpiry extends ChannelInboundHandlerAdapter {
 
   private void endAt(Channel channel, Instant expiry) {
     long millisLeft = Duration.between(Instant.now(), expiry).toMillis();
-    // From the head of the pipeline, or gRPC would first wait for the streams to end.
-    Runnable cut = () -> channel.unsafe().close(channel.voidPromise());
+    Runnable cut = () -> Connections.cut(channel);
     if (millisLeft <= 0) {
       cut.run();
       return;

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
@@ -26,6 +27,8 @@ public final class TlsCredentials {
 
   private final Path folder;
   private volatile Contexts latest;
+  private volatile boolean watched;
+  private final Revocation revocation = new Revocation(this::revoked);
 
   private TlsCredentials(Path folder) {
     this.folder = folder.toAbsolutePath();
@@ -38,8 +41,8 @@ public final class TlsCredentials {
   }
 
   /**
-   * Uses the files as they are now for new connections, and says whether they had changed. If it
-   * throws, the old ones stay in use.
+   * Uses the files as they are now for new connections, ends those of holders who are now revoked,
+   * and says whether the files had changed. If it throws, the old ones stay in use.
    */
   public synchronized boolean renew() {
     TlsFiles files = TlsFiles.read(folder);
@@ -51,7 +54,15 @@ public final class TlsCredentials {
       throw TlsFiles.unusable(folder, "its role is no longer " + holder().role().label());
     }
     latest = contextsOf(files);
+    revocation.cutTheRevoked();
     return true;
+  }
+
+  /**
+   * Says that somebody calls {@link #renew} from time to time, so that no connection need do so.
+   */
+  public void noteWatched() {
+    watched = true;
   }
 
   /** Throws unless these are a node's, and would pass a handshake with others like them. */
@@ -74,6 +85,11 @@ public final class TlsCredentials {
     return latest.files.expiry();
   }
 
+  /** The names of the holders who are shut out. */
+  public Set<String> revoked() {
+    return latest.files.revoked();
+  }
+
   /** Why TLS is left to the JDK, if it is. That costs a node much more than BoringSSL does. */
   public static Optional<String> whyNotNative() {
     return Optional.ofNullable(OpenSsl.unavailabilityCause()).map(Throwable::toString);
@@ -86,17 +102,17 @@ public final class TlsCredentials {
 
   /**
    * Prepares the pipeline of a connection to a node, before TLS is added to it. Only nodes watch
-   * their files, so this is where a client takes up its renewed certificate.
+   * their files, so this is where a client takes up a renewed certificate or a new authority.
    */
   public void guardCall(ChannelPipeline pipeline) {
-    if (Instant.now().plus(CertificateExpiry.LONGEST_NOTICE).isAfter(expiry())) {
+    if (!watched) {
       try {
         renew();
       } catch (IllegalArgumentException e) {
         // They are being replaced, or have expired. The next connection looks again.
       }
     }
-    pipeline.addFirst(new CertificateExpiry(expiry(), false));
+    pipeline.addFirst(new CertificateExpiry(expiry(), false, revocation));
   }
 
   /**
@@ -108,7 +124,8 @@ public final class TlsCredentials {
     var budget = new HandshakeBudget();
     return pipeline ->
         pipeline.addFirst(
-            new HandshakeGate(budget), new CertificateExpiry(expiry(), closesGracefully));
+            new HandshakeGate(budget),
+            new CertificateExpiry(expiry(), closesGracefully, revocation));
   }
 
   /** For a node's gRPC port. */

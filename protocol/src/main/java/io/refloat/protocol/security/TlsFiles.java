@@ -1,5 +1,7 @@
 package io.refloat.protocol.security;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.grpc.util.CertificateUtils;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -20,12 +23,19 @@ import java.util.stream.Stream;
  *
  * @param authorities whose certificates are accepted: two while one replaces the other
  * @param chain this process's own certificate, and any between it and an authority
+ * @param revoked the names of holders who are shut out, whatever certificate they show
  */
 public record TlsFiles(
-    List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key) {
+    List<X509Certificate> authorities,
+    List<X509Certificate> chain,
+    PrivateKey key,
+    Set<String> revoked) {
   public static final String AUTHORITIES = "ca.crt";
   public static final String CERTIFICATE = "tls.crt";
   public static final String KEY = "tls.key";
+
+  /** Plain text, with a name on each line. A folder need not have it. */
+  public static final String REVOKED = "revoked.txt";
 
   /** Throws {@link IllegalArgumentException}, with what is wrong, unless they can be used now. */
   public static TlsFiles read(Path folder) {
@@ -33,7 +43,8 @@ public record TlsFiles(
         new TlsFiles(
             readCertificates(folder.resolve(AUTHORITIES)),
             readCertificates(folder.resolve(CERTIFICATE)),
-            readKey(folder.resolve(KEY)));
+            readKey(folder.resolve(KEY)),
+            readNames(folder.resolve(REVOKED)));
     X509Certificate own = files.chain.get(0);
     if (CertificateHolder.of(own).isEmpty()) {
       throw unusable(folder.resolve(CERTIFICATE), "its subject is not CN=NAME, OU=refloat-ROLE");
@@ -57,6 +68,19 @@ public record TlsFiles(
     return parse(file, CertificateUtils::getPrivateKey);
   }
 
+  private static Set<String> readNames(Path file) {
+    try {
+      return Files.readAllLines(file).stream()
+          .map(String::strip)
+          .filter(name -> !name.isEmpty())
+          .collect(toUnmodifiableSet());
+    } catch (NoSuchFileException e) {
+      return Set.of();
+    } catch (IOException e) {
+      throw unusable(file, e.toString());
+    }
+  }
+
   public CertificateHolder holder() {
     return CertificateHolder.of(chain.get(0)).orElseThrow();
   }
@@ -78,6 +102,10 @@ public record TlsFiles(
     var issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
     if (authorities.stream().noneMatch(it -> it.getSubjectX500Principal().equals(issuer))) {
       throw unusable(folder, AUTHORITIES + " lacks the certificate's own authority");
+    }
+    // Nodes often share a name, and would all shut each other out.
+    if (revoked.contains(holder().name())) {
+      throw unusable(folder, REVOKED + " names this certificate's own holder, " + holder().name());
     }
   }
 
