@@ -29,6 +29,16 @@ final class EventLoops {
     private Port() {}
   }
 
+  /** For the connections whose certificate is a client's. */
+  static final class Clients {
+    static final EventLoopGroup GROUP =
+        new MultiThreadIoEventLoopGroup(
+            new DefaultThreadFactory("client-loop", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+    private Clients() {}
+  }
+
   /** For heartbeats. */
   static final class Control {
     static final EventLoopGroup GROUP =

@@ -24,7 +24,7 @@ final class Negotiators {
     Consumer<ChannelPipeline> guard = tls.newPortGuard(true);
     return preparing(
         InternalProtocolNegotiators.serverTls(tls.forServing()),
-        (pipeline, http2) -> guard.accept(pipeline));
+        (pipeline, http2) -> guard.accept(pipeline.addFirst(new ClientHandover.Installer())));
   }
 
   static ChannelCredentials forCalling(TlsCredentials tls) {

@@ -22,7 +22,9 @@ import org.junit.jupiter.api.Test;
 class SharedPortTest {
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
 
-  /** Every thread of the port is at work for some client here. */
+  /**
+   * Every thread of the port is at work for some client here. With no TLS, none is known as one.
+   */
   @Test
   @KnownBug("K29")
   void aHeartbeatDoesNotWaitForWhatClientsAskOfTheSamePort() throws Exception {
