@@ -15,7 +15,7 @@ A caller could also take all 256 of a relay's places, and keep them. Pings and t
 
 **Tests.** `PeerPathsTest.aTargetThatIsNoAddressFailsOnlyTheCallThatNamedIt` was seen to fail without the fix. `RelayThreadsTest` shows the sharing.
 `drill hostile` has two more attacks. `relay-targets` sends pings and tunnels to every node. `every-method` calls every method of every role's port, with random fields where the method only looks,
-and otherwise with a request that is cut short, since a valid order from a node's certificate would be obeyed. The drill has no gateway; `HostileCallerTest` attacks that. `RelayTarget` now holds.
+and otherwise with a request that is cut short, since a valid order from a node's certificate would be obeyed. The drill has a gateway only with `--gateway`; `HostileCallerTest` attacks that further. `RelayTarget` now holds.
 
 **Cost.** None.
 
@@ -24,3 +24,7 @@ and otherwise with a request that is cut short, since a valid order from a node'
 An independent reviewer read the relay, and the threads that a server, a gateway and the reads of the map start for a call, and found no request that ends one. Nothing more was run.
 On a server the catches are around each item and around the gathering of a group's answers, and not around the whole task. The code between them only counts sizes and builds the reply.
 An unforeseen exception in a write still ends the process, on purpose, since the change may be half made.
+
+Two more were closed later. An exception in building a server's reply now fails only that call (`CallRunnerTest.aBugInBuildingTheReplyFailsOnlyItsCallAndGivesItsMemoryBack`).
+And `GrpcNetwork.call` still threw for an address such as `/x:1`, at whichever thread had called it; it now returns a call that has failed (`GrpcNetworkTest.aCallThatCannotBeSentFailsAndDoesNotThrow`).
+Both tests were seen to fail without the fixes.

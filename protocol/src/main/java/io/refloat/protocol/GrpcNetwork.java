@@ -95,6 +95,11 @@ public final class GrpcNetwork implements Network {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return Network.withoutThrowing(() -> send(to, method, request, timeout));
+  }
+
+  private <Q, R> CompletableFuture<R> send(
+      Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     if (!CallStreams.mayShare(method)
         || !(request instanceof MessageLite)
         || Intake.isLarge(request)) {

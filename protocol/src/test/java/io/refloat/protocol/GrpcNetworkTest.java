@@ -51,6 +51,14 @@ class GrpcNetworkTest {
     assertThat(Network.neverSent(failure.asRuntimeException())).isFalse();
   }
 
+  /** A node halts on an exception that leaves a thread, and callers can name addresses. */
+  @Test
+  void aCallThatCannotBeSentFailsAndDoesNotThrow() {
+    try (var network = new GrpcNetwork()) {
+      assertThat(answers(network, new Address("/x", 1))).isFalse();
+    }
+  }
+
   private static boolean answers(Network network, Address peer) {
     var request = LocateRequest.getDefaultInstance();
     return network

@@ -9,7 +9,6 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Column;
@@ -207,7 +206,6 @@ class SchedulingTest {
   }
 
   @Test
-  @KnownBug("K29")
   void callersThatNeverFetchTheirAnswersHoldUpNoOtherLargeRead() {
     Testbed.run(
         1,
@@ -217,6 +215,46 @@ class SchedulingTest {
           server.put(shard, "r", "v".repeat(2 << 20));
           var neverFetched = getsOf(shard, Collections.nCopies(10, "r")).setAcceptsParts(true);
           server.send(DataGrpc.getReadMethod(), neverFetched.build()).join();
+
+          Duration sent = bed.simulation.elapsed();
+          assertThat(server.read(shard, "r").hasRow()).isTrue();
+
+          assertThat(bed.simulation.elapsed().minus(sent)).isLessThan(ofSeconds(5));
+        });
+  }
+
+  @Test
+  void aSlowCallerKeepsItsAnswersWhileNobodyWaitsForTheirMemory() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(1 << 30));
+          ShardRecord shard = bed.newShardOn(server);
+          server.put(shard, "r", "v".repeat(2 << 20));
+          var gets = getsOf(shard, Collections.nCopies(3, "r")).setAcceptsParts(true);
+          var first = server.send(DataGrpc.getReadMethod(), gets.build()).join();
+
+          bed.sleep(ofSeconds(9));
+
+          var next = ReadRequest.newBuilder().setTicket(first.getProgress().getTicket());
+          assertThat(server.send(DataGrpc.getReadMethod(), next.build()).join().getResultsList())
+              .isNotEmpty();
+        });
+  }
+
+  @Test
+  void aBacklogOfCallsThatAreNeverFetchedHoldsUpNoOtherLargeRead() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withHeap(64 << 20));
+          ShardRecord shard = bed.newShardOn(server);
+          server.put(shard, "r", "v".repeat(2 << 20));
+          var neverFetched = getsOf(shard, Collections.nCopies(10, "r")).setAcceptsParts(true);
+          for (int call = 0; call < 40; call++) {
+            server.send(DataGrpc.getReadMethod(), neverFetched.build());
+            bed.sleep(ofMillis(100));
+          }
 
           Duration sent = bed.simulation.elapsed();
           assertThat(server.read(shard, "r").hasRow()).isTrue();

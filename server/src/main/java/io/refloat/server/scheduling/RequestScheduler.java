@@ -130,6 +130,10 @@ public final class RequestScheduler {
     return processors.hasWaiting(table);
   }
 
+  public boolean areReadsWaitingForMemory() {
+    return budget.waiting(Use.LARGE_READ) > 0 || budget.waiting(Use.READ) > 0;
+  }
+
   /** The memory of a read, which waits for its share no longer than {@code deadline}. */
   public MemoryMeter meter(Deadline deadline) {
     return MemoryMeter.forRead(budget, deadline);

@@ -157,7 +157,9 @@ public final class DataService {
       return completedFuture(refuseAll(operations, Refusals.BUSY, table));
     }
     var reply = new TrackedReply<R>();
-    var terms = new PendingCall.Terms<>(tickets, () -> loadOf(table), release);
+    var terms =
+        new PendingCall.Terms<>(
+            tickets, () -> loadOf(table), scheduler::areReadsWaitingForMemory, release);
     var call = new PendingCall<>(operations, terms, environment, reply);
     call.endWithTheCallerOf(reply);
     call.keepCallerWaiting();

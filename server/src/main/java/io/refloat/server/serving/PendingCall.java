@@ -16,22 +16,24 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The answers of one admitted call, on their way to its caller: whole, or in parts as they become
  * ready (see {@code Progress} in data.proto). Each keeps its memory until the network has sent it.
  */
 final class PendingCall<A, R> {
+  private static final Logger log = LoggerFactory.getLogger(PendingCall.class);
+
   /** So long a part is held for something to say: well within the caller's timeout. */
   private static final Duration HOLD = Limits.CALL_TIMEOUT.multipliedBy(2).dividedBy(5);
 
   /** A client limits the calls that it has heard nothing of, so the first part comes sooner. */
   private static final Duration FIRST_HOLD = HOLD.dividedBy(100);
-
-  /** A caller that has not taken a reply, or asked for the next part, by now never will. */
-  private static final Duration ABANDONED_AFTER = Limits.CALL_TIMEOUT.multipliedBy(2);
 
   /** The calls of one method whose callers hold a ticket for the next part. */
   static final class Tickets<R> {
@@ -51,10 +53,14 @@ final class PendingCall<A, R> {
    *
    * @param tickets null if the caller wants one whole reply
    * @param load begins a part's progress with what the caller should know of the server's load
+   * @param isMemoryWanted whether reads are waiting for the memory that answers hold
    * @param release gives back the memory of the request
    */
   record Terms<R>(
-      @Nullable Tickets<R> tickets, Supplier<Progress.Builder> load, Runnable release) {}
+      @Nullable Tickets<R> tickets,
+      Supplier<Progress.Builder> load,
+      BooleanSupplier isMemoryWanted,
+      Runnable release) {}
 
   private record Answers<A>(List<Integer> indexes, List<A> values, long bytes, MemoryMeter meter) {}
 
@@ -152,10 +158,25 @@ final class PendingCall<A, R> {
                 letGo();
               }
             });
-    part.reply().complete(terms.tickets() == null ? whole(part) : inPart(part, terms.tickets()));
+    deliver(part);
     if (!part.reply().sent().isDone()) {
-      Environment.Alarm unread = environment.after(ABANDONED_AFTER, part.reply()::abandon);
+      long bytes = part.answers().stream().mapToLong(Answers::bytes).sum();
+      // Our own client has given a reply up by then, however slow its link.
+      var unread =
+          new Patience(
+              environment, Limits.CALL_TIMEOUT, () -> isInTheWay(bytes), part.reply()::abandon);
       part.reply().sent().whenComplete((_, _) -> unread.cancel());
+    }
+  }
+
+  /** A bug here has changed no shard, so it fails this call, and need not end the process. */
+  private void deliver(Part<A, R> part) {
+    try {
+      part.reply().complete(terms.tickets() == null ? whole(part) : inPart(part, terms.tickets()));
+    } catch (RuntimeException e) {
+      log.error("A reply could not be built", e);
+      part.reply().completeExceptionally(Status.INTERNAL.withCause(e).asRuntimeException());
+      part.reply().sent().complete(true);
     }
   }
 
@@ -215,10 +236,9 @@ final class PendingCall<A, R> {
   }
 
   private R inPart(Part<A, R> part, Tickets<R> tickets) {
-    var progress = terms.load().get();
-    if (!part.last()) {
-      progress.setTicket(issue(tickets));
-    }
+    // First, since it is the ticket's running out that ends the call if the rest should fail.
+    long ticket = part.last() ? 0 : issue(tickets, part.reply().sent());
+    var progress = terms.load().get().setTicket(ticket);
     if (part.answers().size() == 1
         && part.answers().getFirst().values().size() == operations.count()) {
       return operations.reply(part.answers().getFirst().values(), progress.build());
@@ -231,18 +251,35 @@ final class PendingCall<A, R> {
     return operations.reply(values, progress.build());
   }
 
-  private synchronized long issue(Tickets<R> tickets) {
+  private synchronized long issue(Tickets<R> tickets, CompletableFuture<?> sent) {
     long ticket = environment.random().nextLong() | 1;
     tickets.calls.put(ticket, this);
+    // A caller asks for the next part as soon as it has this one, but cannot before.
+    CompletableFuture<Long> leftNanos = sent.thenApply(_ -> environment.nanos());
     alarm =
-        environment.after(
-            ABANDONED_AFTER,
+        new Patience(
+            environment,
+            HOLD,
+            () -> hasBeenOutFor(HOLD, leftNanos) && isInTheWay(0),
             () -> {
               if (tickets.calls.remove(ticket) != null) {
                 environment.start("abandon", this::abandon);
               }
             });
     return ticket;
+  }
+
+  private boolean hasBeenOutFor(Duration time, CompletableFuture<Long> leftNanos) {
+    return leftNanos.isDone() && environment.since(leftNanos.join()).compareTo(time) >= 0;
+  }
+
+  /** Whether others wait for memory, of which this call holds a good piece for its caller. */
+  private boolean isInTheWay(long unsentBytes) {
+    long held;
+    synchronized (this) {
+      held = unsentBytes + readyBytes;
+    }
+    return held >= MemoryMeter.SMALL_READ_BYTES && terms.isMemoryWanted().getAsBoolean();
   }
 
   /** Gives the call up, if its caller leaves while it waits for {@code reply}. */

@@ -28,7 +28,8 @@ class CallRunnerTest {
     var budget = new MemoryBudget(environment, 32 << 20);
     var gets = new GetsThatStopHalfway(waste);
     var reply = new TrackedReply<List<Boolean>>();
-    var terms = new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> {});
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, budget);
 
@@ -59,7 +60,7 @@ class CallRunnerTest {
     var released = new CompletableFuture<Boolean>();
     var terms =
         new PendingCall.Terms<List<Boolean>>(
-            null, Progress::newBuilder, () -> released.complete(true));
+            null, Progress::newBuilder, () -> false, () -> released.complete(true));
     var call = new PendingCall<>(gets, terms, environment, reply);
     var scheduler = new RequestScheduler(environment, budget);
 
@@ -67,6 +68,33 @@ class CallRunnerTest {
 
     assertThat(reply.join()).hasSize(GETS).containsOnly(false);
     reply.sent().complete(true);
+    assertThat(released).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void aBugInBuildingTheReplyFailsOnlyItsCallAndGivesItsMemoryBack() {
+    var environment = Environment.system();
+    var gets =
+        new GetsThatStopHalfway(Waste.REFUSED) {
+          @Override
+          public List<Boolean> reply(List<Boolean> answers, Progress progress) {
+            throw new IllegalStateException("a bug");
+          }
+        };
+    var reply = new TrackedReply<List<Boolean>>();
+    var released = new CompletableFuture<Boolean>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(
+            null, Progress::newBuilder, () -> false, () -> released.complete(true));
+    var call = new PendingCall<>(gets, terms, environment, reply);
+    var scheduler = new RequestScheduler(environment, new MemoryBudget(environment, 32 << 20));
+
+    new CallRunner<>(gets, call, scheduler, _ -> 1, environment).beginFromMemory(_ -> false).run();
+
+    assertThat(reply)
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withMessageContaining("INTERNAL");
     assertThat(released).succeedsWithin(Duration.ofMinutes(1));
   }
 

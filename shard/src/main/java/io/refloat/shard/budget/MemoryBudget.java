@@ -141,7 +141,8 @@ public final class MemoryBudget {
     return account.waiters.isEmpty() ? roomFor(account) : 0;
   }
 
-  private synchronized int waiting(Use use) {
+  /** How many pieces of work are waiting for memory of that use. */
+  public synchronized int waiting(Use use) {
     return accountOf(use).waiters.size();
   }
 
