@@ -24,4 +24,9 @@ A scan that has begun to answer and then finds no memory still ends with a plain
 An independent reviewer read all of the gateway's handlers. Each calls `beginChange` before its first effect, and that takes the same lock as the ending of a call, so "has not begun" is true.
 
 By reading, the cost is a little higher than the fix's description suggests. A call that has written gets the whole 10 s whatever its size. So a caller who may write, appends to values of many megabytes and never reads the answers
-can keep a gateway full with a few calls every 10 s. Others are then refused as "not begun". We left that: evicting those answers sooner would bring this bug back for honest appends.
+could keep a gateway full with a few calls every 10 s. Others were then refused as "not begun". Evicting those answers sooner would bring this bug back for honest appends.
+
+**That was fixed later, by refusing the one who holds the memory.** One caller's calls may together hold three quarters of it, and its new calls are refused from five eighths. A caller is a certificate's name and a machine.
+One call that is nearly alone may still have all. `FullGatewayTest.aWriterWhoNeverReadsItsAnswersKeepsNoOtherCallerOut` was seen to fail without that.
+
+The cost is that a gateway with a single caller, or behind a proxy that hides its callers, uses a quarter less of its memory. Two hostile callers together can still fill it, as any two floods can.

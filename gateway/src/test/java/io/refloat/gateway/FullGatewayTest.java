@@ -71,6 +71,20 @@ class FullGatewayTest {
         });
   }
 
+  @Test
+  void aWriterWhoNeverReadsItsAnswersKeepsNoOtherCallerOut() {
+    run(
+        (simulation, store, gateway) -> {
+          for (int call = 0; call < CALLS; call++) {
+            begin(gateway, set("unread"), "hostile").arrive().status.get();
+          }
+
+          assertThat(begin(gateway, set("other")).arrive().status.get().isOk()).isTrue();
+          assertThat(begin(gateway, set("more"), "hostile").arrive().status.get().getDescription())
+              .isEqualTo(CallMemory.NOT_BEGUN);
+        });
+  }
+
   private static void fill(CallDispatcher gateway) {
     Stream.generate(() -> begin(gateway, set("waits"))).limit(CALLS).forEach(HeldStream::arrive);
   }

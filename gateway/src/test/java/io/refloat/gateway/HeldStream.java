@@ -1,7 +1,9 @@
 package io.refloat.gateway;
 
 import com.google.protobuf.MessageLite;
+import io.grpc.Attributes;
 import io.grpc.Context;
+import io.grpc.Grpc;
 import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -11,6 +13,7 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
 import java.io.ByteArrayInputStream;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 
 /** The network's side of one call to a gateway. Its parts travel only when a test says so. */
@@ -20,10 +23,15 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
 
   private final ServerStreamTracer tracer;
   private final Context context;
+  private final String machine;
   private final Listener<Q> listener;
 
   private HeldStream(
-      CallDispatcher gateway, ServerMethodDefinition<Q, Object> method, MessageLite request) {
+      CallDispatcher gateway,
+      ServerMethodDefinition<Q, Object> method,
+      MessageLite request,
+      String machine) {
+    this.machine = machine;
     tracer = gateway.tracers().newServerStreamTracer("", new Metadata());
     context = tracer.filterContext(Context.ROOT);
     Context before = context.attach();
@@ -33,17 +41,22 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
     context.detach(before);
   }
 
+  static HeldStream<?> begin(
+      CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request) {
+    return begin(gateway, method, request, "client");
+  }
+
   /** Everything arrives but the last frame. */
   @SuppressWarnings("unchecked") // only its handler sends on a call
   static HeldStream<?> begin(
-      CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request) {
+      CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request, String machine) {
     var served =
         gateway.services().stream()
             .filter(it -> it.getServiceDescriptor().getName().equals(method.getServiceName()))
             .findAny()
             .orElseThrow()
             .getMethod(method.getFullMethodName());
-    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, request);
+    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, request, machine);
   }
 
   HeldStream<Q> arrive() {
@@ -66,6 +79,12 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
   @Override
   public void close(Status given, Metadata trailers) {
     status.complete(given);
+  }
+
+  @Override
+  public Attributes getAttributes() {
+    var from = InetSocketAddress.createUnresolved(machine, 1);
+    return Attributes.newBuilder().set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, from).build();
   }
 
   @Override

@@ -92,12 +92,16 @@ final class SimulatedGateways {
   }
 
   static HeldStream<?> begin(CallDispatcher gateway, Mutation mutation) {
+    return begin(gateway, mutation, "client");
+  }
+
+  static HeldStream<?> begin(CallDispatcher gateway, Mutation mutation, String machine) {
     var request =
         MutateRowRequest.newBuilder()
             .setTableName(GatewayCluster.resource("t"))
             .setRowKey(ByteString.copyFromUtf8("row"))
             .addMutations(mutation);
-    return HeldStream.begin(gateway, BigtableGrpc.getMutateRowMethod(), request.build());
+    return HeldStream.begin(gateway, BigtableGrpc.getMutateRowMethod(), request.build(), machine);
   }
 
   private SubmitReply submit() {

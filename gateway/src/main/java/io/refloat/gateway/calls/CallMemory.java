@@ -6,8 +6,10 @@ import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,7 +18,8 @@ import java.util.TreeSet;
  * Bounds what all calls hold together. Nobody waits for memory, since a row's size is known only
  * once it has arrived. When there is no room, calls that have been stalled for too long are
  * evicted, so that callers who do not read cannot keep others out. If there is none, the call that
- * asks is refused.
+ * asks is refused. One caller's calls leave a part to other callers, since an answer to a write is
+ * not evicted for a long while.
  */
 public final class CallMemory {
   /** What a call is told, with {@code UNAVAILABLE}, if it is certain to have had no effect. */
@@ -41,6 +44,7 @@ public final class CallMemory {
 
   // Guarded by this, as are the accounts and their reservations.
   private final NavigableSet<Account> stalledSoonestDueFirst = new TreeSet<>(Account::compareDue);
+  private final Map<String, Long> bytesByCaller = new HashMap<>();
   private long stalls;
   private volatile long usedBytes;
 
@@ -83,6 +87,7 @@ public final class CallMemory {
     private final Set<Reservation> holding = new HashSet<>();
     private long bytes;
     private boolean hasFullPatience;
+    private String caller = "";
 
     /** All its stalls together, or a caller could stay by reading a byte now and then. */
     private long waitedNanos;
@@ -94,6 +99,27 @@ public final class CallMemory {
 
     private Account(Runnable evict) {
       this.evict = evict;
+    }
+
+    /** Says whose call it is. */
+    void belongTo(String who) {
+      synchronized (CallMemory.this) {
+        countForCaller(-bytes);
+        caller = who;
+        countForCaller(bytes);
+      }
+    }
+
+    private void countForCaller(long more) {
+      if (bytesByCaller.merge(caller, more, Long::sum) == 0) {
+        bytesByCaller.remove(caller);
+      }
+    }
+
+    /** One call may need nearly all, and a few small ones beside it must not rule that out. */
+    private boolean wouldCrowdOutOthers(long more, long mostUsed) {
+      long ofCaller = bytesByCaller.getOrDefault(caller, 0L);
+      return ofCaller + more > mostUsed - limitBytes / 4 && ofCaller - bytes > limitBytes / 8;
     }
 
     Reservation reserve() {
@@ -185,7 +211,7 @@ public final class CallMemory {
               "the call needs more than the %d MiB that this gateway's heap allows"
                   .formatted(limitBytes >> 20));
         }
-        if (usedBytes + more > mostUsed) {
+        if (usedBytes + more > mostUsed || account.wouldCrowdOutOthers(more, mostUsed)) {
           return false;
         }
         setTo(bytes + more);
@@ -199,6 +225,7 @@ public final class CallMemory {
         if (!closed) {
           usedBytes += total - bytes;
           account.bytes += total - bytes;
+          account.countForCaller(total - bytes);
           account.holding.add(this);
           bytes = total;
         }

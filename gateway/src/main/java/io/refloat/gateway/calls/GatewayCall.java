@@ -76,6 +76,7 @@ public final class GatewayCall {
     }
     call.caller = AccessControl.caller().map(CertificateHolder::name);
     call.timeout.ifPresent(call::finishAfter);
+    call.account.belongTo(AccessControl.whoMakes(stream));
     call.holdArriving(() -> call.onStream.admit(BYTES_OF_ANY_CALL));
     return call;
   }
