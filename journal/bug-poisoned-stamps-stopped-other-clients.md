@@ -1,6 +1,8 @@
 # One caller's stamps left other clients unable to write to any table
 
-Id: R3. Status: fixed.
+Id: R3. Status: open.
+
+What first showed is fixed. What is open is described at the end.
 
 Each change carries a *stamp*, which is roughly its client's time. A shard's *horizon* is the highest stamp whose outcome it has forgotten, and it takes only changes above that as new.
 
@@ -25,3 +27,11 @@ An independent reviewer read the new stamps against the shard's memory of outcom
 
 There is one more cost on a shard that was attacked. Every client then uses the stamp just above its horizon, so when its memory of outcomes is full it forgets all of them at once, and not only the oldest.
 A write whose reply is lost at that moment ends as unknown.
+
+## What a user sees
+
+While a hostile writer sends one shard changes under thousands of client ids, another client's write to that shard ends as unknown if its reply is lost. Nothing is applied twice, and no answer is wrong.
+Stop that writer, or with TLS revoke its name.
+
+`RetryMemoryTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome` shows it, and is expected to fail. The memory of outcomes is bounded, and knows callers only by the ids that they choose.
+Forgetting the hostile outcomes first would raise the horizon above every honest stamp. A cure needs a horizon for each certificate, in the log and the checkpoints, and was not tried.

@@ -27,6 +27,9 @@ final class ClientOutcomes {
   /** Of every outcome that the client ever had here, dropped ones too. */
   private long highestStamp = -1;
 
+  /** The newest stamp of any client, when this one was last heard. It is not stored. */
+  private long heardAt = -1;
+
   private long heapBytes = OVERHEAD_BYTES;
 
   Outcome.@Nullable Decided find(long number) {
@@ -53,6 +56,16 @@ final class ClientOutcomes {
 
   void noteStamp(long stamp) {
     highestStamp = Math.max(highestStamp, stamp);
+  }
+
+  void noteHeardAt(long newestStamp) {
+    heardAt = newestStamp;
+  }
+
+  /** How far its stamps run behind the others', as far as our own clock bears that out. */
+  long lagMillis(long nowMillis) {
+    heardAt = Math.min(heardAt, nowMillis);
+    return Math.max(heardAt - highestStamp, 0);
   }
 
   private OutcomePack packWithRoomFor(long number) {

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class RetryMemory {
   private final long capacityBytes;
   private final Map<Long, ClientOutcomes> clients = new HashMap<>();
   private long horizon = -1;
+  private long newestStamp = -1;
   private long heapBytes;
 
   public RetryMemory(long capacityBytes) {
@@ -53,6 +55,8 @@ public final class RetryMemory {
     finishBelow(client, id.finishedBelow());
     heapBytes -= client.heapBytes();
     client.add(id.number(), id.stamp(), outcome);
+    newestStamp = Math.max(newestStamp, id.stamp());
+    client.noteHeardAt(newestStamp);
     heapBytes += client.heapBytes();
     keepWithinCapacity();
   }
@@ -71,10 +75,14 @@ public final class RetryMemory {
     return id.number() < client.finishedBelow();
   }
 
-  /** Forgets old outcomes. Both our clock and the stamps must say so, since either may be wrong. */
+  /**
+   * Forgets old outcomes. Both our clock and the stamps must say so, since either may be wrong. A
+   * client whose clock is behind gets as long as the others.
+   */
   public void forgetOld(long nowMillis) {
     long newest = clients.values().stream().mapToLong(ClientOutcomes::highestStamp).max().orElse(0);
-    forgetThrough(Math.min(nowMillis, newest) - KEPT_FOR.toMillis());
+    long cutoff = Math.min(nowMillis, newest) - KEPT_FOR.toMillis();
+    forgetThrough(client -> cutoff - client.lagMillis(nowMillis));
   }
 
   /** A change that is not remembered is new only if its stamp is above this. */
@@ -105,6 +113,7 @@ public final class RetryMemory {
       ClientOutcomes client = client(in.readLong());
       heapBytes -= client.heapBytes();
       client.absorb(in);
+      newestStamp = Math.max(newestStamp, client.highestStamp());
       heapBytes += client.heapBytes();
       keepWithinCapacity(); // the other may have had far more room
     }
@@ -148,13 +157,15 @@ public final class RetryMemory {
       cutoff = oldest.getKey();
       left -= oldest.getValue();
     }
-    forgetThrough(cutoff);
+    long last = cutoff;
+    forgetThrough(_ -> last);
   }
 
-  private void forgetThrough(long stamp) {
+  private void forgetThrough(ToLongFunction<ClientOutcomes> stampFor) {
     heapBytes = 0;
     for (Iterator<ClientOutcomes> all = clients.values().iterator(); all.hasNext(); ) {
       ClientOutcomes client = all.next();
+      long stamp = stampFor.applyAsLong(client);
       if (client.highestStamp() <= stamp) {
         // Its finished_below goes too, so the horizon must now stop late copies of finished
         // changes.

@@ -4,6 +4,7 @@ import static io.refloat.shard.fixture.Words.APPLIED;
 import static io.refloat.shard.fixture.Words.counted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.ShardSettings;
 import io.refloat.shard.model.ChangeId;
 import io.refloat.shard.model.Outcome;
@@ -68,6 +69,36 @@ class RetryMemoryTest {
     memory.forgetOld(900 * MINUTE);
     assertThat(memory.recall(quiet)).isEqualTo(new Outcome.Forgotten(1000));
     assertThat(memory.recall(new ChangeId(1, 6, 1001, 5))).isNull();
+  }
+
+  @Test
+  void aClientWhoseClockIsFarBehindIsRememberedForAsLongAsOthers() {
+    var memory = new RetryMemory(1 << 20);
+    memory.remember(new ChangeId(2, 1, 900 * MINUTE, 0), APPLIED);
+    var behind = new ChangeId(1, 5, 800 * MINUTE, 5);
+    memory.remember(behind, APPLIED);
+
+    memory.remember(new ChangeId(2, 2, 929 * MINUTE, 0), APPLIED);
+    memory.forgetOld(929 * MINUTE);
+    assertThat(memory.recall(behind)).isEqualTo(APPLIED);
+
+    memory.remember(new ChangeId(2, 3, 931 * MINUTE, 0), APPLIED);
+    memory.forgetOld(931 * MINUTE);
+    assertThat(memory.recall(behind)).isInstanceOf(Outcome.Forgotten.class);
+  }
+
+  @Test
+  @KnownBug("R3")
+  void aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome() {
+    var memory = new RetryMemory(1 << 20);
+    var honest = new ChangeId(1, 5, 900 * MINUTE, 5);
+    memory.remember(honest, APPLIED);
+
+    for (long client = 2; client < 10_000; client++) {
+      memory.remember(new ChangeId(client, 1, 1L << 62, 0), APPLIED);
+    }
+
+    assertThat(memory.recall(honest)).isEqualTo(APPLIED);
   }
 
   /** Stamps are wild, numbers come out of order, and the memory is far too small. */
