@@ -37,6 +37,6 @@ Before the [memory budget](server-memory-budget.md), `large-reads` and `large-co
 
 ## What is left
 
-- An attack could keep a server's network thread so busy that the server was evicted. [That is now rare](requests-before-parsing.md#evictions). A coordinator's clients and nodes still share its port and its threads.
+- An attack could keep a server's network thread so busy that the server was evicted. [That is now rare](requests-before-parsing.md#evictions). Without TLS, a coordinator's clients and nodes still share its port and its threads.
 - The drill holds only about 1,300 connections at once. [A later hunt](independent-hunt-memory.md) held more, attacked the relay, and led to limits on both.
 - Attacks on [the relay](bug-one-ping-halted-any-node.md), on [handshakes](bug-strangers-handshakes-starved-nodes.md) and on [unread streams](bug-buffers-had-no-budget.md) came later.

@@ -31,8 +31,14 @@ final class HostileCommand extends DrillSubcommand {
   @Option(names = "--heap-mb", paramLabel = "N", description = "Of every node. Default: 256.")
   private int heapMb = 256;
 
+  // Off by default because the gateway is an add-on, which a build need not have. Turn it on after
+  // a
+  // change to what every port shares, to cover that port too. See journal/hostile-client.md.
+  @Option(names = "--gateway", description = "Run a Bigtable gateway too, and attack its ports.")
+  private boolean gateway;
+
   @Override
   protected Drill drill() {
-    return new HostileDrill(attacks, length, attackers, heapMb);
+    return new HostileDrill(attacks, length, attackers, heapMb, gateway ? 1 : 0);
   }
 }

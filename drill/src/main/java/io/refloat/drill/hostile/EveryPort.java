@@ -8,6 +8,7 @@ import io.refloat.localcluster.Node;
 import io.refloat.localcluster.Role;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.calls.Asked;
 import io.refloat.protocol.control.HostingGrpc;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.data.DataGrpc;
@@ -15,6 +16,7 @@ import io.refloat.protocol.files.CatalogAdminGrpc;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CopiesGrpc;
 import io.refloat.protocol.files.group.CatalogPeerGrpc;
+import io.refloat.protocol.gateway.GatewayGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
@@ -51,6 +53,22 @@ final class EveryPort {
           "ReadMany",
           "Status");
 
+  /** Their messages are known only to the gateway's own module, whose tests fill them. */
+  private static final List<String> OF_BIGTABLE =
+      List.of(
+          "google.bigtable.v2.Bigtable/ReadRows",
+          "google.bigtable.v2.Bigtable/SampleRowKeys",
+          "google.bigtable.v2.Bigtable/PingAndWarm",
+          "google.bigtable.v2.Bigtable/MutateRow",
+          "google.bigtable.v2.Bigtable/MutateRows",
+          "google.bigtable.v2.Bigtable/CheckAndMutateRow",
+          "google.bigtable.v2.Bigtable/ReadModifyWriteRow",
+          "google.bigtable.admin.v2.BigtableTableAdmin/GetTable",
+          "google.bigtable.admin.v2.BigtableTableAdmin/ListTables",
+          "google.bigtable.admin.v2.BigtableTableAdmin/CreateTable",
+          "google.bigtable.admin.v2.BigtableTableAdmin/DeleteTable",
+          "google.bigtable.admin.v2.BigtableTableAdmin/ModifyColumnFamilies");
+
   /** None is a name that would be looked up, or an address beyond loopback. */
   private static final List<String> ODD_TARGETS =
       List.of("/x:1", "/:1", "a b:1", "[:1", "%:1", "@:1", "?:1", "#:1", ":", "x", "127.0.0.1:0");
@@ -60,17 +78,38 @@ final class EveryPort {
   /** Each method of one node of each role, with a request that is cut short, or drawn at random. */
   static void callEveryMethod(Attacker attacker) throws InterruptedException {
     var calls = new ArrayList<Future<?>>();
-    for (Role role : Role.ESSENTIAL) {
-      Address port = attacker.oneOf(attacker.victim.layout().withRole(role)).address();
+    for (Role role : Role.values()) {
+      List<Node> nodes = attacker.victim.layout().withRole(role);
+      if (nodes.isEmpty()) {
+        continue;
+      }
+      Address port = attacker.oneOf(nodes).address();
       for (MethodDescriptor<?, ?> method : methodsOf(role)) {
         ByteString request = MalformedRequests.randomRequest(method, attacker).toByteString();
         if (!LOOKING.contains(method.getBareMethodName()) || attacker.random.nextInt(4) == 0) {
           request = request.concat(CUT_SHORT);
         }
         calls.add(MalformedRequests.send(attacker, new Entrance(port, method), request));
+        // Only some methods have these twins. The others answer that they do not.
+        calls.add(callByName(attacker, port, method.getFullMethodName() + "Relayed", request));
+        ByteString asked =
+            Asked.newBuilder().setNumber(1).setRequest(request).build().toByteString();
+        calls.add(callByName(attacker, port, method.getFullMethodName() + "Stream", asked));
+      }
+      if (role == Role.GATEWAY) {
+        for (String method : OF_BIGTABLE) {
+          ByteString noise = attacker.noise(attacker.random.nextInt(8));
+          calls.add(callByName(attacker, port, method, noise));
+        }
       }
     }
     attacker.await(calls);
+  }
+
+  private static Future<?> callByName(
+      Attacker attacker, Address port, String name, ByteString request) {
+    var method = RelayGrpc.getPingMethod().toBuilder().setFullMethodName(name).build();
+    return MalformedRequests.send(attacker, new Entrance(port, method), request);
   }
 
   /** Has each node pass on a ping and carry a tunnel: to a node, an HTTP port, or no address. */
@@ -106,7 +145,7 @@ final class EveryPort {
                   CatalogAdminGrpc.getServiceDescriptor(),
                   CatalogPeerGrpc.getServiceDescriptor());
           case FILE_NODE -> Stream.of(CopiesGrpc.getServiceDescriptor());
-          case GATEWAY -> Stream.of();
+          case GATEWAY -> Stream.of(GatewayGrpc.getServiceDescriptor());
         };
     return Stream.concat(own, Stream.of(RelayGrpc.getServiceDescriptor()))
         .flatMap(service -> service.getMethods().stream())

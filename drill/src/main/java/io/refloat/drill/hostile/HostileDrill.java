@@ -30,7 +30,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One attack after another, each for {@code length}, beside a recorded load. */
-public record HostileDrill(List<Attack> attacks, Duration length, int attackers, int heapMb)
+public record HostileDrill(
+    List<Attack> attacks, Duration length, int attackers, int heapMb, int gateways)
     implements Drill {
   private static final ClusterShape SHAPE = new ClusterShape(3, 2, 3, 2);
   private static final Duration SHORTEST_TIMEOUT = Duration.ofSeconds(5);
@@ -56,7 +57,8 @@ public record HostileDrill(List<Attack> attacks, Duration length, int attackers,
             "-Xmx" + heapMb + "m",
             "-XX:MaxDirectMemorySize=" + Math.min(heapMb, SHIPPED_BUFFERS_MB) + "m",
             "-XX:ActiveProcessorCount=2");
-    LocalCluster cluster = run.startCluster(run.shapeOr(() -> SHAPE), tuning);
+    LocalCluster cluster =
+        run.startCluster(run.shapeOr(() -> SHAPE.withGateways(gateways)), tuning);
     LoadPlan plan = LoadPlan.of(run.seed(), SHARDS, WRITES_PER_SECOND).withWritesPerRead(3);
     var random = new SplittableRandom(run.seed());
     try (var stage = new Stage(run, cluster, plan);
