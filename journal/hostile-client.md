@@ -35,6 +35,24 @@ Before the [memory budget](server-memory-budget.md), `large-reads` and `large-co
 | `unread-replies` | 6,400 scans were still served after their connections had closed, and another table's scans were refused behind them | a call is dropped when its caller goes |
 | `damaged-messages` | 13,614 stack traces in the logs in five seconds, and the status `UNKNOWN` | `INVALID_ARGUMENT`, and no log line |
 
+## Runs after the fixes
+
+These are all the full runs made after the fixes of the independent hunt. Each had all 25 attacks for 10 s, from 32 attackers, with changes of 16 MB, and 256 MB both of heap and of buffers.
+They shared four cores with builds and tests. An eviction would have failed a run.
+
+| seed | TLS | code | result |
+|---|---|---|---|
+| 395210357 | yes | `6dd0d7a9` | passed |
+| 1036744237 | no | `6dd0d7a9` | passed |
+| 601590104 | yes | later, with `--gateway` | passed |
+| 774244379 | yes | the same | passed |
+| 181358621 | yes | the same | passed |
+| 1047294926 | no | the same | passed |
+| 141462337 | no | the same | passed |
+
+"Later" is with the fixes of K28, K29, E7, X8 and X9, and with `every-method` calling each method's twins too. It is before that day's changes to the cluster's time, to lost logs and to the gateway's handlers.
+The gateway's own methods get only noise here; `HostileCallerTest` sends it valid extremes. Two short runs of one or two attacks, made to try `--gateway`, passed too (seeds 470869465 and 1928270789).
+
 ## What is left
 
 - An attack could keep a server's network thread so busy that the server was evicted. [That is now rare](requests-before-parsing.md#evictions). Without TLS, a coordinator's clients and nodes still share its port and its threads.
