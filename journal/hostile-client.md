@@ -49,6 +49,7 @@ They shared four cores with builds and tests. An eviction would have failed a ru
 | 181358621 | yes | the same | passed |
 | 1047294926 | no | the same | passed |
 | 141462337 | no | the same | passed |
+| 297615702 | no | the same | passed |
 
 "Later" is with the fixes of K28, K29, E7, X8 and X9, and with `every-method` calling each method's twins too. It is before that day's changes to the cluster's time, to lost logs and to the gateway's handlers.
 The gateway's own methods get only noise here; `HostileCallerTest` sends it valid extremes. Two short runs of one or two attacks, made to try `--gateway`, passed too (seeds 470869465 and 1928270789).
