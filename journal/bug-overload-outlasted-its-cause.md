@@ -24,7 +24,7 @@ The machine was too noisy to say how much of that is real.
 
 **What did not change.** An overload that is shorter than the client's timeout can still leave a queue of half the timeout. With the default of 70 s, that takes about a minute to work off.
 
-K20 also records that the quiet table's p99 was 3.1 and 3.2 times its usual, against a limit of 3. That did not happen in these runs, but we changed nothing for it, and 2.95 leaves no slack.
+[K20 also records](bug-quiet-table-slows-under-overload.md) that the quiet table's p99 was 3.1 and 3.2 times its usual, against a limit of 3. That did not happen in these runs, but we changed nothing for it, and 2.95 leaves no slack.
 The one lever that we know is the credit on a shared server, in `RequestScheduler`. We did not try it.
 
 ## Attempts to break it
