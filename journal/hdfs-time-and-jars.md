@@ -8,7 +8,7 @@ With four racks and a copy in each of three, a lost rack is in three pipelines o
 each DataNode before it suspects one, and the coordinator evicts a server whose log has stalled for three. Left alone, a lost rack would stall most of the healthy servers for far longer than that.
 
 So the writer leaves a slow pipeline itself. The difficulty is that the NameNode goes on choosing the silent DataNodes until they are stale, and a client cannot tell it to avoid any.
-Only the option in bold was built.
+Only the option in bold was built at first. It was not enough, and the connection is [now wrapped too](bug-hdfs-defaults-make-a-lost-rack-slow.md).
 
 | option | |
 |---|---|

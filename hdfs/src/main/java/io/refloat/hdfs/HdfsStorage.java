@@ -74,8 +74,9 @@ public final class HdfsStorage implements SharedStorage {
     this.environment = environment;
     HdfsTree tree =
         HdfsCall.about(
-            address, () -> new HdfsTree(new DFSClient(address, configuration), configuration));
-    this.root = new StoreRoot(tree, environment, folder);
+            address,
+            () -> HdfsTree.of(new DFSClient(address, configuration), configuration, environment));
+    this.root = new StoreRoot(tree, environment, address, folder);
     this.counters = new GenerationCounters(root);
     this.space = new HdfsSpace(tree.client(), environment);
     this.recovery = new SegmentRecovery(root, environment, THREADS);

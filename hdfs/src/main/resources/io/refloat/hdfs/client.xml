@@ -21,6 +21,9 @@
   <property><name>dfs.client.block.write.locateFollowingBlock.initial.delay.ms</name><value>5</value></property>
   <property><name>dfs.client.block.write.locateFollowingBlock.retries</name><value>11</value></property>
 
+  <!-- At every failure of a pipeline, which lets LivePipelines look at the DataNodes that are kept. -->
+  <property><name>dfs.client.block.write.replace-datanode-on-failure.policy</name><value>ALWAYS</value></property>
+
   <!-- A file goes on with two copies when there is no DataNode to take the third. -->
   <property><name>dfs.client.block.write.replace-datanode-on-failure.min-replication</name><value>2</value></property>
 </configuration>

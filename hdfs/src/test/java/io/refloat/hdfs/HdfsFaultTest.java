@@ -72,7 +72,7 @@ class HdfsFaultTest {
 
   @BeforeEach
   void beginALog() throws IOException {
-    tree = new HdfsTree(hdfs.hadoopClient(), ClientConfiguration.load());
+    tree = hdfs.tree();
     storage = hdfs.connect(folder);
     other = hdfs.connect(folder);
     writer = storage.createLog(LOG);
@@ -91,7 +91,16 @@ class HdfsFaultTest {
   @Test
   void aWriterLeavesAHungDataNodeAndWhatItSentTwiceIsReadOnce() throws IOException {
     var once = new AtomicBoolean();
-    hangWrites(() -> !once.getAndSet(true), testIsOver);
+    // Spares that the writer no longer wants may still be writing too.
+    String block =
+        tree.client()
+            .getLocatedBlocks(segments().getLast(), 0)
+            .getLastLocatedBlock()
+            .getBlock()
+            .getBlockName();
+    hangWrites(
+        () -> Thread.currentThread().getName().contains(block) && !once.getAndSet(true),
+        testIsOver);
     append(0).join();
     append(0).join();
     assertThat(segments()).hasSizeGreaterThan(1);

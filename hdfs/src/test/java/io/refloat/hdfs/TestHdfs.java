@@ -4,12 +4,17 @@ import static org.awaitility.Awaitility.await;
 
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.local.LocalDaemons;
+import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.storage.HdfsPlugin.Daemon;
 import io.refloat.storage.SharedStorage;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
@@ -60,8 +66,70 @@ final class TestHdfs implements AutoCloseable {
         address.resolve(storeFolder), ClientConfiguration.load(), Environment.system());
   }
 
+  /** A client that looks for the NameNode's settings at this port. */
+  SharedStorage connectKnowingWebPort(int port) {
+    Configuration configuration = ClientConfiguration.load();
+    configuration.set("dfs.namenode.http-address", "0.0.0.0:" + port);
+    return new HdfsStorage(address, configuration, Environment.system());
+  }
+
+  int webPort() {
+    return nameNode.getHttpAddress().getPort();
+  }
+
+  URI address() {
+    return address;
+  }
+
   DFSClient hadoopClient() throws IOException {
     return new DFSClient(address, ClientConfiguration.load());
+  }
+
+  HdfsTree tree() throws IOException {
+    return HdfsTree.of(hadoopClient(), ClientConfiguration.load(), Environment.system());
+  }
+
+  /** Stops a DataNode, and leaves ports in its place that take connections and never answer. */
+  SilentPorts silence(String name) throws IOException {
+    DataNode node = Objects.requireNonNull(dataNodes.get(name));
+    int forBytes = node.getXferPort();
+    int forCalls = node.getIpcPort();
+    stop(List.of(name));
+    return new SilentPorts(listenOn(forBytes), listenOn(forCalls));
+  }
+
+  /** Leaves its pipelines at work, but it answers no call. */
+  ServerSocketChannel silenceCallsTo(DatanodeInfo node) throws IOException {
+    Objects.requireNonNull(dataNodes.get(LocalDaemons.nameOf(node))).ipcServer.stop();
+    return listenOn(node.getIpcPort());
+  }
+
+  record SilentPorts(ServerSocketChannel forBytes, ServerSocketChannel forCalls)
+      implements AutoCloseable {
+    boolean wasInAPipeline() throws IOException {
+      try (SocketChannel caller = forBytes.accept()) {
+        return caller != null;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (forBytes) {
+        forCalls.close();
+      }
+    }
+  }
+
+  private static ServerSocketChannel listenOn(int port) throws IOException {
+    var channel = ServerSocketChannel.open();
+    channel.configureBlocking(false);
+    var place = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    // Hadoop's threads let go of a port some time after they were told to stop.
+    return await()
+        .atMost(PATIENCE)
+        .pollDelay(Duration.ZERO)
+        .ignoreException(BindException.class)
+        .until(() -> channel.bind(place), Objects::nonNull);
   }
 
   void restartDataNodeAfter(DatanodeInfo node, Runnable meanwhile) throws IOException {

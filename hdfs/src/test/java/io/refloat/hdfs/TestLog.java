@@ -38,8 +38,8 @@ final class TestLog {
     this.hdfs = hdfs;
     Environment environment = Environment.system();
     path = new StoragePath(name);
-    tree = new HdfsTree(hdfs.hadoopClient(), ClientConfiguration.load());
-    var root = new StoreRoot(tree, environment, "/store");
+    tree = hdfs.tree();
+    var root = new StoreRoot(tree, environment, hdfs.address(), "/store");
     directory = LogDirectory.create(root, path, false).orElseThrow();
     var recovery = new SegmentRecovery(root, environment, THREADS);
     writer = new HdfsLogWriter(directory, recovery, environment, THREADS);
@@ -59,7 +59,7 @@ final class TestLog {
 
   /** The paths of the files that the writer has made, even after its crash. */
   List<String> files() throws IOException {
-    try (var other = new HdfsTree(hdfs.hadoopClient(), tree.configuration())) {
+    try (HdfsTree other = hdfs.tree()) {
       return other.list(HdfsTree.pathOf(directory.inode()) + "/open").orElseThrow().stream()
           .map(file -> HdfsTree.pathOf(file.getFileId()))
           .toList();

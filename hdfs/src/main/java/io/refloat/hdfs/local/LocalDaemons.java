@@ -1,18 +1,27 @@
 package io.refloat.hdfs.local;
 
+import io.refloat.environment.Environment;
+import io.refloat.hdfs.names.LeaseLimit;
 import io.refloat.storage.HdfsPlugin.Daemon;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.time.Duration;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.namenode.SafeModeException;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts Hadoop's daemons in this process, with the settings in {@code daemons.xml}. */
 public final class LocalDaemons {
+  private static final Logger log = LoggerFactory.getLogger(LocalDaemons.class);
   private static final long STALE_MILLIS = 2_000;
 
   private LocalDaemons() {}
@@ -26,7 +35,35 @@ public final class LocalDaemons {
     if (isEmpty(daemon)) {
       NameNode.format(configuration);
     }
-    return NameNode.createNameNode(new String[0], configuration);
+    NameNode nameNode = NameNode.createNameNode(new String[0], configuration);
+    if (configuration.getLong(LeaseLimit.SETTING, 0) >= LeaseLimit.LEAST.toSeconds()) {
+      vouchForLeases(nameNode);
+    }
+    return nameNode;
+  }
+
+  /** Its clients cannot ask it, as they do not know its web port. */
+  private static void vouchForLeases(NameNode nameNode) throws IOException {
+    ClientProtocol calls = nameNode.getRpcServer();
+    if (calls.getFileInfo(LeaseLimit.RECORD) != null) {
+      return;
+    }
+    try {
+      calls.mkdirs(LeaseLimit.RECORD, FsPermission.getDirDefault(), false);
+    } catch (SafeModeException e) {
+      // An earlier version made this HDFS, and its DataNodes have yet to report.
+      Environment environment = Environment.system();
+      environment.after(
+          Duration.ofSeconds(1), () -> environment.start("hdfs-vouch", () -> vouchAgain(nameNode)));
+    }
+  }
+
+  private static void vouchAgain(NameNode nameNode) {
+    try {
+      vouchForLeases(nameNode);
+    } catch (IOException e) {
+      log.warn("Cannot make {}: {}", LeaseLimit.RECORD, e.toString());
+    }
   }
 
   public static DataNode startDataNode(Daemon daemon, URI nameNode) throws IOException {

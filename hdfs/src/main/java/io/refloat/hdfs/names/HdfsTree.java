@@ -1,5 +1,6 @@
 package io.refloat.hdfs.names;
 
+import io.refloat.environment.Environment;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,9 +25,11 @@ import org.apache.hadoop.util.DataChecksum;
 /**
  * The NameNode's calls, with the outcomes that callers expect as results. Thread-safe.
  *
- * @param segmentClient writes the segments of logs, with {@link FixedPipelines}
+ * @param fileClient writes files, with {@link LivePipelines}
+ * @param segmentClient writes the segments of logs, with {@link FixedPipelines} too
  */
-public record HdfsTree(DFSClient client, DFSClient segmentClient, Configuration configuration)
+public record HdfsTree(
+    DFSClient client, DFSClient fileClient, DFSClient segmentClient, Configuration configuration)
     implements Closeable {
   /** The bytes under one of HDFS's checksums. */
   public static final int CHUNK_BYTES = 512;
@@ -41,8 +44,11 @@ public record HdfsTree(DFSClient client, DFSClient segmentClient, Configuration 
     TAKEN
   }
 
-  public HdfsTree(DFSClient client, Configuration configuration) throws IOException {
-    this(client, FixedPipelines.clientBeside(client, configuration), configuration);
+  public static HdfsTree of(DFSClient client, Configuration configuration, Environment environment)
+      throws IOException {
+    DFSClient files = LivePipelines.clientBeside(client, configuration, environment);
+    return new HdfsTree(
+        client, files, FixedPipelines.clientBeside(files, configuration), configuration);
   }
 
   /** A path that follows a file or directory through renames, and never leads to another. */
@@ -109,7 +115,7 @@ public record HdfsTree(DFSClient client, DFSClient segmentClient, Configuration 
 
   /** A new file that goes on with other DataNodes when one fails. */
   public DFSOutputStream create(String path, long blockBytes) throws IOException {
-    return create(client, path, blockBytes);
+    return create(fileClient, path, blockBytes);
   }
 
   /** A new file that fails for good when one of its DataNodes does. */
@@ -158,7 +164,8 @@ public record HdfsTree(DFSClient client, DFSClient segmentClient, Configuration 
   /** Waits for the DataNodes of every file that is still open. */
   @Override
   public void close() throws IOException {
-    try (client) {
+    try (client;
+        fileClient) {
       segmentClient.close();
     }
   }

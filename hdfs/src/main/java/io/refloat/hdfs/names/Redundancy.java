@@ -99,7 +99,7 @@ public final class Redundancy {
     return root.tree().client().getConf().getDefaultReplication();
   }
 
-  private static long racksOf(List<DatanodeInfo> nodes) {
+  static long racksOf(List<DatanodeInfo> nodes) {
     return nodes.stream().map(Redundancy::rackOf).distinct().count();
   }
 

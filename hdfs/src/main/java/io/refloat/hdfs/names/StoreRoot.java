@@ -5,6 +5,7 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
  * One store's folder in HDFS. Thread-safe.
  *
  * <pre>
+ * leases-never-expire            empty. See {@link LeaseLimit}
  * cluster/format-NUMBER          empty. Format 1 had no such entry, and refuses a store with one
  * cluster/ID/names/BUCKET/NAME   a file, or the directory of a log
  * cluster/ID/counters/NAME/VALUE
@@ -37,13 +39,15 @@ public final class StoreRoot {
   private final HdfsTree tree;
   private final Environment environment;
   private final String folder;
+  private final LeaseLimit leaseLimit;
   private final Redundancy redundancy = new Redundancy(this);
   private volatile long clusterId;
 
-  public StoreRoot(HdfsTree tree, Environment environment, String folder) {
+  public StoreRoot(HdfsTree tree, Environment environment, URI address, String folder) {
     this.tree = tree;
     this.environment = environment;
     this.folder = folder;
+    this.leaseLimit = new LeaseLimit(tree, address, folder);
   }
 
   public HdfsTree tree() {
@@ -149,6 +153,7 @@ public final class StoreRoot {
   }
 
   private long findOrFound() throws IOException {
+    leaseLimit.require();
     String cluster = folder + "/cluster";
     if (tree.stat(cluster).isEmpty()) {
       found(cluster);

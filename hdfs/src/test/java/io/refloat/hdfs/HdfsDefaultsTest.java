@@ -1,0 +1,95 @@
+package io.refloat.hdfs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.refloat.hdfs.TestHdfs.SilentPorts;
+import io.refloat.hdfs.local.LocalDaemons;
+import io.refloat.hdfs.names.HdfsTree;
+import io.refloat.hdfs.names.LeaseLimit;
+import io.refloat.storage.FileWriter;
+import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On an HDFS that lacks the settings that we advise. */
+class HdfsDefaultsTest {
+  private static final int NOBODY_LISTENS = 1;
+
+  /** The second keeps HDFS's own repairs away from the silent DataNode's port. */
+  private static final Map<String, String> OFFERS_SILENT_NODES =
+      Map.of(
+          "dfs.namenode.avoid.write.stale.datanode", "false",
+          "dfs.namenode.redundancy.interval.seconds", "1h");
+
+  @Test
+  void noNewPipelineWaitsForASilentDataNodeThatTheNameNodeOffers(@TempDir Path disks)
+      throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES);
+        SharedStorage storage = hdfs.connect();
+        SilentPorts silent = hdfs.silence("c1")) {
+      try (FileWriter file = storage.createFile(new StoragePath("file"))) {
+        file.write(ByteBuffer.allocate(1));
+        file.commit();
+      }
+      TestLog log = new TestLog(hdfs, "log").write(3);
+      assertThat(log.lastBlock().getLocations()).hasSize(2);
+      log.crash();
+      log.assertWholeOnceFenced(storage);
+      assertThat(silent.wasInAPipeline()).isFalse();
+    }
+  }
+
+  /** Hadoop's client blames the first DataNode of a pipeline if none of them reports an error. */
+  @Test
+  void aFileIsNotRebuiltAroundADataNodeThatIsSilent(@TempDir Path disks) throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES);
+        HdfsTree tree = hdfs.tree()) {
+      DFSOutputStream out = tree.create("/file", 1 << 20);
+      out.write(new byte[200_000]);
+      await()
+          .atMost(TestHdfs.PATIENCE)
+          .until(() -> tree.client().open("/file").getFileLength() > 0);
+      List<DatanodeInfo> pipeline = HdfsTree.pipelineOf(out);
+      try (var _ = hdfs.silenceCallsTo(pipeline.getLast())) {
+        hdfs.stop(List.of(LocalDaemons.nameOf(pipeline.getFirst())));
+        assertThatThrownBy(out::close).hasMessageContaining("of the pipeline are silent");
+      }
+    }
+  }
+
+  @Test
+  void aNameNodeThatLetsLeasesRunOutIsRefusedAtTheStart(@TempDir Path disks) throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of(), Map.of(LeaseLimit.SETTING, "1200"));
+        SharedStorage storage = hdfs.connectKnowingWebPort(hdfs.webPort());
+        HdfsTree tree = hdfs.tree()) {
+      assertThatThrownBy(storage::clusterId).hasMessageContaining("after 1200 s");
+      tree.client().mkdirs("/store" + LeaseLimit.RECORD, null, true);
+      assertThatThrownBy(() -> storage.createLog(new StoragePath("log")))
+          .hasMessageContaining(LeaseLimit.SETTING);
+    }
+  }
+
+  @Test
+  void aNameNodeThatCannotBeAskedIsRefusedUntilItHasAnsweredOnce(@TempDir Path disks)
+      throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of(), Map.of());
+        HdfsTree tree = hdfs.tree();
+        SharedStorage shutOut = hdfs.connectKnowingWebPort(NOBODY_LISTENS);
+        SharedStorage admitted = hdfs.connectKnowingWebPort(hdfs.webPort())) {
+      assertThat(tree.delete(LeaseLimit.RECORD)).isTrue();
+      assertThatThrownBy(shutOut::clusterId)
+          .hasMessageContaining("'hdfs dfs -mkdir -p /store/leases-never-expire'");
+      assertThat(admitted.clusterId()).isEqualTo(shutOut.clusterId());
+    }
+  }
+}
