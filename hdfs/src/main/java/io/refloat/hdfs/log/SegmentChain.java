@@ -69,7 +69,7 @@ final class SegmentChain {
     this.environment = environment;
     this.threads = threads;
     this.news = new Signal(environment);
-    this.spares = new SparePipelines(directory.root(), environment, threads, news::raise);
+    this.spares = recovery.newSearch(news::raise);
     this.moves =
         environment
             .metrics()

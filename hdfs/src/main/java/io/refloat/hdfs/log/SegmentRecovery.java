@@ -46,6 +46,7 @@ public final class SegmentRecovery {
   private final Environment environment;
   private final Executor threads;
   private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
+  private final OpeningTime openingTime = new OpeningTime();
 
   private interface Question {
     /** Returns true if the other DataNodes need not be waited for. */
@@ -209,9 +210,14 @@ public final class SegmentRecovery {
     return List.copyOf(failures);
   }
 
+  /** All of a client's searches for spares go at one pace. */
+  SparePipelines newSearch(Runnable whenReady) {
+    return new SparePipelines(root, environment, threads, openingTime, whenReady);
+  }
+
   private SegmentPipeline openSpare() throws IOException, InterruptedException {
     var news = new Signal(environment);
-    var spares = new SparePipelines(root, environment, threads, news::raise);
+    var spares = newSearch(news::raise);
     long start = environment.nanos();
     try {
       while (environment.since(start).compareTo(PATIENCE) < 0) {

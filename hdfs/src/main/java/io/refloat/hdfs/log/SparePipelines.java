@@ -23,20 +23,27 @@ final class SparePipelines {
   private final StoreRoot root;
   private final Environment environment;
   private final Executor threads;
+  private final OpeningTime openingTime;
   private final Runnable whenReady;
 
   /** Of the present search, or 0 while no spare is wanted. */
   private int rounds;
 
-  private long nextRoundNanos;
+  private long roundBeganNanos;
   private int opening;
   private @Nullable SegmentPipeline ready;
   private @Nullable Exception lastFailure;
 
-  SparePipelines(StoreRoot root, Environment environment, Executor threads, Runnable whenReady) {
+  SparePipelines(
+      StoreRoot root,
+      Environment environment,
+      Executor threads,
+      OpeningTime openingTime,
+      Runnable whenReady) {
     this.root = root;
     this.environment = environment;
     this.threads = threads;
+    this.openingTime = openingTime;
     this.whenReady = whenReady;
   }
 
@@ -46,15 +53,22 @@ final class SparePipelines {
     if (found != null) {
       ready = null;
       rounds = 0;
-    } else if (rounds == 0 || environment.nanos() - nextRoundNanos >= 0) {
+    } else if (rounds == 0 || isRoundOver()) {
       rounds++;
-      nextRoundNanos = environment.nanos() + BETWEEN_ROUNDS.after(rounds).toNanos();
+      roundBeganNanos = environment.nanos();
       for (int i = 0; i < Math.min(rounds, MOST_PER_ROUND) && opening < MOST_OPENING; i++) {
         opening++;
         threads.execute(this::open);
       }
     }
     return Optional.ofNullable(found);
+  }
+
+  /** Where every spare is slow to open, more of them would only make all slower still. */
+  private boolean isRoundOver() {
+    Duration age = environment.since(roundBeganNanos);
+    return age.compareTo(BETWEEN_ROUNDS.after(rounds)) >= 0
+        && (opening == 0 || age.compareTo(openingTime.usual()) >= 0);
   }
 
   /**
@@ -74,7 +88,9 @@ final class SparePipelines {
 
   private void open() {
     try {
+      long start = environment.nanos();
       SegmentPipeline spare = SegmentPipeline.open(root);
+      openingTime.record(environment.since(start));
       if (offer(spare)) {
         whenReady.run();
       } else {
