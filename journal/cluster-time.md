@@ -76,7 +76,7 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 ### What is assumed
 
 One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts.
-No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster trusts its own clock while no coordinator answers.
+No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster cannot tell that it was suspended while no coordinator answers.
 If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
 [Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) are still believed.
 
@@ -114,6 +114,7 @@ For the same reason [timestamps can be wrong](bug-timestamps-without-right-clock
 - Without a majority, tables with a limit on age at first stayed offline, and the simulation mended the clocks to get them back. That broke the promise of 60 s, even with every clock right.
 - A new coordinator at first took the time from each server's *first* report. In `drill failover`, with the coordinator stopped nine tenths of the time, all of those reports had waited
   4 s in a queue, and the whole cluster went back by that much. It now takes the latest time that it hears during its first minute, and for 10 s after it has been found behind.
+- A server with no witness left at first believed its own gap. In the wide simulation's seed 1072 one leapt, its only witness died, and the leap became the cluster's time. A gap that nobody bears out now never counts (`aLeapThatNobodyIsLeftToBearOutDoesNotCount`).
 
 `RunningTimeTest`, `WrongClockTest` and `ColdStartRun` run the whole store in virtual time with wrong clocks, and `ClusterClockTest` checks the voting.
 The wide simulation stops the clocks of servers and coordinators, and makes them leap (`ClockFaults`).

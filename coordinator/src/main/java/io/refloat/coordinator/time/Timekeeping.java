@@ -124,7 +124,7 @@ public final class Timekeeping {
   private void advance(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
     advancedNanos = term.nanos();
-    witnesses = new WitnessChoice(liveServers(state));
+    witnesses = witnesses.among(liveServers(state));
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
       clock().completeSteps();

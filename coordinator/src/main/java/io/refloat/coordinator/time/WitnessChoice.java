@@ -2,7 +2,9 @@ package io.refloat.coordinator.time;
 
 import io.refloat.coordinator.state.Server;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -14,13 +16,27 @@ final class WitnessChoice {
   private static final int IN_ITS_RACK = 2;
 
   private final TreeMap<String, List<Server>> racks = new TreeMap<>();
+  private final Map<Server, List<String>> choices = new HashMap<>();
+  private final List<Server> live;
 
   WitnessChoice(List<Server> live) {
+    this.live = live;
     live.forEach(it -> racks.computeIfAbsent(it.rack(), _ -> new ArrayList<>()).add(it));
+  }
+
+  /** This choice again, unless the servers have changed. */
+  WitnessChoice among(List<Server> present) {
+    return present.equals(live) ? this : new WitnessChoice(present);
   }
 
   /** Their addresses. They are on its own machine only if no other machine has a server. */
   List<String> of(Server server) {
+    return server.stage() == Server.Stage.LIVE
+        ? choices.computeIfAbsent(server, this::choose)
+        : choose(server);
+  }
+
+  private List<String> choose(Server server) {
     List<Server> chosen = inOtherRacks(server);
     List<Server> neighbours = neighbours(server);
     neighbours.stream()

@@ -612,6 +612,24 @@ class RunningTimeTest {
   }
 
   @Test
+  void aLeapThatNobodyIsLeftToBearOutDoesNotCount() {
+    run(
+        1,
+        ofMinutes(5),
+        cluster -> {
+          Machine machine = cluster.machines.all.getFirst();
+          cluster.put("r");
+          machine.killCoordinator();
+          machine.server().leap(ofHours(1));
+          assertThat(cluster.has("r")).isTrue();
+          machine.startCoordinator();
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   void aLeapOfTheActiveCoordinatorsMachineExpiresNothing() {
     run(
         3,

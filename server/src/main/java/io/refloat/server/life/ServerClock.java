@@ -226,17 +226,17 @@ public final class ServerClock {
   }
 
   /**
-   * Counts as much of the gaps as the clock of some witness shows too, or all if there is no
-   * witness, and forgets the rest. Does nothing if there have been more than so many gaps.
+   * Counts as much of the gaps as the clock of some witness shows too, and forgets the rest. Does
+   * nothing if no witness has answered, or if there have been more than so many gaps.
    */
   synchronized void settleGaps(long gapsBefore, List<ClockReport> reports) {
     long own = look().running() + unwatchedMicros;
-    if (gaps.get() == gapsBefore && unwatchedMicros > 0) {
+    if (gaps.get() == gapsBefore && unwatchedMicros > 0 && !reports.isEmpty()) {
       long shown =
           reports.stream()
               .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros())
               .max()
-              .orElse(own);
+              .orElseThrow();
       advanceTo(Math.min(own, shown), 0);
       if (unwatchedMicros > toleranceMicros) {
         log.warn(

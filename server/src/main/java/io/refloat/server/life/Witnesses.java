@@ -143,7 +143,7 @@ public final class Witnesses implements AutoCloseable {
     }
   }
 
-  /** The only server must serve with no coordinator, and then has nothing but its own clock. */
+  /** The only server must serve with no coordinator, and then goes by the time that it saw pass. */
   private CompletableFuture<List<ClockReport>> askAlone(long gaps) {
     return askCoordinator(gaps == gapsAskedAbout ? timeouts.lag() : timeouts.late())
         .thenApply(
