@@ -66,7 +66,8 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 
 ### What it cost
 
-- Each request to a table with a limit on age waits for one or two round trips to two other servers.
+- Each request to a table with a limit on age waits for one or two round trips to two other servers. With all nodes and the client on four cores of a very busy machine, in two runs each,
+  one thread made about 420 gets a second of such a table and 620 of another. 64 threads made 9,000 to 10,000, against 10,000 to 17,000.
 - A server that reaches neither a witness nor a coordinator refuses tables with a limit on age. If it reaches only the coordinator, each request to them takes a second or two. The only server of a cluster waits 100 ms for each while no coordinator runs.
 - While neither a coordinator nor the catalog can record the time, expiry stands still. A server that is paused or suspended then refuses those tables until one of them is back.
 - Other tables wait for one round after their server was paused for over 2 s, and are served whatever comes of it.
@@ -75,7 +76,7 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 
 ### What is assumed
 
-One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts.
+One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
 No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster cannot tell that it was suspended while no coordinator answers.
 If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
 [Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) are still believed.
@@ -118,3 +119,4 @@ For the same reason [timestamps can be wrong](bug-timestamps-without-right-clock
 
 `RunningTimeTest`, `WrongClockTest` and `ColdStartRun` run the whole store in virtual time with wrong clocks, and `ClusterClockTest` checks the voting.
 The wide simulation stops the clocks of servers and coordinators, and makes them leap (`ClockFaults`).
+With real processes, a server was suspended for 20 s with every coordinator dead. On waking it hid a cell that had expired meanwhile, and its first timestamp was within 10 ms of the true time.

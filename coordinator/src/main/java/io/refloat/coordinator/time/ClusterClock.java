@@ -67,6 +67,7 @@ final class ClusterClock {
   private long firstServerHeardMicros = Long.MAX_VALUE;
   private long caughtUpMicros = Long.MAX_VALUE;
   private long lookedMicros;
+  private long gapEndedMicros;
   private long mayBeBehindUntilMicros = Long.MIN_VALUE;
   private long joinsWaitUntilMicros = Long.MIN_VALUE;
   private long advancedMicros;
@@ -135,6 +136,9 @@ final class ClusterClock {
     if (sharesRunningTime(report)) {
       long running = runningMicrosOf(report);
       follow(new Lead(host, rack, running - now), now);
+      if (report.getUnwatchedMicros() == 0 && now - gapEndedMicros > toleranceMicros) {
+        unwatchedMicros = 0; // it was a leap, and must not bear out a server's later one
+      }
       // By its own copy of the time, the vote does not depend on how long the report took.
       readMicros =
           Math.abs(running - offsetMicros - now) <= toleranceMicros ? running - offsetMicros : now;
@@ -402,6 +406,7 @@ final class ClusterClock {
       unwatchedMicros = gap + (lookedMicros < mayBeBehindUntilMicros ? unwatchedMicros : 0);
       mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(timeouts.giveUp()));
       caughtUpMicros += caughtUpMicros == Long.MAX_VALUE ? 0 : gap;
+      gapEndedMicros = now;
       lastLead = null;
     }
     lookedMicros = now;

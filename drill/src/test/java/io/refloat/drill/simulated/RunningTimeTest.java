@@ -630,6 +630,22 @@ class RunningTimeTest {
   }
 
   @Test
+  void anEarlierLeapOfTheCoordinatorDoesNotBearOutThatOfTheOnlyServer() {
+    run(
+        1,
+        ofMinutes(5),
+        cluster -> {
+          Machine machine = cluster.machines.all.getFirst();
+          cluster.put("r");
+          machine.coordinator().leap(ofHours(1));
+          cluster.sleep(ofSeconds(5));
+          machine.server().leap(ofHours(1));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   void aLeapOfTheActiveCoordinatorsMachineExpiresNothing() {
     run(
         3,
