@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
 import io.refloat.coordinator.world.SimulatedServer;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.Recovery;
 import io.refloat.protocol.control.ShardCommand;
 import io.refloat.simulation.Links;
@@ -188,6 +189,23 @@ class FailureDetectionTest {
                       .metrics()
                       .value("refloat_evictions_total", "cause", "log_stalled"))
               .isEqualTo(1);
+        });
+  }
+
+  /** To the coordinator they look just like two that have been cut off from the file nodes. */
+  @Test
+  @KnownBug("K26")
+  void twoServersOfFourWhoseLogsAFloodHoldsUpForSecondsAreNotEvicted() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          List<SimulatedServer> flooded = cluster.servers.subList(0, 2);
+          flooded.forEach(server -> server.logStalled = Duration.ofSeconds(1));
+          cluster.sleep(Duration.ofSeconds(6));
+          flooded.forEach(server -> server.logStalled = Duration.ZERO);
+          assertThat(cluster.recoveries()).isEmpty();
         });
   }
 
