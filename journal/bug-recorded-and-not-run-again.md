@@ -8,4 +8,3 @@ No fix has been tried for these yet, and **none has a test that shows it**: each
 
 | id | what happens | what to do | recorded in |
 |---|---|---|---|
-| K26 | Floods or starvation can get a healthy server evicted. Its shards are recovered as any others are | Nothing | [symptoms](coordinator-symptoms.md) |
