@@ -1,6 +1,6 @@
 # A monotonic clock that stood still, or leapt, expired cells early
 
-Id: C11, C13. Status: fixed.
+Id: C11, C13. Status: open.
 
 Found by: an independent reviewer, by reading and in virtual time.
 
@@ -16,7 +16,14 @@ A coordinator came back and moved its time forwards, and the put, in a family th
 **Fix.** [A process counts only time that it saw pass, and witnesses confirm it](cluster-time.md#monotonic-clocks-that-stop-or-leap) before a request to a table with a limit on age is served.
 
 **Tests.** In `RunningTimeTest`: `whatAServerStampsAfterItsClocksStoodStillLivesAsLongAsAnyCell`, `aServerWhoseMonotonicClockHasLeapt…`, `aLeapOfTheActiveCoordinatorsMachine…` and `aSmallLeapOfOneServer…`. Each failed without the fix.
-C13's first test handed the coordinator a report that was an hour ahead. No server sends one any more, and the coordinator now must believe such a report, so that test was replaced by those which make a real server's clock leap.
+
+## What a user sees
+
+C11 is fixed, and C13 where servers run on two machines or more. A tester with real processes found what is left.
+- **All live servers on one machine.** They are each other's witnesses, and bear out each other's leap. The coordinator follows them, even from another machine, and cells expire early.
+  `ClusterClockTest.aServerWhoseMonotonicClockHasLeapt…` shows the coordinator's part, and is expected to fail. The cure to try: prefer a coordinator on another machine to a witness on one's own.
+- **Machines that wake from a pause of all at different times.** The first stamped by a time that lacked the pause, and the others then bore the pause out, so those cells expired early. A server now refuses while its gap is open (`theFirstMachineToWake…`).
+  By reading it can still happen if the others stay paused until they are evicted, or to a fresh server. No test shows that yet. The cure to try: record such a catching up as a step.
 
 [What it cost](cluster-time.md#what-it-cost) is told with the design. [Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) are still believed.
 

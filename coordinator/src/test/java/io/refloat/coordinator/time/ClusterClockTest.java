@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
@@ -172,6 +173,26 @@ class ClusterClockTest {
           long now = cluster.truth.wallMicros() + HOUR * 1_000_000;
           cluster.clock.heard("c:1", "c", "r", asleep.setClusterMicros(now).build());
           cluster.beat(5);
+
+          assertThat(cluster.error()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug("C13")
+  void aServerWhoseMonotonicClockHasLeaptDoesNotLeadANewCoordinatorAstray() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).beat(5);
+          cluster.takeOver(cluster.record);
+          TimeSteps steps = cluster.record.steps();
+          var report = ClockReport.newBuilder().setSteps(steps.count());
+          long now = cluster.truth.wallMicros();
+          report.setShiftMicros(steps.shiftMicros()).setWallMicros(now);
+          cluster.clock.heard("a:1", "a", "r", report.setClusterMicros(now).build());
+          cluster.clock.heard(
+              "c:1", "c", "r", report.setClusterMicros(now + HOUR * 1_000_000).build());
+          cluster.beat(1);
 
           assertThat(cluster.error()).isZero();
         });

@@ -737,6 +737,28 @@ class RunningTimeTest {
   }
 
   @Test
+  void theFirstMachineToWakeFromAPauseOfAllStampsNothingInThePast() {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.moveTo(all.getFirst());
+          cluster.put("learns where the shard is");
+          var first = List.of(cluster.leaveOneCoordinator(), all.getFirst().server());
+          var others = List.of(all.get(1).server(), all.get(2).server());
+          Stream.concat(first.stream(), others.stream()).forEach(SimulatedNode::pause);
+          cluster.sleep(ofSeconds(35));
+          first.forEach(SimulatedNode::resume);
+          others.forEach(it -> cluster.simulation.driver().after(ofSeconds(2), it::resume));
+          cluster.put("r");
+          cluster.sleep(ofSeconds(8));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   void aServerThatNobodyElseAnswersRefusesOnlyTablesWithALimitOnAge() {
     run(
         3,

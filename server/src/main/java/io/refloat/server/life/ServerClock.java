@@ -258,6 +258,11 @@ public final class ServerClock {
     vouchedMicros = Math.max(vouchedMicros, reports.size() < 2 ? own : Math.min(own, shown));
   }
 
+  /** Whether a witness may yet bear out a gap, and so age whatever is stamped now. */
+  synchronized boolean hasOpenGap() {
+    return unwatchedMicros > toleranceMicros;
+  }
+
   /** How many gaps have been left out so far. */
   long gaps() {
     if (isLookDue(setting, micros(environment.nanos()))) {

@@ -122,7 +122,8 @@ public final class Witnesses implements AutoCloseable {
               gapsAskedAbout = gaps;
               roundTimes.record(environment.since(began));
               // A gap in the middle of a round leaves the clock behind what was confirmed.
-              boolean isConfirmed = (all.isEmpty() || !reports.isEmpty()) && clock.gaps() == gaps;
+              boolean isAnswered = all.isEmpty() || (!reports.isEmpty() && !clock.hasOpenGap());
+              boolean isConfirmed = isAnswered && clock.gaps() == gaps;
               if (isConfirmed) {
                 clock.confirmed(reports);
               }
