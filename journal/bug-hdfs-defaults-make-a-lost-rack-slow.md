@@ -23,7 +23,7 @@ Nothing checked the limit on leases. Only our documents asked for it.
 it gives the block back and asks for another without that one. After a few such offers it takes the silent ones out of the pipeline itself, if two others are left, and tells the NameNode.
 A file that was being written when the rack fell silent now fails if the silent DataNode would be kept, and is written again. The rule of [two copies in two racks](bug-hdfs-acknowledges-from-one-rack.md) is unchanged.
 
-**Leases.** Before a process first uses the store, `LeaseLimit` asks each NameNode's web port for the limit, and refuses one of under a year. The error is in the node's log, and the node keeps trying.
+**Leases.** Before a process first uses the store, `LeaseLimit` asks each NameNode's web port for the limit, and refuses one of under a year. The error is in the servers' logs, and they keep trying. A coordinator logs only its first reason for waiting.
 A good answer is recorded in the store, so a web port that is down stops no later start. If there has never been an answer, an operator must vouch for the setting, with a command that the error gives.
 A local cluster's NameNode vouches for itself.
 
@@ -37,7 +37,9 @@ A local cluster's NameNode vouches for itself.
 |---|---|---|---|---|
 | 3 racks, 3 DataNodes | before | 49.8 s | 2 | 43.6 s |
 | | after | 7.3 s | 0 | 1.6 s |
-| 4 racks, 4 DataNodes, `--unsplit` | before | 5.3 s | 0 | 0.6 s |
+| 4 racks, 4 DataNodes | before | 5.3 s, and 5.7 s with another seed | 0 | 0.6 and 0.9 s |
+
+The last row was not run again after the fix. With real processes, an HDFS whose limit could not be learned was refused, with the command in the server's log.
 
 ## What it cost
 

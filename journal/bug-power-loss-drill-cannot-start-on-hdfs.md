@@ -41,4 +41,22 @@ An independent reviewer ran these on three cores of a machine with a load averag
 | `storage --shape small` | 1554769956 | no violation; 461 fences took 1.75 s at the median and 35 s at most. At most 2.2 s when a rack was killed, and 12.4 s when one was paused |
 
 An earlier run of the last was sampled with thread dumps, until one of those crashed the drill's JVM. Of 118 samples of fences, 94 were waiting for HDFS to take the new file for the segment's copy,
-and only 2 were stopping or reading the copies. So that wait is where a slow fence's time goes. We have not found out how much of it is silent DataNodes, and how much the machine.
+and only 2 were stopping or reading the copies. So that wait is where a slow fence's time goes. A part of it [was our own load](bug-hdfs-fences-piled-up-new-files.md).
+
+## Runs at `9c4a7a9c`
+
+The module `hdfs` was that of this commit, and the rest a little older. All ran on three cores, of a machine with a load average of 115 to 170.
+
+| `drill ... --storage hdfs` | seed | result |
+|---|---|---|
+| `power-loss` as above, with `--bad-disk cut`, while Maven and tests ran on the same cores | 22609715 | **failed: requests waited over 60 s.** Serving after 46 and 68 s, of which 24 and 28 went on starting the processes |
+| the same with `--bad-disk empty`, also beside Maven | 885330537 | **failed in the same way.** Serving after 59 and 58 s, of which 31 and 25 went on starting |
+| `--bad-disk cut`, alone on those cores | 22609715 | no violation; serving after 29 and 32 s |
+| `--bad-disk empty`, alone | 885330537 | no violation; serving after 32 and 34 s |
+| `--bad-disk old`, alone | 813591923 | no violation; serving after 32 s twice. A first try ended when another cluster took a port |
+| `--bad-disk old`, before this commit | 402402988 | no violation; serving after 36 and 34 s |
+| `zombie`, paused for 90 s | 32312000 | no violation; 6,848 requests sent straight to it |
+| `rack-loss --shape small --log-mb 16 --writes-per-s 2000` | 1199125094 | **could not finish**, as before: with 27 processes on three cores, two servers were evicted before the fault |
+
+We put the two failures down to the shared cores, and changed nothing for them. The nodes used about as much processor time in those runs as in the runs that passed, and took nearly twice as long.
+In the slowest return, every shard was open 14 s after the coordinator had begun its recovery. The drills printed only the first ten of their violations, which were all about time.
