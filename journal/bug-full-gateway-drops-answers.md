@@ -30,3 +30,6 @@ could keep a gateway full with a few calls every 10 s. Others were then refused 
 One call that is nearly alone may still have all. `FullGatewayTest.aWriterWhoNeverReadsItsAnswersKeepsNoOtherCallerOut` was seen to fail without that.
 
 The cost is that a gateway with a single caller, or behind a proxy that hides its callers, uses a quarter less of its memory. Two hostile callers together can still fill it, as any two floods can.
+
+**A tester broke that last fix,** with real processes. A caller that was over its share first ended other callers' waiting calls, which gained it nothing, and was then refused. Another client's reads of 8 MB never finished.
+Such a caller now ends only its own calls: `FullGatewayTest.aCallerThatIsOverItsShareEndsNoOtherCallersCall`.

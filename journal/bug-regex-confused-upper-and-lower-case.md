@@ -13,5 +13,7 @@ Empty groups would do that too, but the library keeps room for every group's pos
 
 **Test.** `ByteRegexTest.alternativesThatDifferInCaseMatchWhatTheJdkSaysTheyDo` compares thousands of random patterns with the JDK's answers.
 
-**Cost.** Each alternative takes two more instructions, and a long list of alternatives no longer shares its common starts, so it matches more slowly. That was not measured.
-The limit on a pattern's size rose from 50,000 to 60,000 instructions, so that a list of 4,000 keys still fits. A list of over 12,000 single characters no longer does.
+**The first form of the fix** marked every pattern. A tester found that a scan with a plain list of 1,000 keys then took 8 s, where the library alone needs 0.15, and that 5,000 keys were refused.
+Marks are now made only if the pattern has a class, the flag `i`, or alternatives in more than one group.
+
+**Cost.** A long list of alternatives in such a pattern is that much slower, and is refused from about 5,000 on. The limit on a pattern's size rose from 50,000 to 60,000 instructions, to make room for the marks.

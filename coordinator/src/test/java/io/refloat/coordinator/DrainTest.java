@@ -8,6 +8,7 @@ import io.grpc.StatusRuntimeException;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.Operation;
+import io.refloat.protocol.control.ShardCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -80,6 +81,28 @@ class DrainTest {
           assertThat(cluster.shardCounts()).containsExactly(24, 0);
           cluster.restartServer(1);
           cluster.await("it is empty again", () -> cluster.shardCounts().equals(List.of(0, 24)));
+        });
+  }
+
+  @Test
+  void aDrainWhoseOnlyTargetIsFullLeavesNoShardOfflineAndEndsOnceThereIsRoom() {
+    SimulatedCluster.run(
+        1,
+        1,
+        2,
+        cluster -> {
+          cluster.servers.get(1).standIn().failing = ShardCommand::hasOpen;
+          long drain = cluster.submit(Ask.drain("s0"));
+
+          int secondsOffline = 0;
+          for (int second = 0; second < 180; second++) {
+            cluster.sleep(Duration.ofSeconds(1));
+            secondsOffline += cluster.status().getOfflineShards() == 0 ? 0 : 1;
+          }
+          assertThat(secondsOffline).isLessThan(60);
+
+          cluster.servers.get(1).standIn().failing = _ -> false;
+          assertThat(cluster.awaitEnd(drain).getState()).isEqualTo(Operation.State.COMPLETED);
         });
   }
 

@@ -85,6 +85,21 @@ class FullGatewayTest {
         });
   }
 
+  @Test
+  void aCallerThatIsOverItsShareEndsNoOtherCallersCall() {
+    run(
+        (simulation, store, gateway) -> {
+          HeldStream<?> slow = begin(gateway, set("slow"));
+          simulation.driver().sleep(ofSeconds(11));
+
+          for (int call = 0; call < CALLS; call++) {
+            begin(gateway, set("unread"), "hostile").arrive().status.get();
+          }
+
+          assertThat(slow.arrive().status.get().isOk()).isTrue();
+        });
+  }
+
   private static void fill(CallDispatcher gateway) {
     Stream.generate(() -> begin(gateway, set("waits"))).limit(CALLS).forEach(HeldStream::arrive);
   }

@@ -73,7 +73,8 @@ final class PlacementQueue {
   /** Places the shards that have been waiting for a server, if there is one now. */
   void place(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
-    List<Server> present = withoutDrained(state, muster.candidates(state, term.nanos()));
+    List<Server> candidates = muster.candidates(state, term.nanos());
+    List<Server> present = withoutDrained(state, candidates);
     List<Server> servers = quarantine.reserveAmong(state, present);
     quarantine.advance(transaction, present);
     if (servers.isEmpty() || unplaced.isEmpty()) {
@@ -95,7 +96,9 @@ final class PlacementQueue {
           }
         });
     assign(transaction, plan(state, urgent, servers));
-    assign(transaction, plan(state, retried, withoutStragglers(servers)));
+    assign(
+        transaction,
+        plan(state, retried, withoutStragglers(withDrained(servers, candidates, present))));
     placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
   }
 
@@ -110,6 +113,19 @@ final class PlacementQueue {
     return state.directives().drains().isEmpty()
         ? servers
         : avoiding(servers, it -> state.directives().isDrained(it.name()));
+  }
+
+  /** It is also better than those that have all failed to open a shard, as full ones do. */
+  private List<Server> withDrained(List<Server> servers, List<Server> all, List<Server> undrained) {
+    if (!servers.stream().allMatch(it -> patience.hasGivenUpOn(it.incarnation()))) {
+      return servers;
+    }
+    var more = new ArrayList<>(servers);
+    Set<Server> known = Set.copyOf(undrained);
+    all.stream()
+        .filter(it -> !known.contains(it) && !quarantine.isHost(it.incarnation()))
+        .forEach(more::add);
+    return more;
   }
 
   /**

@@ -105,13 +105,11 @@ final class Drainer {
         || (shard.phase() == Phase.CLOSED && shard.goal() instanceof Goal.Open);
   }
 
+  /** A move closes its shard first, so the drain waits rather than try one that has just failed. */
   private List<Server> targets(ClusterState state) {
-    List<Server> fit =
-        state.servers().latest().stream()
-            .filter(it -> fitness.isFit(state, it.incarnation()))
-            .toList();
-    List<Server> reliable = fit.stream().filter(it -> !probation.hasJustFailed(it)).toList();
-    return reliable.isEmpty() ? fit : reliable;
+    return state.servers().latest().stream()
+        .filter(it -> fitness.isFit(state, it.incarnation()) && !probation.hasJustFailed(it))
+        .toList();
   }
 
   private void move(ClusterState state, Shard shard, Server target) {

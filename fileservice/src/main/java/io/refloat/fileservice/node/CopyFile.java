@@ -16,6 +16,7 @@ final class CopyFile implements AutoCloseable {
   private static final int TRANSFER_BYTES = 256 << 10;
 
   private static final int SEEK_WINDOW_BYTES = 32 << 10;
+  private static final long MOST_GUESSED_BYTES = 128 << 20;
   private static final int SECTOR_BYTES = 512;
 
   private final Disk disk;
@@ -98,22 +99,35 @@ final class CopyFile implements AutoCloseable {
     for (long at = nextValid(0, limit); at >= 0; ) {
       FrameRange piece = scan(at, limit, bytes -> {});
       pieces.put(at, piece);
-      at = nextValid(at + piece.length() + 1, limit);
+      at = nextValid(at + piece.length(), limit);
     }
     return pieces;
   }
 
   /**
    * Where the first valid frame from {@code offset} on begins, or -1. No payload can pose as a
-   * frame, since its writer does not know the segment's id.
+   * frame, since its writer does not know the segment's id. But an array of small numbers looks
+   * like a header at every step, and to verify them all would take hours. So after a while only
+   * those are verified that a neighbour bears out.
    */
   private long nextValid(long offset, long limit) throws IOException {
     long end = Math.min(limit, size());
+    long afterFirst = offset + Frames.sizeAt(bytesAt(offset, Frames.HEADER_BYTES), 0);
+    long guessedBytes = 0;
     for (long from = offset; from < end; from += SEEK_WINDOW_BYTES) {
       ByteBuffer window = bytesAt(from, SEEK_WINDOW_BYTES + Frames.HEADER_BYTES - 1);
       for (int at = 0; at < SEEK_WINDOW_BYTES && from + at < end; at++) {
-        if (Frames.mayBeginAt(window, at)
-            && !read(from + at, end, 0, Frames.ANY_NUMBER).range().isEmpty()) {
+        long after = from + at + Frames.sizeAt(window, at);
+        if (!Frames.mayBeginAt(window, at) || after > end) {
+          continue;
+        }
+        guessedBytes += Frames.sizeAt(window, at);
+        boolean worthIt =
+            guessedBytes <= MOST_GUESSED_BYTES
+                || from + at == afterFirst
+                || after == end
+                || numberAt(after) == Frames.numberAt(window, at) + 1;
+        if (worthIt && !read(from + at, end, 0, Frames.ANY_NUMBER).range().isEmpty()) {
           return from + at;
         }
       }

@@ -65,13 +65,15 @@ public final class CallMemory {
     return new Account(evict);
   }
 
-  private synchronized Account removeOverdue(Account asker) {
+  /** A caller that is over its share gains nothing from the others' calls, and so ends none. */
+  private synchronized Account removeOverdue(Account asker, long more, long mostUsed) {
+    boolean onlyOwn = asker.wouldCrowdOutOthers(more, mostUsed);
     long now = environment.nanos();
     for (Account account : stalledSoonestDueFirst) {
       if (account.dueNanos - now > 0) {
         break;
       }
-      if (!account.equals(asker)) {
+      if (!account.equals(asker) && (!onlyOwn || account.caller.equals(asker.caller))) {
         account.setStalled(false);
         evictions.increment();
         return account;
@@ -196,7 +198,7 @@ public final class CallMemory {
 
     private void add(long more, long mostUsed) {
       while (!tryAdd(more, mostUsed)) {
-        removeOverdue(account).evict.run();
+        removeOverdue(account, more, mostUsed).evict.run();
       }
     }
 

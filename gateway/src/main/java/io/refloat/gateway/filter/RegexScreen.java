@@ -3,8 +3,12 @@ package io.refloat.gateway.filter;
 import static io.refloat.gateway.calls.CallStatuses.invalid;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,7 @@ final class RegexScreen {
 
   private static final Pattern REPEAT = Pattern.compile("\\{(\\d++)(?:,(\\d*+))?}");
   private static final Pattern FLAGS = Pattern.compile("\\(\\?[a-zA-Z-]*+\\)");
+  private static final Pattern IGNORE_CASE = Pattern.compile("\\(\\?[msU]*+i");
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]++:]");
   private static final Pattern CODE_POINT = Pattern.compile("\\\\x\\{0*+([0-9a-fA-F]*+)}");
 
@@ -33,7 +38,11 @@ final class RegexScreen {
   private final Deque<Long> groupStarts = new ArrayDeque<>();
   private int at;
   private long instructions = 3;
-  private int nextMark = FIRST_MARK;
+
+  // Where in the translation each later alternative begins, and whether any needs a mark.
+  private final List<Integer> alternatives = new ArrayList<>();
+  private final Set<Long> groupsWithAlternatives = new HashSet<>();
+  private boolean mayIgnoreCase;
 
   /** The size of what a repeat here would repeat. */
   private long operand;
@@ -51,8 +60,11 @@ final class RegexScreen {
         at = Math.min(at, pattern.length());
         translated.append(pattern, start, at);
         if (pattern.charAt(start) == '|') {
-          markAlternative();
+          noteAlternative();
         }
+        mayIgnoreCase |=
+            pattern.charAt(start) == '['
+                || IGNORE_CASE.matcher(pattern).region(start, pattern.length()).lookingAt();
       }
       if (instructions > MAX_INSTRUCTIONS) {
         throw invalid("a regular expression is too large once its repeats are written out");
@@ -60,8 +72,23 @@ final class RegexScreen {
     }
   }
 
+  /**
+   * RE2/J takes a common start out of neighbouring alternatives, and thinks that {@code Y} is the
+   * same as {@code [Yy]}, {@code (?i)y} or {@code (?:Y|y)}. Where one of those may occur, each
+   * alternative begins with an optional character of its own, which no byte matches.
+   */
   String translated() {
-    return translated.toString();
+    if (!mayIgnoreCase && groupsWithAlternatives.size() < 2) {
+      return translated.toString();
+    }
+    var marked = new StringBuilder();
+    int done = 0;
+    int mark = FIRST_MARK;
+    for (int start : alternatives) {
+      marked.append(translated, done, start).append("(?:").appendCodePoint(mark++).append("?)");
+      done = start;
+    }
+    return marked.append(translated, done, translated.length()).toString();
   }
 
   /** No fewer than the program will have. */
@@ -69,16 +96,13 @@ final class RegexScreen {
     return instructions;
   }
 
-  /**
-   * RE2/J takes a common start out of neighbouring alternatives, and thinks that {@code Y} and
-   * {@code [Yy]} are the same. So each begins with an optional character of its own, which no byte
-   * matches. A repeat here is a mistake, and must stay one.
-   */
-  private void markAlternative() {
+  /** A repeat here is a mistake, and a mark would hide that. */
+  private void noteAlternative() {
+    groupsWithAlternatives.add(Objects.requireNonNullElse(groupStarts.peek(), 0L));
     if (at < pattern.length()
         && "*+?".indexOf(pattern.charAt(at)) < 0
         && !here(REPEAT).lookingAt()) {
-      translated.append("(?:").appendCodePoint(nextMark++).append("?)");
+      alternatives.add(translated.length());
       grow(2);
     }
   }

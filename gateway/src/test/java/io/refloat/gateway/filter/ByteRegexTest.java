@@ -139,11 +139,12 @@ class ByteRegexTest {
   void alternativesThatDifferInCaseMatchWhatTheJdkSaysTheyDo() {
     var random = new Random(5);
     String[] tokens =
-        "Y y e [Yy] (?i:y) (?i:e) Y{2} [Yy]{2} | | | ( (?: ) ) * ? [|] \\|".split(" ", -1);
+        "Y y e (?:Y|y) (?i) [Yy] (?i:y) (?i:e) Y{2} [Yy]{2} | | | ( (?: ) ) * ? [|] \\|"
+            .split(" ", -1);
     List<String> texts =
         List.of("", "Y", "y", "e", "E", "|", "YY", "Yy", "yY", "yy", "Ye", "ye", "eY", "ey", "yye");
     int compared = 0;
-    for (int round = 0; round < 30_000; round++) {
+    for (int round = 0; round < 100_000; round++) {
       var pattern = new StringBuilder();
       random.ints(random.nextInt(3, 9), 0, tokens.length).forEach(i -> pattern.append(tokens[i]));
       try {
@@ -168,6 +169,10 @@ class ByteRegexTest {
 
     assertThat(matches(keys, "key-003999")).isTrue();
     assertThat(matches(keys, "key-004000")).isFalse();
-    assertThatThrownBy(() -> matches("a|*", "a")).hasMessageStartingWith("INVALID_ARGUMENT");
+    assertThat(new RegexScreen(keys).translated())
+        .as("a plain list, which is quick")
+        .isEqualTo(keys);
+    assertThat(matches(keys + "|[Kk]ey", "key")).isTrue();
+    assertThatThrownBy(() -> matches("[a]|*", "a")).hasMessageStartingWith("INVALID_ARGUMENT");
   }
 }
