@@ -50,6 +50,28 @@ class SplitAheadTest {
   }
 
   @Test
+  void roundsWaitWhileTheLogIsSlowButNotWithALongTail() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(EAGER));
+          ShardRecord shard = bed.newShardOn(server);
+          var slowly = new Fate.Succeed(Duration.ofMillis(200), Duration.ZERO);
+          server.storage().inject(Faults.on(Call.APPEND, "", slowly));
+          IntStream.range(0, 10).forEach(i -> server.put(shard, "row", "v"));
+          bed.sleep(Duration.ofSeconds(1));
+
+          server.put(shard, "row", "v");
+          bed.sleep(Duration.ofSeconds(1));
+          assertThat(server.inspect().getUnsplitBytes()).isPositive();
+
+          server.put(shard, "row", "v".repeat(9 << 20));
+          bed.sleep(Duration.ofSeconds(1));
+          assertThat(server.inspect().getUnsplitBytes()).isZero();
+        });
+  }
+
+  @Test
   void anIdleServerLetsGoOfFlushedRunsAndThenWritesNothing() {
     run(
         (bed, server, shard) -> {

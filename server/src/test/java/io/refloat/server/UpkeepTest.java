@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 /** Flushing, compacting and trimming, and what happens when they fall behind. */
 class UpkeepTest {
   private static final String KILOBYTE = "x".repeat(1_000);
+  private static final Fate SLOWLY = new Fate.Succeed(ofMillis(200), Duration.ZERO);
 
   /** Hazard 2: a flush that starts with appends in flight claims no edit that it lacks. */
   @Test
@@ -51,6 +52,45 @@ class UpkeepTest {
 
           server.obey(closing.close());
           assertThat(slow.isHolding()).isTrue();
+        });
+  }
+
+  @Test
+  void anHeirPutsOffTheFlushOfItsBequestWhileItsLogIsSlow() {
+    Testbed.runWithShard(
+        2,
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "v");
+          server.node().kill();
+          heir.storage().inject((_, _) -> SLOWLY);
+          bed.recover(server.incarnation(), heir);
+
+          IntStream.range(0, 60).forEach(_ -> heir.put(shard, "r", "w"));
+          assertThat(shard.bequests).isNotEmpty();
+
+          bed.sleep(ofSeconds(20));
+          bed.await("it is flushed all the same", () -> shard.bequests.isEmpty());
+        });
+  }
+
+  @Test
+  void aLogThatIsAlwaysSlowDoesNotPutCompactionsOffForEver() {
+    Testbed.runWithShard(
+        2,
+        (bed, server, shard) -> {
+          TestServer heir = bed.server("heir");
+          server.put(shard, "r", "v");
+          server.node().kill();
+          heir.storage().inject((_, _) -> SLOWLY);
+          bed.recover(server.incarnation(), heir);
+
+          for (int flush = 1; flush <= 5; flush++) {
+            IntStream.range(0, 80).forEach(_ -> heir.put(shard, "r", "w"));
+            heir.obey(shard.flush(flush));
+          }
+
+          assertThat(heir.inspect().getCompactions()).isPositive();
         });
   }
 

@@ -44,6 +44,14 @@ public record AheadPace(long bytes, Duration interval) {
     return bytes == 0;
   }
 
+  /**
+   * Whether a round may let a backlog of requests go first. It only shortens some later recovery,
+   * and by next to nothing while the tail is short.
+   */
+  static boolean mayYield(long tailBytes, long intervalsWaited) {
+    return tailBytes < DEFAULT.bytes && intervalsWaited < MOST_INTERVALS;
+  }
+
   /** {@code growth} is what the last interval has added to the tail. */
   boolean isDue(long tailBytes, long growth, long intervalsWaited) {
     if (intervalsWaited >= MOST_INTERVALS || tailBytes / LONGEST_TAIL_IN_ROUNDS >= bytes) {
