@@ -31,9 +31,25 @@ Take two histories. In one, a delete is held up on its way to the gateway, its c
 In the other, the caller deletes, writes the value, and really deletes again. The gateways receive the same bytes in the same order, since a request has no id, and its deadline is given only as the time that is left.
 The last delete must be applied in the second history, so it is in the first. The caller's cancellation travels behind the request, and comes too late.
 
-Between a gateway and a server, a deadline on the cluster's time could narrow the window further. We did not build that, since it would leave this case as it is.
+The gateway could ask the caller's connection whether it still waits, with a ping, before it writes. But the caller may give up just after it has answered, and the gateway may be paused just after it has heard.
+Only the shard can make the last check, and it needs something that the caller knew when it *began* the attempt, such as an id or an absolute deadline. Bigtable's clients send neither.
 
 `AbandonedAttemptTest.anAttemptThatTheNetworkHeldUpIsNotAppliedAfterItsRetry` shows it, and is expected to fail.
+
+## The part between a gateway and a server
+
+The copy that is held up may also be the gateway's own. The gateway answers `DEADLINE_EXCEEDED` after 70 s, or its caller leaves, while that copy is in the network or in a paused server.
+The shard refuses it only if the same gateway has since sent it a write, at a time when it had no older request open. We went through four ways to close this part, on paper, and built none.
+
+| way | what it leaves |
+|---|---|
+| The gateway answers no error until it knows the outcome | The caller's own deadline, or a broken connection when the gateway dies, starts the same retry. A gateway can hold back neither |
+| The gateway cancels the write at the shard | The cancellation must cross the link that holds the write up, and a dead gateway sends none |
+| The write carries a deadline on the cluster's time | A caller may cancel and retry long before its deadline, and a server with a wrong clock would still take the write |
+| The gateway first fetches a version of the row, and the shard applies the write only if that is still the version | This does stop every copy that is held up *after* the fetch. A gateway that is paused just *before* it gets a fresh version, and the write lands as before |
+
+The last is the only one that closes anything. It would cost a second round trip for every write, a version for each row that survives moves and deletes, and writers to one row who refuse each other.
+And a caller could rely on nothing more than now, because when its deadline passes it cannot tell on which side of the fetch its attempt is.
 
 ## Attempts to break it
 
