@@ -4,7 +4,7 @@ Id: T1, K9. Status: open.
 
 ## What a user sees
 
-If all the nodes of a cluster share two cores and lose power together, requests can wait for more than the promised 60 s after the power is back. Nothing is lost, and no answer is wrong.
+If all the nodes of a cluster share two cores and lose power together, requests can wait for more than the promised 60 s after the power is back. Just after a spell of very slow disks, the client may also refuse requests as overloaded. Nothing is lost, and no answer is wrong.
 Give the nodes more processors, or give clients a longer timeout.
 
 ## How it shows, and why
@@ -17,14 +17,47 @@ warming sixteen JVMs, which no order of the work avoids. Enough slack would take
 In one of those runs the client refused a request as overloaded. A cold server that is catching up answers less than it is offered for a while, which is also what overload looks like.
 
 The client now notes when requests that have waited for a shard are sent to its server. For one timeout after that, it refuses only a request that would miss its deadline, and not one that would wait for half of it.
-`OverloadTest.theBacklogOfAnOutageIsNotTakenForOverloadWhileEveryRequestCanBeInTime` failed without that. We did not run chaos on two cores again.
+`OverloadTest.theBacklogOfAnOutageIsNotTakenForOverloadWhileEveryRequestCanBeInTime` failed without that.
 The cost: a true overload just after an outage builds a longer queue, in which some requests may time out instead of being refused.
 
-## What is left to try
+## The backlog no longer starts slowly
 
-The client starts a backlog slowly, with 64 KB in flight. When a call takes a second, that is less than arrives meanwhile, and it adds some seconds to the longest wait.
-`NewOwnerTest.theBacklogOfAShardThatOpensJustInTimeIsAnsweredWithinAMinute` shows that in virtual time, and is expected to fail. It passes with a first window that is larger than any credit.
-It shows only this part of the bug, since virtual time has no cold JVMs.
+The client [began a backlog](starved-restart.md) with 64 KB in flight. When a call takes a second, that is less than arrives meanwhile. Now the server's credit alone bounds it, and the oldest still go first.
+The backlog waits in the clients, so a server sees it only as a slow log: one append after another takes over 62 ms. While that is so, splitting ahead waits, for at most 60 intervals or 8 MB.
+In the minute after a recovery, compactions then wait too, unless their shard is behind, and flushes for age and of bequests wait six times as long, as they now do under any backlog.
 
-The hunt tried removing the slow start, together with making a server's upkeep wait while its log is slow. That gained 1 to 8 s in four comparisons. We did not apply it:
-the slow start was itself added after measurements, its removal was never measured alone, and our machine was too busy to do so.
+This is the hunt's patch, with one change. It let compactions wait whenever the log was slow, so on storage that is always slow they did not begin until files piled up.
+`UpkeepTest.aLogThatIsAlwaysSlowDoesNotPutCompactionsOffForEver` fails without the limit of a minute.
+
+These failed without the patch: `NewOwnerTest.theBacklogOfAShardThatOpensJustInTimeIsAnsweredWithinAMinute`, `UpkeepTest.anHeirPutsOffTheFlushOfItsBequestWhileItsLogIsSlow` and `SplitAheadTest.roundsWaitWhileTheLogIsSlowButNotWithALongTail`.
+The cost: a server that dies while its log is slow leaves a longer tail, dead logs are released up to 25 s later, and a cold server gets more at once. We did not measure `drill overload` or `drill rack-loss` again.
+
+## The runs
+
+All were on two cores with `-Xmx1g`, one after another. Nothing else was meant to use those two, but the rest of the machine was very busy, with a load of 80 to 160 on 32 cores.
+
+| `drill chaos --minutes 8` | acknowledged writes | faults | longest wait | |
+|---|---|---|---|---|
+| seed 993923699, before flushes and compactions waited as they should | 370,525 | 99 | 51.9 s | **failed**: 24 probes were refused. Nothing lost, and no wrong answer |
+| seed 1084549 | 407,854 | 75 | 54.8 s | passed, with three waits of over 52 s |
+
+There was no time for seeds 1476067351, 11627574 and 317658881, for fresh ones, or for `--eager-balancer`.
+
+The slow start once collapsed under `drill power-loss --like-chaos --data-mb 30 --outage 35s`, so we ran that too, with one loss and seed 1. All passed. The gain is a few seconds, which is also how much two like runs differ.
+
+| in the order of running | shards open, s | probes answered, s | backlog gone, s |
+|---|---|---|---|
+| with the patch | 27.5 | 40.0 | 41.9 |
+| without | 28.4 | 41.8 | 45.1 |
+| without | 30.0 | 48.3 | 52.2 |
+| with | 30.4 | 42.3 | 45.0 |
+| with | 24.0 | 37.8 | 40.0 |
+
+## What is left
+
+**There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.
+It shows only that part of the bug, since virtual time has no cold JVMs.
+
+**A request can still be refused just after a fault.** In the run that failed, every disk had been 1.7 s slow for 16 s, and the client itself refused the probes within 0.2 s of the end of that (we saw the first ten, all conditional puts).
+By reading, it was going by the rate of answers in its last window of 17.5 s, which the patch does not touch. It cannot tell a slow spell that has just ended from an overload that will last.
+Refusing only once the oldest request has really waited long would cure that, and would let a steep overload time requests out. We did not try it.

@@ -1,5 +1,7 @@
 # Chaos on two cores, second attempt: count the calls, and start a backlog slowly
 
+The slow start that this page arrives at [has since been removed](bug-chaos-on-two-cores-has-no-slack.md#the-backlog-no-longer-starts-slowly).
+
 ## The problem
 
 After [the first attempt](starved-backlog.md), `REFLOAT_JAVA_OPTS=-Xmx1g taskset -c 0-1 ./refloat drill chaos --minutes 8` had no slack against the limit of 60 s. Run three at a time on eight-core machines,
