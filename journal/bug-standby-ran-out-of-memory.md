@@ -1,17 +1,21 @@
-# A standby coordinator ran out of memory under a flood of large creates
+# A flood of held calls filled a coordinator's heap, which ended when it was a standby
 
-Id: C32. Status: open.
+Id: C32. Status: fixed.
 
 Found by: the developer, with `drill hostile --seed 26` on three cores of a busy machine.
 
-## What a user sees
+**How it showed.** Under `held-calls`, an active coordinator of 256 MB got no answer from its log for 10 s, and stepped down. It then got no answer from the catalog, which answered everybody else,
+and half a minute later it ended with `OutOfMemoryError`. The attack of that moment, `many-shards`, was not aimed at it.
 
-While clients flood the cluster with requests to create tables of thousands of shards with long keys, a standby coordinator with the least heap, 256 MB, can end with `OutOfMemoryError`.
-The active one went on, and the standby followed the log again once it was restarted. Give coordinators a larger heap, and run them under a supervisor.
+**Cause.** A port of that heap may have 16,384 streams, and one more closes the connection that has the most. `ConnectionLimit` stopped counting that connection's streams at once.
+But the closing was a task for the network's thread, which first reads from every other connection. So each eviction made room that was not yet free, and the evicted connection could go on opening streams that nobody counted.
+In a second run of `held-calls` we counted **58,694 streams and 244 MB of live objects** in the active coordinator. The standby beside it had 13 MB.
 
-## What is known
+That second run did not end a process, and there is no heap dump of the first. That the same full heap silenced the first run's log and catalog, and then ended it, is our inference.
 
-It was seen once, in the one run, during the attack `many-shards`. The cause has not been found, and **no test shows it yet**.
+**Fix.** An evicted connection takes no more frames. The streams of a connection that is closing, whoever closed it, count until they are let go. If they take the port a quarter beyond its limit,
+whoever opens more than its even part of such a quarter is closed too. A caller with a few streams is left alone. This holds for every port of every node.
 
-That process had been active until half a minute before, when under `held-calls` its log gave no answer for 10 s. It then waited for the catalog. So it may have kept memory from its own term,
-or have read a backlog of entries of megabytes at once. There is no heap dump to say which.
+**Tests.** Both of `StreamBurstTest`'s tests of streams failed without the fix. In one, a port with room for 200 calls held 2,001.
+
+**Cost.** In the moment when a flood has overfilled a port, an honest connection with many streams can be closed as well. Its caller sees a broken connection, and tries again.

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -26,6 +27,10 @@ import java.util.Set;
  * <p>Refusing whoever comes last would let one caller keep all others out. So one connection too
  * many closes the one that has been idle for longest, and one stream too many closes the connection
  * that has the most. To its caller that is a broken connection like any other.
+ *
+ * <p>A closed connection lets go of its streams only once its thread has read from all the others,
+ * and they count until then. While they overfill the port, nobody may open more than its part of a
+ * small reserve.
  *
  * <p>It also bounds the bytes that lie unread. A caller may send a whole window on a stream that is
  * not being read, and gRPC keeps them where no {@link StreamGuard} sees them.
@@ -39,6 +44,9 @@ final class ConnectionLimit {
   /** Asking the system is slow beside a node's start, and it never allows fewer files than this. */
   private static final int ALWAYS_ALLOWED = 256;
 
+  /** The reserve of streams is the limit divided by this. */
+  private static final int STREAMS_PER_SPARE = 4;
+
   private final long mostConnections;
   private final long mostStreams;
   private final long mostUnreadBytes;
@@ -50,7 +58,11 @@ final class ConnectionLimit {
   /** Those that have never had a stream, as no stranger's has. They are the first to go. */
   private final Set<Connection> unused = new LinkedHashSet<>();
 
+  /** No longer open, but their streams are still in memory. */
+  private final Set<Connection> closing = new HashSet<>();
+
   private long streams;
+  private long closingStreams;
   private long unreadBytes;
 
   ConnectionLimit(long mostConnections, long mostStreams) {
@@ -86,6 +98,12 @@ final class ConnectionLimit {
             if (unread != connection.unreadBytes) {
               countUnread(connection, unread);
             }
+          }
+
+          @Override
+          public void channelInactive(ChannelHandlerContext context) {
+            context.fireChannelInactive();
+            letGo(connection);
           }
         });
     admit(connection);
@@ -123,6 +141,16 @@ final class ConnectionLimit {
     if (streams > mostStreams) {
       evict(Collections.max(open, comparingInt(it -> it.streams)));
     }
+    if (change > 0 && overdraws(connection)) {
+      evict(connection);
+    }
+  }
+
+  private boolean overdraws(Connection connection) {
+    long reserve = mostStreams / STREAMS_PER_SPARE;
+    int inUse = open.size() - idle.size() + closing.size();
+    return streams + closingStreams > mostStreams + reserve
+        && connection.streams > Math.max(reserve / inUse, 1);
   }
 
   private synchronized void countUnread(Connection connection, long bytes) {
@@ -153,6 +181,7 @@ final class ConnectionLimit {
   /** The closing is a task of its own, since the connection may be in the middle of a frame. */
   private void evict(Connection connection) {
     forget(connection);
+    connection.frames.takeNoMore();
     Channel channel = connection.channel;
     channel.eventLoop().execute(() -> Connections.cut(channel));
   }
@@ -163,6 +192,17 @@ final class ConnectionLimit {
       unused.remove(connection);
       streams -= connection.streams;
       unreadBytes -= connection.unreadBytes;
+      if (connection.streams > 0) {
+        closing.add(connection);
+        closingStreams += connection.streams;
+      }
+    }
+  }
+
+  private synchronized void letGo(Connection connection) {
+    forget(connection);
+    if (closing.remove(connection)) {
+      closingStreams -= connection.streams;
     }
   }
 

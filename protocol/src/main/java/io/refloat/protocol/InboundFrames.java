@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -29,6 +31,8 @@ final class InboundFrames extends Http2FrameListenerDecorator {
 
   private final Http2Connection connection;
   private final Set<Integer> mayHaveUnread = new LinkedHashSet<>();
+
+  private volatile boolean evicted;
 
   private InboundFrames(GrpcHttp2ConnectionHandler http2) {
     super(http2.decoder().frameListener());
@@ -59,10 +63,39 @@ final class InboundFrames extends Http2FrameListenerDecorator {
     return bytes;
   }
 
+  /** For any thread. What has been read, or soon will be, would be counted by nobody. */
+  void takeNoMore() {
+    evicted = true;
+  }
+
+  /** The error makes the reader skip all that follows. The caller is not told of it. */
+  private void stopIfEvicted(ChannelHandlerContext context) throws Http2Exception {
+    if (evicted) {
+      Connections.cut(context.channel());
+      throw Http2Exception.connectionError(Http2Error.NO_ERROR, "the connection held too much");
+    }
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext context,
+      int stream,
+      Http2Headers headers,
+      int dependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean last)
+      throws Http2Exception {
+    stopIfEvicted(context);
+    super.onHeadersRead(context, stream, headers, dependency, weight, exclusive, padding, last);
+  }
+
   @Override
   public int onDataRead(
       ChannelHandlerContext context, int stream, ByteBuf data, int padding, boolean last)
       throws Http2Exception {
+    stopIfEvicted(context);
     mayHaveUnread.add(stream);
     ByteBuf whole = data.unwrap();
     int bytes = data.readableBytes();
