@@ -16,6 +16,12 @@ public final class BufferShares {
   /** What callers have sent on streams that are not being read. */
   static final long UNREAD = LIMIT / 6;
 
+  /**
+   * All the buffers that callers' bytes lie in, whatever has become of their calls. The two shares
+   * above lie within it, and end single calls before this closes a connection.
+   */
+  static final long INBOUND = LIMIT / 2;
+
   /** Replies that their callers have not taken: clients', and apart from those, nodes'. */
   public static final long UNSENT = LIMIT / 3;
 

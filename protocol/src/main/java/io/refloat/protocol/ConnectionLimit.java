@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the connections to one port, and their open streams together. Both cost memory before any
@@ -34,6 +35,9 @@ import java.util.Set;
  *
  * <p>It also bounds the bytes that lie unread. A caller may send a whole window on a stream that is
  * not being read, and gRPC keeps them where no {@link StreamGuard} sees them.
+ *
+ * <p>And it bounds the buffers themselves, in the same way as the streams. A call that has been
+ * refused or reset is counted by nobody else, but gathers bytes until its thread gets round to it.
  */
 final class ConnectionLimit {
   /** Several times what a connection or a stream holds, so that they take a part of the heap. */
@@ -47,9 +51,16 @@ final class ConnectionLimit {
   /** The reserve of streams is the limit divided by this. */
   private static final int STREAMS_PER_SPARE = 4;
 
+  /** And that of buffers by this. */
+  private static final int BUFFER_BYTES_PER_SPARE = 16;
+
   private final long mostConnections;
   private final long mostStreams;
   private final long mostUnreadBytes;
+  private final long mostBufferBytes;
+
+  /** Of closed connections too. */
+  private final AtomicLong bufferBytes = new AtomicLong();
 
   // Guarded by this, as are the connections' counts. All have the least recently used first.
   private final Set<Connection> open = new LinkedHashSet<>();
@@ -70,6 +81,12 @@ final class ConnectionLimit {
   }
 
   ConnectionLimit(long mostConnections, long mostStreams, long mostUnreadBytes) {
+    this(mostConnections, mostStreams, mostUnreadBytes, BufferShares.INBOUND);
+  }
+
+  ConnectionLimit(
+      long mostConnections, long mostStreams, long mostUnreadBytes, long mostBufferBytes) {
+    this.mostBufferBytes = mostBufferBytes;
     this.mostUnreadBytes = mostUnreadBytes;
     this.mostConnections = mostConnections;
     this.mostStreams = mostStreams;
@@ -87,7 +104,7 @@ final class ConnectionLimit {
   }
 
   private void watch(ChannelPipeline pipeline, GrpcHttp2ConnectionHandler http2) {
-    var connection = new Connection(pipeline.channel(), InboundFrames.of(http2));
+    var connection = new Connection(pipeline.channel(), http2);
     http2.connection().addListener(connection);
     pipeline.addFirst(
         new ChannelInboundHandlerAdapter() {
@@ -148,9 +165,33 @@ final class ConnectionLimit {
 
   private boolean overdraws(Connection connection) {
     long reserve = mostStreams / STREAMS_PER_SPARE;
-    int inUse = open.size() - idle.size() + closing.size();
-    return streams + closingStreams > mostStreams + reserve
-        && connection.streams > Math.max(reserve / inUse, 1);
+    return streams + closingStreams > mostStreams + reserve && connection.streams > partOf(reserve);
+  }
+
+  private void countBuffer(Connection connection, long change) {
+    connection.bufferBytes.addAndGet(change);
+    if (bufferBytes.addAndGet(change) > mostBufferBytes && change > 0) {
+      makeRoomForBuffers(connection);
+    }
+  }
+
+  private synchronized void makeRoomForBuffers(Connection reading) {
+    if (!open.contains(reading)) {
+      return;
+    }
+    if (open.stream().mapToLong(it -> it.bufferBytes.get()).sum() > mostBufferBytes) {
+      evict(Collections.max(open, comparingLong(it -> it.bufferBytes.get())));
+    }
+    long reserve = mostBufferBytes / BUFFER_BYTES_PER_SPARE;
+    if (bufferBytes.get() > mostBufferBytes + reserve
+        && reading.bufferBytes.get() > partOf(reserve)) {
+      evict(reading);
+    }
+  }
+
+  /** What each connection that is in use may have of a reserve. */
+  private long partOf(long reserve) {
+    return Math.max(reserve / Math.max(open.size() - idle.size() + closing.size(), 1), 1);
   }
 
   private synchronized void countUnread(Connection connection, long bytes) {
@@ -209,12 +250,13 @@ final class ConnectionLimit {
   private final class Connection extends Http2ConnectionAdapter {
     final Channel channel;
     final InboundFrames frames;
+    final AtomicLong bufferBytes = new AtomicLong();
     int streams;
     volatile long unreadBytes;
 
-    Connection(Channel channel, InboundFrames frames) {
+    Connection(Channel channel, GrpcHttp2ConnectionHandler http2) {
       this.channel = channel;
-      this.frames = frames;
+      this.frames = InboundFrames.of(http2, new InboundBuffers(bytes -> countBuffer(this, bytes)));
     }
 
     @Override

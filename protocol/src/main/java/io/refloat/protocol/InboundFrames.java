@@ -2,8 +2,6 @@ package io.refloat.protocol;
 
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
@@ -18,29 +16,23 @@ import java.util.Set;
 /**
  * Sees the data that one connection hands to gRPC, to know how much of it is kept. Used only on the
  * connection's thread.
- *
- * <p>A frame keeps the whole buffer that it was read into, so a caller who padded its frames could
- * make a node hold many times what is counted. A small frame in a large buffer is therefore copied.
  */
 final class InboundFrames extends Http2FrameListenerDecorator {
-  /** A full frame is a quarter of the largest read, so large messages are not copied. */
-  private static final int MOST_HELD_PER_BYTE = 8;
-
-  /** A request of this size is not counted, so it goes to the heap, where its stream is. */
-  private static final int TINY_BYTES = 1 << 10;
-
+  private final InboundBuffers buffers;
   private final Http2Connection connection;
   private final Set<Integer> mayHaveUnread = new LinkedHashSet<>();
 
   private volatile boolean evicted;
 
-  private InboundFrames(GrpcHttp2ConnectionHandler http2) {
+  private InboundFrames(GrpcHttp2ConnectionHandler http2, InboundBuffers buffers) {
     super(http2.decoder().frameListener());
+    this.buffers = buffers;
     connection = http2.connection();
   }
 
-  static InboundFrames of(GrpcHttp2ConnectionHandler http2) {
-    var frames = new InboundFrames(http2);
+  static InboundFrames of(GrpcHttp2ConnectionHandler http2, InboundBuffers buffers) {
+    var frames = new InboundFrames(http2, buffers);
+    http2.setCumulator(buffers);
     http2.decoder().frameListener(frames);
     return frames;
   }
@@ -97,15 +89,7 @@ final class InboundFrames extends Http2FrameListenerDecorator {
       throws Http2Exception {
     stopIfEvicted(context);
     mayHaveUnread.add(stream);
-    ByteBuf whole = data.unwrap();
-    int bytes = data.readableBytes();
-    if (bytes > TINY_BYTES && (whole == null || whole.capacity() <= MOST_HELD_PER_BYTE * bytes)) {
-      return super.onDataRead(context, stream, data, padding, last);
-    }
-    ByteBuf copy =
-        bytes <= TINY_BYTES
-            ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(data))
-            : context.alloc().buffer(bytes).writeBytes(data);
+    ByteBuf copy = buffers.copyOf(context.alloc(), data);
     try {
       return super.onDataRead(context, stream, copy, padding, last);
     } finally {

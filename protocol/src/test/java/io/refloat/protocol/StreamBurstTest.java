@@ -3,11 +3,16 @@ package io.refloat.protocol;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -23,16 +28,22 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Calls pile up in many sockets while a port's one thread is busy, and it holds each for ever. */
 class StreamBurstTest {
   private static final int MOST_STREAMS = 200;
+  private static final int MOST_BUFFER_BYTES = 2 << 20;
+  private static final int FRAME_BYTES = 16 << 10;
+  private static final int DATA = 0;
   private static final int HEADERS = 1;
   private static final int SETTINGS = 4;
   private static final int PING = 6;
@@ -43,18 +54,24 @@ class StreamBurstTest {
   private final List<Socket> sockets = new ArrayList<>();
   private final AtomicInteger held = new AtomicInteger();
   private final AtomicInteger mostHeld = new AtomicInteger();
+  private final AtomicLong mostBufferBytes = new AtomicLong();
+  private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
   private final Server server =
       NettyServerBuilder.forAddress(
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              new ConnectionLimit(100, MOST_STREAMS)
+              new ConnectionLimit(100, MOST_STREAMS, Long.MAX_VALUE, MOST_BUFFER_BYTES)
                   .around(InternalProtocolNegotiators.serverPlaintext()))
           .bossEventLoopGroup(thread)
           .workerEventLoopGroup(thread)
           .channelType(NioServerSocketChannel.class)
+          .withChildOption(ChannelOption.ALLOCATOR, allocator)
+          .addStreamTracerFactory(new BufferWatch())
+          .permitKeepAliveWithoutCalls(true)
+          .permitKeepAliveTime(0, TimeUnit.SECONDS)
           .directExecutor()
           .addService(
               ServerServiceDefinition.builder(RelayGrpc.SERVICE_NAME)
-                  .addMethod(RelayGrpc.getTunnelMethod(), (call, headers) -> hold())
+                  .addMethod(RelayGrpc.getTunnelMethod(), (call, headers) -> hold(call))
                   .build())
           .build()
           .start();
@@ -76,23 +93,9 @@ class StreamBurstTest {
       connect();
     }
     Socket modest = connect();
-    var busy = new Semaphore(0);
-    var done = new Semaphore(0);
-    thread.execute(
-        () -> {
-          busy.release();
-          done.acquireUninterruptibly();
-        });
-    busy.acquire();
-    for (Socket socket : sockets) {
-      socket.getOutputStream().write(calls(socket.equals(modest) ? 1 : MOST_STREAMS / 2));
-    }
 
-    done.release();
+    sendWhileBusy(socket -> calls(socket.equals(modest) ? 1 : MOST_STREAMS / 2));
 
-    for (Socket socket : sockets) {
-      answersPing(socket);
-    }
     assertThat(mostHeld.get()).isBetween(MOST_STREAMS, 2 * MOST_STREAMS);
     assertThat(answersPing(modest)).isTrue();
   }
@@ -110,7 +113,70 @@ class StreamBurstTest {
     assertThat(answersPing(next)).as("the room is free again").isTrue();
   }
 
-  private ServerCall.Listener<TunnelChunk> hold() {
+  @Test
+  void anUnfinishedRequestKeepsLittleMoreThanItsBytes() throws Exception {
+    Socket caller = connect();
+
+    caller.getOutputStream().write(unfinishedRequest(60));
+
+    assertThat(answersPing(caller)).isTrue();
+    assertThat(allocator.metric().usedDirectMemory())
+        .isBetween(60L * FRAME_BYTES, 66L * FRAME_BYTES);
+  }
+
+  @Test
+  void theBuffersOfClosedConnectionsCountUntilTheyAreLetGo() throws Exception {
+    for (int caller = 0; caller < 90; caller++) {
+      connect();
+    }
+    Socket modest = connect();
+
+    sendWhileBusy(socket -> socket.equals(modest) ? calls(1) : unfinishedRequest(3));
+    sendWhileBusy(socket -> socket.equals(modest) ? new byte[0] : moreOfIt(3));
+
+    assertThat(mostBufferBytes.get()).isBetween(MOST_BUFFER_BYTES / 2L, 2L * MOST_BUFFER_BYTES);
+    assertThat(answersPing(modest)).isTrue();
+  }
+
+  /** Returns once the port has read it all. */
+  private void sendWhileBusy(Function<Socket, byte[]> bytes) throws Exception {
+    var busy = new Semaphore(0);
+    var done = new Semaphore(0);
+    thread.execute(
+        () -> {
+          busy.release();
+          done.acquireUninterruptibly();
+        });
+    busy.acquire();
+    try {
+      for (Socket socket : sockets) {
+        socket.getOutputStream().write(bytes.apply(socket));
+      }
+    } finally {
+      done.release();
+    }
+    for (Socket socket : List.copyOf(sockets)) {
+      if (!answersPing(socket)) {
+        socket.close();
+        sockets.remove(socket);
+      }
+    }
+  }
+
+  private final class BufferWatch extends ServerStreamTracer.Factory {
+    @Override
+    public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+      return new ServerStreamTracer() {
+        @Override
+        public void inboundWireSize(long bytes) {
+          mostBufferBytes.accumulateAndGet(allocator.metric().usedDirectMemory(), Math::max);
+        }
+      };
+    }
+  }
+
+  private ServerCall.Listener<TunnelChunk> hold(ServerCall<?, ?> call) {
+    call.request(1);
     mostHeld.accumulateAndGet(held.incrementAndGet(), Math::max);
     return new ServerCall.Listener<>() {
       @Override
@@ -171,6 +237,17 @@ class StreamBurstTest {
       all.writeBytes(frame(HEADERS, END_OF_HEADERS, 2 * call + 1, block));
     }
     return all.toByteArray();
+  }
+
+  /** One call, and so many full frames of a larger message. */
+  private static byte[] unfinishedRequest(int frames) {
+    byte[] first = ByteBuffer.allocate(FRAME_BYTES).putInt(1, 2 << 20).array();
+    return Bytes.concat(calls(1), frame(DATA, 0, 1, first), moreOfIt(frames - 1));
+  }
+
+  private static byte[] moreOfIt(int frames) {
+    byte[] one = frame(DATA, 0, 1, new byte[FRAME_BYTES]);
+    return Bytes.concat(Collections.nCopies(frames, one).toArray(byte[][]::new));
   }
 
   private static byte[] frame(int type, int flags, int stream, byte[] body) {
