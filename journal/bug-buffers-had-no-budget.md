@@ -16,7 +16,7 @@ and the shipped limit had been raised to 4 GB, though the guide asks operators f
 | unsent replies to clients | a third | the oldest is reset |
 
 Nodes' calls to each other have allowances of their own, a gateway's calls get at most two thirds, and a file node's unsent reads a third. What a node itself sends was bounded already.
-`InboundFrames` copies a small frame out of the large buffer that it would otherwise keep.
+Since [X10](bug-callers-buffers-starved-the-log.md), each frame is copied out of the buffer that it would otherwise keep, and the buffers themselves are counted.
 
 **Tests.** `ConnectionLimitTest.tooManyUnreadBytesCloseTheConnectionThatHasTheMost` and `StreamGuardTest.unreadRepliesThatTheirHandlerCountsAreDroppedToo` were seen to fail without those rules. `UnreadStreams` now holds, at 399 MB resident.
 `drill hostile` has the attack `unread-streams`. All its largest changes have 16 MB again, and any eviction fails it. On four cores it passed:
@@ -33,7 +33,7 @@ Nodes' calls to each other have allowances of their own, a gateway's calls get a
 **Cost.** A large heap no longer buys more room for these. Beyond 200 MB of unsent replies a server resets the oldest, even if its caller is only slow, and a gateway's calls get at most 400 MB. Raising `-XX:MaxDirectMemorySize` raises every share.
 Each small frame is copied once. We did not measure speed. The process of a drill or benchmark, which is no node, keeps the limit of 4 GB.
 
-**Where it is weakest.** The shares count the bytes of messages, and not the allocator's waste. A caller who pads its frames with care can still make each counted byte keep up to eight; we did not stage that.
+**Where it is weakest.** The shares count the bytes of messages, and not the allocator's waste. That came true as X10.
 Replies on their way to a node, such as an heir's reads, are bounded only by what that node asks for.
 
 ## Attempts to break it

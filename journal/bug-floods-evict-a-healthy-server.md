@@ -11,13 +11,9 @@ Stop the flood, or give the servers more processors and memory.
 
 ## What is known
 
-There are two ways.
-
 **Its log is held up for seconds.** The coordinator evicts a server whose log has stalled for 4 s, or up to 10 s if most servers are kept waiting, provided that half of the servers are fine. [With few servers, half is a weak quorum](coordinator-symptoms.md).
 We have not changed that rule. Such a server acknowledges no write, and looks just like one that has been cut off from the file nodes, whose shards must be moved. With two racks, that can be half of all servers.
 
-**Its log's writer runs out of network buffers.** `drill hostile --seed 26` was run once this round, on three cores of a busy machine. During `large-writes` a server's log writer failed with
-"Cannot reserve 2097152 bytes of direct buffer memory", at a limit of 256 MB, and the server gave up its incarnation. Its shards served again a second later. That is a hole in [the buffers' budget](bug-buffers-had-no-budget.md), and no fix has been tried.
-The same run showed [C32](bug-standby-ran-out-of-memory.md). `drill overload` was not run again for this page.
+A second way, in which the log's writer ran out of network buffers, is fixed as [X10](bug-callers-buffers-starved-the-log.md). `drill overload` was not run again for this page.
 
-**Test.** `FailureDetectionTest.twoServersOfFourWhoseLogsAFloodHoldsUpForSecondsAreNotEvicted` shows the first way, and is marked as a known bug. The second has none.
+**Test.** `FailureDetectionTest.twoServersOfFourWhoseLogsAFloodHoldsUpForSecondsAreNotEvicted` shows it, and is marked as a known bug.

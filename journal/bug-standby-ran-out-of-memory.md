@@ -16,6 +16,6 @@ That second run did not end a process, and there is no heap dump of the first. T
 **Fix.** An evicted connection takes no more frames. The streams of a connection that is closing, whoever closed it, count until they are let go. If they take the port a quarter beyond its limit,
 whoever opens more than its even part of such a quarter is closed too. A caller with a few streams is left alone. This holds for every port of every node.
 
-**Tests.** Both of `StreamBurstTest`'s tests of streams failed without the fix. In one, a port with room for 200 calls held 2,001.
+**Tests.** `StreamBurstTest.aConnectionThatIsToBeClosedBeginsNoMoreCalls` and `theStreamsOfClosedConnectionsCountUntilTheyAreLetGo` failed without the fix. In the second, a port with room for 200 calls held 2,001.
 
 **Cost.** In the moment when a flood has overfilled a port, an honest connection with many streams can be closed as well. Its caller sees a broken connection, and tries again.
