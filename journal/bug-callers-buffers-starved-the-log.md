@@ -18,6 +18,7 @@ A port's buffers may take half of the limit. Beyond that, the connection with th
 **Tests.** In `StreamBurstTest`, which asks the allocator itself, `anUnfinishedRequestKeepsLittleMoreThanItsBytes` (1.8 MB for 1 MB) and `theBuffersOfClosedConnectionsCountUntilTheyAreLetGo` (11.8 MB, at a port that may now have 2) failed without the fix.
 
 `large-reads,large-writes` with seed 26 was run before and after, on three cores, and passed both times. The attacked server's buffers, sampled every 50 ms, reached 236 of 256 MB before, and 150 MB after.
+With the fix, the whole `drill hostile --seed 26` passed, once, with at most 130 MB. So did four of its attacks with TLS, `large-writes` among them.
 
 **Cost.** Every frame that a port receives is copied once more, a file node's appends too. We did not measure speed. At a port whose buffers are full, honest connections that are sending much can be closed with the greedy one.
 A gateway's unfinished requests now lose their connection at 300 MB, before its calls' own limit of 400 MB.

@@ -17,5 +17,6 @@ That second run did not end a process, and there is no heap dump of the first. T
 whoever opens more than its even part of such a quarter is closed too. A caller with a few streams is left alone. This holds for every port of every node.
 
 **Tests.** `StreamBurstTest.aConnectionThatIsToBeClosedBeginsNoMoreCalls` and `theStreamsOfClosedConnectionsCountUntilTheyAreLetGo` failed without the fix. In the second, a port with room for 200 calls held 2,001.
+With the fix, the most in six samples during `held-calls` was 18,306 streams and 69 MB, and the whole `drill hostile --seed 26` passed, once.
 
 **Cost.** In the moment when a flood has overfilled a port, an honest connection with many streams can be closed as well. Its caller sees a broken connection, and tries again.
