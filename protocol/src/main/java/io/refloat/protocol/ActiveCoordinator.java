@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,19 @@ public final class ActiveCoordinator {
   /** The same, for a caller who must know whether the answer is to the only copy that was sent. */
   public <Q, R> CompletableFuture<R> call(
       MethodDescriptor<Q, R> method, Q request, Duration timeout, Runnable onEachSend) {
-    var call = new Call<>(method, request, timeout, onEachSend);
+    return callAfresh(
+        method,
+        () -> {
+          onEachSend.run();
+          return request;
+        },
+        timeout);
+  }
+
+  /** The same, for a request that would go stale while it waits. It is made anew for each send. */
+  public <Q, R> CompletableFuture<R> callAfresh(
+      MethodDescriptor<Q, R> method, Supplier<Q> request, Duration timeout) {
+    var call = new Call<>(method, request, timeout);
     Active known;
     boolean first;
     synchronized (this) {
@@ -231,25 +244,23 @@ public final class ActiveCoordinator {
   private final class Call<Q, R> {
     final CompletableFuture<R> reply = new CompletableFuture<>();
     private final MethodDescriptor<Q, R> method;
-    private final Q request;
+    private final Supplier<Q> request;
     private final Duration timeout;
-    private final Runnable onEachSend;
     private final long startNanos = environment.nanos();
     private volatile @Nullable CompletableFuture<R> attempt;
 
-    Call(MethodDescriptor<Q, R> method, Q request, Duration timeout, Runnable onEachSend) {
+    Call(MethodDescriptor<Q, R> method, Supplier<Q> request, Duration timeout) {
       this.method = method;
       this.request = request;
       this.timeout = timeout;
-      this.onEachSend = onEachSend;
     }
 
     void sendTo(Active target) {
       abandonAttempt();
-      onEachSend.run();
+      Q next = request.get();
       Duration left = timeout.minus(environment.since(startNanos));
       CompletableFuture<R> sent =
-          Network.withoutThrowing(() -> network.call(target.address(), method, request, left));
+          Network.withoutThrowing(() -> network.call(target.address(), method, next, left));
       attempt = sent;
       sent.whenComplete(
           (value, failure) -> {

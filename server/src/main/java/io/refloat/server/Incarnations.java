@@ -14,6 +14,7 @@ import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,11 +119,12 @@ final class Incarnations {
       try {
         // First, so that no coordinator of another cluster than its storage's can take it in.
         process.network().bindTo(process.storage().clusterId());
-        JoinRequest timed = request.toBuilder().setClock(process.clock().report()).build();
+        Supplier<JoinRequest> timed =
+            () -> request.toBuilder().setClock(process.clock().report()).build();
         JoinReply reply =
             process
                 .coordinator()
-                .call(MembershipGrpc.getJoinMethod(), timed, timeouts.call())
+                .callAfresh(MembershipGrpc.getJoinMethod(), timed, timeouts.call())
                 .get();
         process.clock().adjust(sentNanos, reply.getTime());
         return reply.getIncarnation();

@@ -12,6 +12,7 @@ import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.server.serving.DataService;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.storage.SharedStorage;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class StorageServer implements AutoCloseable {
             process.clock(),
             process.network(),
             process.coordinator(),
+            each -> readClocksOfOtherMachines(process, each),
             environment,
             settings.timeouts());
     var routes = new Routes();
@@ -45,6 +47,18 @@ public final class StorageServer implements AutoCloseable {
     address = settings.identity().advertisedWhenBoundTo(listener.address());
     witnesses.watch();
     joiner = environment.startDedicated("incarnations", () -> incarnations.run(address));
+  }
+
+  private static void readClocksOfOtherMachines(Surroundings process, LongConsumer each) {
+    Identity own = process.settings().identity();
+    process
+        .storage()
+        .readClocks(
+            it -> {
+              if (!it.rack().equals(own.rack()) || !it.host().equals(own.advertised().host())) {
+                each.accept(it.wallMicros());
+              }
+            });
   }
 
   /**

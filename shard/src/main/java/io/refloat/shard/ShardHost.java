@@ -12,6 +12,11 @@ public interface ShardHost {
   /** The cluster's time, for new timestamps. */
   ClusterInstant now();
 
+  /** The timestamp for a cell that is written now. */
+  default long stampMicros() {
+    return now().micros();
+  }
+
   /** The time for what reads leave out as expired. It may lag behind {@link #now}. */
   default ClusterInstant expiry() {
     return now();

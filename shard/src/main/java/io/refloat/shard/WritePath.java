@@ -207,7 +207,7 @@ final class WritePath {
     Schema schema = host.schema();
     ClusterInstant now = host.expiry();
     Premises premises = source.premises(schema, now);
-    long timestamp = history.nextTimestamp(host.now().micros());
+    long timestamp = history.nextTimestamp(host.stampMicros());
     var draft = new Draft(change, schema, premises.newest(), premises.selected(), now, timestamp);
     long counter = lastCounter + 1;
     byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The running time is taken over from a server that remembers it, or else goes on from the
  * record. No process counts time that it did not see pass, so a copy can be behind but not far
- * ahead, and the latest is the right one.
+ * ahead, and the latest is the right one. After a gap in its own clock this one is in the place of
+ * a new coordinator: it needs the time from a server, or makes a cold start.
  *
  * <p>Wall clocks only decide when the time {@linkplain TimeSteps steps}, so a wrong decision here
  * costs true timestamps, but expires nothing. A step needs most of the recorded machines, not of
@@ -62,6 +63,9 @@ final class ClusterClock {
 
   /** Until then it is not known whether the cluster was off, and servers are told nothing. */
   private boolean hasTime;
+
+  private boolean everHadTime;
+  private boolean wantsMarks;
 
   // These are on the monotonic clock.
   private long firstServerHeardMicros = Long.MAX_VALUE;
@@ -115,7 +119,7 @@ final class ClusterClock {
   void marked(long runningMicros) {
     long now = monotonicMicros();
     if (!hasTime) {
-      offsetMicros = Math.max(offsetMicros, runningMicros - now);
+      catchUp(runningMicros - now);
       caughtUpMicros = now + micros(timeouts.clockCatchUp());
     } else if (runningMicros - now > offsetMicros) {
       catchUp(runningMicros - now);
@@ -131,13 +135,23 @@ final class ClusterClock {
   /** Takes in the clocks of a server. */
   void heard(String server, String host, String rack, ClockReport report) {
     long now = monotonicMicros();
-    firstServerHeardMicros = Math.min(firstServerHeardMicros, now);
+    boolean knowsTime = sharesRunningTime(report) && report.getUnwatchedMicros() <= toleranceMicros;
+    if (!knowsTime) {
+      firstServerHeardMicros = Math.min(firstServerHeardMicros, now);
+    }
     long readMicros = now;
     if (sharesRunningTime(report)) {
       long running = runningMicrosOf(report);
-      follow(new Lead(host, rack, running - now), now);
-      if (report.getUnwatchedMicros() == 0 && now - gapEndedMicros > toleranceMicros) {
-        unwatchedMicros = 0; // it was a leap, and must not bear out a server's later one
+      if (hasTime) {
+        follow(new Lead(host, rack, running - now), now, isBeliedByItsWallClock(report, now));
+      } else {
+        catchUp(running - now);
+        // A report that waited for this process says nothing about the gap.
+        boolean isSettled =
+            unwatchedMicros <= toleranceMicros || now - gapEndedMicros > toleranceMicros;
+        if (knowsTime && isSettled) {
+          takeOver(now);
+        }
       }
       // By its own copy of the time, the vote does not depend on how long the report took.
       readMicros =
@@ -156,16 +170,24 @@ final class ClusterClock {
 
   /** This process's copy of the time, as a witness gives it. */
   ClockReport report() {
+    long now = monotonicMicros();
     return ClockReport.newBuilder()
-        .setClusterMicros(hasTime ? monotonicMicros() + presentOffsetMicros() : 0)
+        .setClusterMicros(everHadTime ? now + presentOffsetMicros() : 0)
         .setSteps(steps.count())
         .setShiftMicros(steps.shiftMicros())
-        .setUnwatchedMicros(monotonicMicros() < mayBeBehindUntilMicros ? unwatchedMicros : 0)
+        .setUnwatchedMicros(unwatchedMicros)
         .build();
   }
 
   boolean hasTime() {
     return hasTime;
+  }
+
+  /** True once after each gap, for servers may have marked the time meanwhile. */
+  boolean beginsToAwaitMarks() {
+    boolean wanted = wantsMarks;
+    wantsMarks = false;
+    return wanted;
   }
 
   /** Whether more votes are needed soon. */
@@ -175,8 +197,9 @@ final class ClusterClock {
 
   /** No server follows a former line any more. */
   void completeSteps() {
+    long now = monotonicMicros();
     if (hasTime) {
-      steps = steps.completedAt(monotonicMicros() + offsetMicros);
+      steps = steps.completedAt(now + offsetMicros);
     }
   }
 
@@ -219,11 +242,12 @@ final class ClusterClock {
   }
 
   private ClusterTime timeBy(TimeRecord record) {
+    long now = monotonicMicros();
     if (!hasTime || record.steps().count() != steps.count()) {
       return ClusterTime.getDefaultInstance();
     }
     return ClusterTime.newBuilder()
-        .setNowMicros(monotonicMicros() + presentOffsetMicros())
+        .setNowMicros(now + presentOffsetMicros())
         .setAgreedMicros(agreedMicros)
         .setSteps(TimeWire.encode(record.steps()))
         .setRecordedRunningMicros(record.runningMicros())
@@ -240,22 +264,38 @@ final class ClusterClock {
     return report.getClusterMicros() - report.getShiftMicros();
   }
 
+  /** Whether its wall clock shows this process's time, and not the one that it reports. */
+  private boolean isBeliedByItsWallClock(ClockReport report, long now) {
+    long wall = report.getWallMicros();
+    return Math.abs(wall - now - presentOffsetMicros()) <= toleranceMicros
+        && report.getClusterMicros() - wall > 2 * toleranceMicros;
+  }
+
+  private void takeOver(long now) {
+    Duration wary = everHadTime ? timeouts.giveUp() : timeouts.clockSettling();
+    mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(wary));
+    backers = everHadTime ? backers : Integer.MAX_VALUE;
+    gainTime();
+  }
+
+  private void gainTime() {
+    hasTime = true;
+    everHadTime = true;
+    unwatchedMicros = 0;
+  }
+
   /**
    * A server that is far ahead shows that this process has missed some time. A report is old when
    * it arrives, so for a while after that any lead counts. Otherwise it takes two machines, or the
    * fastest monotonic clock would drag the time along.
    */
-  private void follow(Lead lead, long now) {
+  private void follow(Lead lead, long now, boolean isBelied) {
     long by = lead.offsetMicros() - offsetMicros;
-    if (!hasTime) {
-      hasTime = true;
-      backers = Integer.MAX_VALUE;
-      mayBeBehindUntilMicros = now + micros(timeouts.clockSettling());
-    } else if (by > toleranceMicros) {
+    if (by > toleranceMicros && !isBelied) {
       log.info("A server's running time is {} s ahead, so this one catches up", by / 1_000_000);
       mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(timeouts.giveUp()));
     }
-    if (now < mayBeBehindUntilMicros) {
+    if (now < mayBeBehindUntilMicros && !isBelied) {
       catchUp(lead.offsetMicros());
     } else if (by > USUAL_LEAD_MICROS) {
       Lead other = lastLead;
@@ -284,7 +324,7 @@ final class ClusterClock {
       // A shard's timestamps never go back, so a guess that was ahead would stay with it.
       offsetMicros = most.map(Consensus::offsetMicros).orElseGet(ballot::earliestOffsetMicros);
     }
-    hasTime = true;
+    gainTime();
     steps = steps.afterColdStart();
     Optional<Consensus> believed = most.filter(it -> aheadMicros(it) >= -toleranceMicros);
     step(now, believed.map(it -> Math.max(aheadMicros(it), 0)).orElse(0L));
@@ -396,15 +436,21 @@ final class ClusterClock {
 
   /**
    * Leaves a long gap since the last look out of the running time, for it may be a leap of the
-   * clock. If it was a pause, the servers have the time. So read the offset after this, not before.
+   * clock. If it was a pause, the servers have the time, and until then none is given out. So read
+   * the offset and {@code hasTime} after this, not before.
    */
   private long monotonicMicros() {
     long now = Math.floorDiv(environment.nanos(), 1_000);
     long gap = now - lookedMicros;
     if (gap > toleranceMicros) {
       offsetMicros -= gap;
-      unwatchedMicros = gap + (lookedMicros < mayBeBehindUntilMicros ? unwatchedMicros : 0);
-      mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(timeouts.giveUp()));
+      unwatchedMicros += gap;
+      if (hasTime) {
+        hasTime = false;
+        wantsMarks = true;
+        firstServerHeardMicros = Long.MAX_VALUE;
+        caughtUpMicros = Long.MAX_VALUE;
+      }
       caughtUpMicros += caughtUpMicros == Long.MAX_VALUE ? 0 : gap;
       gapEndedMicros = now;
       lastLead = null;

@@ -66,6 +66,9 @@ public final class Timekeeping {
     if (clock().isUnsettled() || hasPassed(term.timeouts().heartbeat(), advancedNanos)) {
       advance(transaction);
     }
+    if (clock().beginsToAwaitMarks()) {
+      readMarks(transaction);
+    }
     Duration betweenAsks = clock().isUnsettled() ? term.timeouts().late() : usualBetweenAsks();
     if (hasPassed(betweenAsks, storageAskedNanos)) {
       askStorage();
@@ -116,9 +119,14 @@ public final class Timekeeping {
   }
 
   private ClusterTime withWitnesses(ClusterTime time, Server server) {
-    return time.getNowMicros() == 0
-        ? time
-        : time.toBuilder().addAllWitnesses(witnesses.of(server)).build();
+    if (time.getNowMicros() == 0) {
+      return time;
+    }
+    List<String> others = witnesses.of(server);
+    return time.toBuilder()
+        .addAllWitnesses(others)
+        .addAllNeighbours(others.isEmpty() ? witnesses.onTheMachineOf(server) : List.of())
+        .build();
   }
 
   private void advance(Transaction<ClusterState, Change, Effect> transaction) {

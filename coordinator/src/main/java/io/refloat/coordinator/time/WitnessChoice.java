@@ -29,23 +29,28 @@ final class WitnessChoice {
     return present.equals(live) ? this : new WitnessChoice(present);
   }
 
-  /** Their addresses. They are on its own machine only if no other machine has a server. */
+  /** Their addresses. None is on its own machine, which has one clock for all. */
   List<String> of(Server server) {
     return server.stage() == Server.Stage.LIVE
         ? choices.computeIfAbsent(server, this::choose)
         : choose(server);
   }
 
+  /** For a server that has no witness, and so shares its machine with all the others. */
+  List<String> onTheMachineOf(Server server) {
+    return neighbours(server).stream()
+        .limit(IN_ITS_RACK)
+        .map(it -> it.address().toString())
+        .toList();
+  }
+
   private List<String> choose(Server server) {
     List<Server> chosen = inOtherRacks(server);
-    List<Server> neighbours = neighbours(server);
-    neighbours.stream()
+    neighbours(server).stream()
         .filter(it -> !it.address().host().equals(server.address().host()))
         .limit(IN_ITS_RACK)
         .forEach(chosen::add);
-    return (chosen.isEmpty() ? neighbours.stream().limit(IN_ITS_RACK) : chosen.stream())
-        .map(it -> it.address().toString())
-        .toList();
+    return chosen.stream().map(it -> it.address().toString()).toList();
   }
 
   private List<Server> inOtherRacks(Server server) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
@@ -179,7 +178,6 @@ class ClusterClockTest {
   }
 
   @Test
-  @KnownBug("C13")
   void aServerWhoseMonotonicClockHasLeaptDoesNotLeadANewCoordinatorAstray() {
     run(
         cluster -> {

@@ -17,11 +17,17 @@ import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
+import io.refloat.storage.ClockReading;
+import io.refloat.storage.SharedStorage;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +46,7 @@ final class Machines {
   final RefloatClient client;
   boolean loseRepliesToHeartbeats;
   Predicate<CommandRequest> lostCommands = _ -> false;
+  boolean storageShowsItsClock;
   Faults faultsOfStorage = Faults.NONE;
   private final Simulation simulation;
   private final MemoryStorage storage;
@@ -61,6 +68,26 @@ final class Machines {
     MemoryStorage client = storage.connect(node);
     client.inject((call, name) -> faultsOfStorage.fateOf(call, name));
     return client;
+  }
+
+  private SharedStorage storageOfServer(SimulatedNode node) {
+    MemoryStorage client = storageOf(node);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (storageShowsItsClock && method.getName().equals("readClocks")) {
+            @SuppressWarnings("unchecked")
+            var each = (Consumer<ClockReading>) arguments[0];
+            long wall = simulation.driver().wallMicros();
+            each.accept(new ClockReading("storage", "storage", RACK, wall, node.nanos()));
+          }
+          try {
+            return method.invoke(client, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Class<?>[] faces = {SharedStorage.class};
+    return (SharedStorage) Proxy.newProxyInstance(getClass().getClassLoader(), faces, handler);
   }
 
   private Network networkOf(SimulatedNode node) {
@@ -106,12 +133,22 @@ final class Machines {
     }
 
     private void startServer() {
-      var identity = new Identity(host, RACK, new Address(host, SERVER_PORT));
+      server = startServer(host, SERVER_PORT);
+    }
+
+    /** The caller ends it. */
+    SimulatedNode startSecondServer() {
+      return startServer(host + "-b", SERVER_PORT + 1);
+    }
+
+    private SimulatedNode startServer(String name, int port) {
+      var identity = new Identity(name, RACK, new Address(host, port));
       var settings = ServerSettings.of(identity, coordinators).withHeap(SimulatedStore.HEAP_BYTES);
       SimulatedNode node = boot();
-      server = node;
       node.start(
-          "main", () -> StorageServer.start(settings, node, networkOf(node), storageOf(node)));
+          "main",
+          () -> StorageServer.start(settings, node, networkOf(node), storageOfServer(node)));
+      return node;
     }
 
     SimulatedNode server() {

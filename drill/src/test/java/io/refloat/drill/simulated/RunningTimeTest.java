@@ -781,6 +781,162 @@ class RunningTimeTest {
         });
   }
 
+  @Test
+  void timestampsAreTrueAtOnceIfEveryServerRestartedWhileTheCoordinatorWasPaused() {
+    for (int millisUntilTheyDie : List.of(0, 600)) {
+      run(
+          3,
+          Duration.ZERO,
+          cluster -> {
+            SimulatedNode coordinator = cluster.leaveOneCoordinator();
+            coordinator.pause();
+            cluster.sleep(Duration.ofMillis(millisUntilTheyDie));
+            cluster.machines.all.forEach(it -> it.server().kill());
+            cluster.sleep(ofSeconds(20));
+            cluster.machines.all.forEach(Machine::restartServer);
+            coordinator.resume();
+
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+          });
+    }
+  }
+
+  @Test
+  void aLeapOfTheMachineThatHasEveryServerExpiresNothing() {
+    run(
+        2,
+        ofMinutes(5),
+        cluster -> {
+          Machine machine = cluster.machines.all.getLast();
+          var servers = List.of(machine.server(), machine.startSecondServer());
+          cluster.machines.all.getFirst().server().kill();
+          cluster.leaveOneCoordinator();
+          cluster.put("r");
+          servers.forEach(it -> it.leap(ofHours(2)));
+
+          assertThat(cluster.has("r")).isTrue();
+          cluster.sleep(ofSeconds(5));
+          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void serversThatWakeLongAfterTheOthersAgeNothingThatWasStampedMeanwhile() {
+    for (boolean coordinatorRestarts : List.of(false, true)) {
+      run(
+          3,
+          ofSeconds(60),
+          cluster -> {
+            List<Machine> all = cluster.machines.all;
+            cluster.moveTo(all.getFirst());
+            SimulatedNode coordinator = cluster.leaveOneCoordinator();
+            coordinator.pause();
+            all.forEach(it -> it.server().pause());
+            cluster.sleep(ofSeconds(90));
+            if (coordinatorRestarts) {
+              all.getFirst().killCoordinator();
+              all.getFirst().startCoordinator();
+              all.getFirst().server().resume();
+            } else {
+              coordinator.resume();
+              all.getFirst().restartServer();
+            }
+            cluster.sleep(ofSeconds(20));
+            cluster.put("r");
+            all.subList(1, 3).forEach(it -> it.server().resume());
+            cluster.sleep(ofSeconds(10));
+
+            assertThat(cluster.has("r")).isTrue();
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+          });
+    }
+  }
+
+  @Test
+  void theOnlyServerStampsNothingInThePastIfItWakesBeforeTheCoordinator() {
+    run(
+        1,
+        ofSeconds(30),
+        cluster -> {
+          Machine machine = cluster.machines.all.getFirst();
+          cluster.put("learns where the shard is");
+          machine.coordinator().pause();
+          machine.server().pause();
+          cluster.sleep(ofSeconds(35));
+          machine.server().resume();
+          cluster.put("r");
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+          machine.coordinator().resume();
+
+          for (int look = 0; look < 20; look++) {
+            assertThat(cluster.has("r")).isTrue();
+            cluster.sleep(Duration.ofMillis(500));
+          }
+        });
+  }
+
+  @Test
+  void withNoCoordinatorTheWallClockOfARestartedServerConfirmsTheTime() {
+    servesWithNoCoordinator(cluster -> cluster.machines.all.getLast().restartServer());
+  }
+
+  @Test
+  void withNoCoordinatorAndNoOtherServerTheWallClockOfStorageConfirmsTheTime() {
+    servesWithNoCoordinator(
+        cluster -> {
+          cluster.machines.storageShowsItsClock = true;
+          cluster.machines.all.getLast().cutPower();
+        });
+  }
+
+  @Test
+  @KnownBug("S13")
+  void theLastServerServesWithNoCoordinatorThoughStorageShowsNoClock() {
+    servesWithNoCoordinator(cluster -> cluster.machines.all.getLast().cutPower());
+  }
+
+  private static void servesWithNoCoordinator(Script mishap) {
+    run(
+        2,
+        ofSeconds(30),
+        cluster -> {
+          cluster.moveTo(cluster.machines.all.getFirst());
+          cluster.put("old");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          mishap.run(cluster);
+          cluster.sleep(ofSeconds(5));
+          assertThat(cluster.has("old")).isTrue();
+          SimulatedNode owner = cluster.machines.all.getFirst().server();
+          owner.pause();
+          cluster.sleep(ofSeconds(30));
+          owner.resume();
+          assertThat(cluster.has("old")).isFalse();
+          cluster.put("r");
+          owner.leap(ofHours(1));
+
+          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void noWallClockConfirmsTheTimeOfAServerThatWasSuspended() {
+    run(
+        2,
+        ofSeconds(1),
+        cluster -> {
+          cluster.moveTo(cluster.machines.all.getFirst());
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.storageShowsItsClock = true;
+          cluster.machines.all.getLast().restartServer();
+          cluster.machines.all.getFirst().suspendServer(Duration.ofMillis(1_200));
+
+          assertThatThrownBy(() -> cluster.has("r")).hasMessageContaining("could not be confirmed");
+        });
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }

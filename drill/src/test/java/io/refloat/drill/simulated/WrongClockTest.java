@@ -24,6 +24,12 @@ class WrongClockTest {
   private static final Family FAMILY = Family.named("f").withMaxAge(Duration.ofHours(1));
 
   @ParameterizedTest
+  @ValueSource(longs = {13, 23, 27, 31, 49, 57, 68, 70, 92})
+  void theFirstTimestampIsTrueThoughServersWaitedForACoordinator(long seed) {
+    Simulation.run(seed, simulation -> new Cluster(simulation).write("first"));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {2, -2})
   void clocksThatAllJumpForAWhileEraseNothing(int hours) {
     Simulation.run(

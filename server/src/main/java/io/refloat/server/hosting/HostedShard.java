@@ -336,6 +336,11 @@ public final class HostedShard {
     }
 
     @Override
+    public long stampMicros() {
+      return host.clock().stampMicros();
+    }
+
+    @Override
     public ClusterInstant expiry() {
       return schema().limitsAge() ? host.clock().expiry() : now();
     }

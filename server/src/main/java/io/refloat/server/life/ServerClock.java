@@ -11,7 +11,9 @@ import io.refloat.protocol.control.ClusterTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +70,10 @@ public final class ServerClock {
   private final AtomicLong gaps = new AtomicLong();
   private volatile Setting setting;
   private volatile List<Address> witnesses = List.of();
+  private volatile List<Address> neighbours = List.of();
+
+  /** It must serve, and nobody could say whether its gap was a pause or a leap. */
+  private volatile boolean servesWithAnOpenGap;
 
   /** Another server may have hidden what had expired by this running time. */
   private volatile long owedMicros;
@@ -108,6 +114,21 @@ public final class ServerClock {
    */
   public ClusterInstant expiry() {
     return read(true);
+  }
+
+  /**
+   * The timestamp for a new cell. An open gap may yet be borne out, which would age a cell that was
+   * stamped without it, so here it counts as far as the wall clock shows it.
+   */
+  public long stampMicros() {
+    if (!servesWithAnOpenGap) {
+      return now().micros();
+    }
+    synchronized (this) {
+      long now = now().micros();
+      servesWithAnOpenGap = unwatchedMicros > 0;
+      return Math.clamp(environment.wallMicros(), now, now + unwatchedMicros);
+    }
   }
 
   /** A time that has certainly passed. It stands still while no coordinator answers. */
@@ -184,6 +205,7 @@ public final class ServerClock {
     long agreed = Math.max(goesOn ? old.agreedMicros() : 0, time.getAgreedMicros());
     long durable = Math.max(isAnew ? 0 : old.durableMicros(), time.getRecordedRunningMicros());
     witnesses = time.getWitnessesList().stream().map(Address::parse).toList();
+    neighbours = time.getNeighboursList().stream().map(Address::parse).toList();
     if (isAnew) {
       unwatchedMicros = 0;
       owedMicros = 0;
@@ -250,12 +272,31 @@ public final class ServerClock {
   /** Lets cells expire up to now, unless two witnesses outvote this clock. */
   synchronized void confirmed(List<ClockReport> reports) {
     long own = look().running();
+    servesWithAnOpenGap = unwatchedMicros > 0 && reports.isEmpty();
     long shown =
         reports.stream()
             .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros() + USUAL_LAG_MICROS)
             .max()
             .orElse(own);
     vouchedMicros = Math.max(vouchedMicros, reports.size() < 2 ? own : Math.min(own, shown));
+  }
+
+  /**
+   * What a witness would have said, if another machine's wall clock shows this copy's time, with
+   * its gaps or without them. A wrong clock would have to be wrong by just as much as this one.
+   *
+   * @param sentNanos the clock was read between then and now
+   */
+  synchronized Optional<ClockReport> agreementWith(long wallMicros, long sentNanos) {
+    ClockReport own = report();
+    long slack = toleranceMicros / 8;
+    long took = micros(environment.nanos() - sentNanos);
+    long lead = wallMicros - own.getClusterMicros();
+    return LongStream.of(unwatchedMicros, 0)
+        .filter(gap -> took <= toleranceMicros / 2)
+        .filter(gap -> lead - gap <= slack && gap - lead <= slack + took)
+        .mapToObj(gap -> own.toBuilder().setUnwatchedMicros(gap).build())
+        .findFirst();
   }
 
   /** Whether a witness may yet bear out a gap, and so age whatever is stamped now. */
@@ -279,6 +320,10 @@ public final class ServerClock {
 
   List<Address> witnesses() {
     return witnesses;
+  }
+
+  List<Address> neighbours() {
+    return neighbours;
   }
 
   /** Whether the time of expiry has reached all that others may have hidden cells by. */

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +26,22 @@ import org.jspecify.annotations.Nullable;
  * arrived. One round is under way at a time, and all who come meanwhile share the next.
  *
  * <p>A round asks two witnesses, then all of them, and last the coordinator. That may have been
- * suspended along with this server, but has had time to catch up by then.
+ * suspended along with this server, but has had time to catch up by then. Where nobody knows the
+ * time, a wall clock that agrees will do: that of a witness that has restarted, or one of storage.
  */
 public final class Witnesses implements AutoCloseable {
   private static final WitnessRequest QUESTION = WitnessRequest.getDefaultInstance();
   private static final int ASKED_AT_FIRST = 2;
 
+  /** Asks other machines for their wall clocks, and passes on the answers as they come. */
+  public interface WallClocks {
+    void read(LongConsumer eachInMicros);
+  }
+
   private final ServerClock clock;
   private final Network network;
   private final ActiveCoordinator coordinator;
+  private final WallClocks storageClocks;
   private final Environment environment;
   private final Timeouts timeouts;
   private final Metrics.Timer roundTimes;
@@ -52,11 +60,13 @@ public final class Witnesses implements AutoCloseable {
       ServerClock clock,
       Network network,
       ActiveCoordinator coordinator,
+      WallClocks storageClocks,
       Environment environment,
       Timeouts timeouts) {
     this.clock = clock;
     this.network = network;
     this.coordinator = coordinator;
+    this.storageClocks = storageClocks;
     this.environment = environment;
     this.timeouts = timeouts;
     roundTimes =
@@ -79,7 +89,8 @@ public final class Witnesses implements AutoCloseable {
     List<Address> all = clock.witnesses();
     silent.retainAll(all);
     all.stream().filter(silent::contains).forEach(this::ask);
-    if (clock.needsWitnesses(timeouts.late()) && (!all.isEmpty() || isAfterAGap())) {
+    boolean hasPeers = !all.isEmpty() || !clock.neighbours().isEmpty();
+    if (clock.needsWitnesses(timeouts.late()) && (hasPeers || isAfterAGap())) {
       confirm();
     }
   }
@@ -144,20 +155,27 @@ public final class Witnesses implements AutoCloseable {
     }
   }
 
-  /** The only server must serve with no coordinator, and then goes by the time that it saw pass. */
+  /** The only machine of servers must serve with no coordinator, by the time that they saw pass. */
   private CompletableFuture<List<ClockReport>> askAlone(long gaps) {
     return askCoordinator(gaps == gapsAskedAbout ? timeouts.lag() : timeouts.late())
-        .thenApply(
+        .thenCompose(
             reports -> {
               clock.settleGaps(gaps, reports);
-              return reports;
+              return reports.isEmpty() && !clock.neighbours().isEmpty()
+                  ? catchUpWithNeighbours().thenApply(_ -> reports)
+                  : CompletableFuture.completedFuture(reports);
             });
+  }
+
+  private CompletableFuture<Void> catchUpWithNeighbours() {
+    List<Address> neighbours = clock.neighbours();
+    return askFor(neighbours, neighbours.size(), timeouts.lag()).thenAccept(clock::witnessed);
   }
 
   private CompletableFuture<List<ClockReport>> askPeers(List<Address> all, long gaps) {
     List<Address> first =
         all.stream().filter(it -> !silent.contains(it)).limit(ASKED_AT_FIRST).toList();
-    return askFor(first, first.size(), timeouts.lag())
+    return (first.isEmpty() ? askStorage() : askFor(first, first.size(), timeouts.lag()))
         .thenCompose(
             reports ->
                 reports.isEmpty()
@@ -172,6 +190,15 @@ public final class Witnesses implements AutoCloseable {
               clock.settleGaps(gaps, reports);
               return CompletableFuture.completedFuture(reports);
             });
+  }
+
+  private CompletableFuture<List<ClockReport>> askStorage() {
+    var first = new CompletableFuture<List<ClockReport>>();
+    environment.after(timeouts.lag(), () -> first.complete(List.of()));
+    long sent = environment.nanos();
+    storageClocks.read(
+        wall -> clock.agreementWith(wall, sent).map(List::of).ifPresent(first::complete));
+    return first;
   }
 
   /** The answers that have come when there are enough, or when the wait is over. */
@@ -215,14 +242,21 @@ public final class Witnesses implements AutoCloseable {
             () -> network.call(peer, HostingGrpc.getWitnessMethod(), QUESTION, timeouts.late()))
         .handle(
             (report, failure) -> {
-              boolean counts = failure == null && clock.sharesRunningTime(report);
-              if (counts && environment.since(sent).compareTo(timeouts.lag()) <= 0) {
+              ClockReport word = failure == null ? wordOf(report, sent) : null;
+              if (word != null && environment.since(sent).compareTo(timeouts.lag()) <= 0) {
                 silent.remove(peer);
               } else {
                 silent.add(peer);
               }
-              return counts ? report : null;
+              return word;
             });
+  }
+
+  private @Nullable ClockReport wordOf(ClockReport report, long sentNanos) {
+    if (report.getClusterMicros() == 0) {
+      return clock.agreementWith(report.getWallMicros(), sentNanos).orElse(null);
+    }
+    return clock.sharesRunningTime(report) ? report : null;
   }
 
   private CompletableFuture<List<ClockReport>> askCoordinator(Duration wait) {
