@@ -1,6 +1,6 @@
 # A monotonic clock that stood still, or leapt, expired cells early
 
-Id: C11, C13. Status: open.
+Id: C11, C13. Status: fixed.
 
 Found by: an independent reviewer, by reading and in virtual time.
 
@@ -17,13 +17,10 @@ A coordinator came back and moved its time forwards, and the put, in a family th
 
 **Tests.** In `RunningTimeTest`: `whatAServerStampsAfterItsClocksStoodStillLivesAsLongAsAnyCell`, `aServerWhoseMonotonicClockHasLeapt…`, `aLeapOfTheActiveCoordinatorsMachine…` and `aSmallLeapOfOneServer…`. Each failed without the fix.
 
-## What a user sees
-
-C11 is fixed, and C13 where servers run on two machines or more. A tester with real processes found what is left.
-- **All live servers on one machine.** They are each other's witnesses, and bear out each other's leap. The coordinator follows them, even from another machine, and cells expire early.
-  `ClusterClockTest.aServerWhoseMonotonicClockHasLeapt…` shows the coordinator's part, and is expected to fail. The cure to try: prefer a coordinator on another machine to a witness on one's own.
-- **Machines that wake from a pause of all at different times.** The first stamped by a time that lacked the pause, and the others then bore the pause out, so those cells expired early. A server now refuses while its gap is open (`theFirstMachineToWake…`).
-  By reading it can still happen if the others stay paused until they are evicted, or to a fresh server. No test shows that yet. The cure to try: record such a catching up as a step.
+**All live servers on one machine.** A tester with real processes found that the first fix missed this. They were each other's witnesses and bore out each other's leap, and the coordinator followed them from another machine.
+Now no witness is on a server's own machine. Such servers ask the coordinator, as the only server does. If it is silent they take a later time from each other, but bear out no gap. That costs each request 100 ms while no coordinator runs, and a new field, `neighbours`.
+As a second defence, a coordinator does not follow one server far ahead if that server's own wall clock shows the coordinator's time.
+`RunningTimeTest.aLeapOfTheMachineThatHasEveryServer…` and `ClusterClockTest.aServerWhoseMonotonicClockHasLeapt…` failed without this. The same tester found [C24](bug-late-wakers-aged-new-cells.md).
 
 [What it cost](cluster-time.md#what-it-cost) is told with the design. [Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) are still believed.
 

@@ -53,6 +53,15 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | The planted `expiry-by-wall-clock` and `time-by-wall-clock` | | The same two bugs, with the new types | The same, by reading |
 | `AgeingRow` (new) | | It adds up all the time off of a run | Looser than the model about when lateness ends. `RunningTimeTest` checks that end to the second |
 | `TimeStepsTest`, changed by the reviewer | Each step merged lines | The test asks for the merger, and names the limits on age | The same assertions and seed |
+| `ClusterClockTest.aServerWhoseMonotonicClockHasLeapt…` (C13) | A coordinator must not follow a report that is an hour ahead | Was deleted, and is back with the same body. It passes | The old test. The reason given, that no server sends such a report, was false: two servers on one machine did |
+| Five tests of `RunningTimeTest` (C11, C20, C21, S11) | Expected to fail | Must pass, with the same bodies | The change. Stricter |
+| `whatExpiredWhileTheTimeCouldNotBeMarked…` (C12) | Expected to fail | Must pass, with the same body | The change. Stricter. But it passes because the cell is never hidden, so its name says more than it shows |
+| `aPauseOfEveryProcessCountsTowardsACellsAge` | | New. Resumes all at one instant | Sound, but too kind: it missed C24, which now has tests of its own |
+| `aServerThatNobodyElseAnswersRefuses…` | Such a server served tables with a limit on age | Requires the refusal | A promise was narrowed. The old one stands: S12 is fixed, and the rest is the open bug S13 |
+| `smallLeapsOfTheActiveCoordinatorDoNotAddUp` | Part of C13 | Expected to fail, as C22 | Honest |
+| The planted bug `time-by-wall-clock` | Timestamps and hiding went by the wall clock | Only timestamps do | Needed for the patch to apply. **Covers less:** no planted bug makes reads hide by the wall clock, or skips the witnesses |
+| `ClockFaults` in the wide simulation | No monotonic clock stopped or leapt | One process at a time does, unless there are leases | Stricter, but `TimeWatch` counts a struck clock as wrong until it is healed, which excuses late timestamps for longer. It never strikes two processes of one machine |
+| `SchemasTest`, `ServerClockTest`, `CallRunnerTest`, `Machines`, `SimulatedNode.leap` | | Follow signatures, or add faults | As strict. A simulated leap leaves timers alone, whereas a real one fires them |
 | **The file service** | | | |
 | `LogWriterFaultsTest`, a silent rack | On three racks a writer left it with the catalog stopped | With the catalog stopped on four racks and five; on three with the catalog running | **It is weaker, and stays so.** On three racks either [a move needs a third party](bug-unused-spares-blocked-the-fence.md), or a fence needs every rack after a restart. The first costs availability only while a rack and the catalog are both down |
 | `FileNodeTest`, a fetch with no good source | `UNAVAILABLE` | `DATA_LOSS` | The change. It is still one exact code, and the copy must still be untouched. The test of failed syncs has gained a case |

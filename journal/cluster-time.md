@@ -47,11 +47,13 @@ A monotonic clock stands still while its machine is suspended, and a faulty hype
 **1. A process counts only time that it saw pass, so the latest copy is the right one.** It looks at its clock four times a second, and leaves out a gap of over 2 s, which may be a pause or a leap.
 Whatever befalls its clock, its copy is then behind and not ahead. So servers and coordinators simply catch up with any copy that is over 2 s ahead, and nobody is taken far back. That needs no vote, and no wall clock.
 A smaller lead counts if two machines show it, or one fast clock would drag the time along. A gap counts after all as far as a witness's clock shows it too, so a pause of every process loses no time.
+A coordinator neither gives out nor takes over a time whose gap is still open. If no server can settle it, there is [a cold start](bug-paused-coordinator-stamped-in-the-past.md), so that [nobody bears it out later](bug-late-wakers-aged-new-cells.md).
 
 **2. A request to a table with a limit on age waits for witnesses** (`Witnesses`). A machine cannot tell that it was suspended, so it asks two servers for their time, by calls sent after the request arrived. Requests that come meanwhile share the next round.
 The server catches up with them, and hides nothing by a time that both outvote.
-- The coordinator names up to six witnesses for each server, those of other racks first (`WitnessChoice`). They are on its own machine only if no other has a server. The list outlasts the coordinator.
+- The coordinator names up to six witnesses for each server, those of other racks first (`WitnessChoice`). None is on its own machine: if no other has a server, it asks the coordinator. The list outlasts the coordinator.
 - If neither of the two answers within 100 ms, all are asked, and one is enough. After a second the coordinator will do, which has caught up by then if it was suspended too. Otherwise the request is refused, and the client tries again.
+- Where nobody has the time, [another machine's wall clock that agrees](bug-restarted-witness-confirmed-nothing.md) will do.
 - While no coordinator answers, each server makes a round four times a second, so that an idle one is still a good witness.
 
 **3. Cells expire only by a time that a cold start would reach.** The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
@@ -68,11 +70,11 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 
 - Each request to a table with a limit on age waits for one or two round trips to two other servers. With all nodes and the client on four cores of a very busy machine, in two runs each,
   one thread made about 420 gets a second of such a table and 620 of another. 64 threads made 9,000 to 10,000, against 10,000 to 17,000.
-- A server that reaches neither a witness nor a coordinator refuses tables with a limit on age. If it reaches only the coordinator, each request to them takes a second or two. The only server of a cluster waits 100 ms for each while no coordinator runs.
+- A server that reaches no witness, no coordinator and no wall clock that agrees [refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md). If it reaches only the coordinator, each request to them takes a second or two. The servers of a cluster that has them all on one machine wait 100 ms for each while no coordinator runs.
 - While neither a coordinator nor the catalog can record the time, expiry stands still. A server that is paused or suspended then refuses those tables until one of them is back.
 - Other tables wait for one round after their server was paused for over 2 s, and are served whatever comes of it.
-- If the only processes that know the time are paused, and no witness bears their gap out, it counts as time off: expiry is late by that much, and timestamps are behind for a minute.
-- The protocol has a new call, `Witness`, on servers and coordinators, and two more fields. Nothing that is stored has changed.
+- If the only processes that know the time are paused, and no witness bears their gap out, it counts as time off: expiry is late by that much.
+- The protocol has a new call, `Witness`, on servers and coordinators, and three more fields. Nothing that is stored has changed.
 
 ### What is assumed
 
