@@ -58,7 +58,7 @@ The server catches up with them, and hides nothing by a time that both outvote.
 
 **3. Cells expire only by a time that a cold start would reach.** The coordinator records the running time every second (`TimeRecord`). A server that has a table with a limit on age, and has gone 2 s past the record, marks the time in shared storage itself, under `time/` (`TimeMarks`).
 A cold start goes on from the latest of these, and gives out no time for 3 s. So expiry stands still 3 s past the last record or mark that a server knows of (`ServerClock.expiry`).
-If that is before it took a shard over, or before it caught up, it refuses instead. A coordinator also reads the marks when a fresh server joins, in case it was suspended while all of them restarted.
+If that is before it took a shard over, or before it caught up, it refuses instead. A coordinator also reads the marks when a fresh server joins, in case it was suspended while all of them restarted, and [when one falls silent](bug-woken-coordinator-did-not-read-the-marks.md).
 
 | weighed and not built | why |
 |---|---|

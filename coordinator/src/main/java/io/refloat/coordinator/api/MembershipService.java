@@ -177,9 +177,9 @@ public final class MembershipService {
     }
     var report = new CompletableFuture<ClockReport>();
     engine.post(
-        _ -> {
+        transaction -> {
           roomForHeartbeats.release();
-          report.complete(time.report());
+          report.complete(time.report(transaction));
         });
     return report;
   }

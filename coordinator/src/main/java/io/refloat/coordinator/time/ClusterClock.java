@@ -122,6 +122,11 @@ final class ClusterClock {
       catchUp(runningMicros - now);
       caughtUpMicros = now + micros(timeouts.clockCatchUp());
     } else if (runningMicros - now > offsetMicros) {
+      if (runningMicros - now - offsetMicros > toleranceMicros) {
+        // Time has passed since that mark too. Servers that still know it may speak first.
+        inDoubt = true;
+        reportsAreFreshMicros = now + micros(timeouts.late());
+      }
       catchUp(runningMicros - now);
       mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(timeouts.giveUp()));
       joinsWaitUntilMicros = now + micros(timeouts.clockCatchUp());
@@ -172,7 +177,8 @@ final class ClusterClock {
   ClockReport report() {
     long now = monotonicMicros();
     return ClockReport.newBuilder()
-        .setClusterMicros(everHadTime ? now + presentOffsetMicros() : 0)
+        .setClusterMicros(
+            everHadTime && now >= joinsWaitUntilMicros ? now + presentOffsetMicros() : 0)
         .setSteps(steps.count())
         .setShiftMicros(steps.shiftMicros())
         .setUnwatchedMicros(unwatchedMicros)

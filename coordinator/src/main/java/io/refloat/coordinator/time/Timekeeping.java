@@ -17,8 +17,10 @@ import io.refloat.protocol.control.ClusterTime;
 import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,14 @@ public final class Timekeeping {
   /** How many steps each server has heard of, while the latest is under way. */
   private final Map<Incarnation, Long> stepsKnown = new HashMap<>();
 
+  /** When each live server was last heard, or else first seen. */
+  private final Map<Incarnation, Long> heardNanos = new HashMap<>();
+
+  /** Those that have fallen silent, and whose marks have been asked for since. */
+  private final Set<Incarnation> silent = new HashSet<>();
+
+  private int silencesAwaitingMarks;
+  private boolean marksAreOwed;
   private WitnessChoice witnesses = new WitnessChoice(List.of());
   private int joinsAwaitingMarks;
   private @Nullable ClusterClock clock;
@@ -94,6 +104,8 @@ public final class Timekeeping {
 
   /** Takes in the clocks of a living server, and returns the time to answer it with. */
   public ClusterTime heard(ClusterState state, Server server, ClockReport report) {
+    heardNanos.replace(server.incarnation(), term.nanos());
+    silent.remove(server.incarnation());
     if (report.getWallMicros() != 0) {
       clock().heard(server.name(), server.address().host(), server.rack(), report);
     }
@@ -103,9 +115,10 @@ public final class Timekeeping {
     return withWitnesses(clock().time(), server);
   }
 
-  /** What this coordinator tells a server that asks it to confirm the time. */
-  public ClockReport report() {
-    return clock().report();
+  /** What this coordinator tells a server that asks it to confirm the time. No time is a veto. */
+  public ClockReport report(Transaction<ClusterState, Change, Effect> transaction) {
+    readMarksOfTheSilent(transaction);
+    return silencesAwaitingMarks > 0 ? ClockReport.getDefaultInstance() : clock().report();
   }
 
   /** The cluster's time, or 0 while there is none to give. */
@@ -133,6 +146,7 @@ public final class Timekeeping {
     ClusterState state = transaction.state();
     advancedNanos = term.nanos();
     witnesses = witnesses.among(liveServers(state));
+    readMarksOfTheSilent(transaction);
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
       clock().completeSteps();
@@ -145,6 +159,35 @@ public final class Timekeeping {
               transaction.change(new Change.TimeRecorded(record));
               transaction.send(new Effect.Start(() -> clock().becameDurable(record)));
             });
+  }
+
+  /** This machine may have been suspended, and those that knew the time may have died meanwhile. */
+  private void readMarksOfTheSilent(Transaction<ClusterState, Change, Effect> transaction) {
+    List<Incarnation> live =
+        liveServers(transaction.state()).stream().map(Server::incarnation).toList();
+    boolean anyLeft = heardNanos.keySet().retainAll(new HashSet<>(live)) || marksAreOwed;
+    marksAreOwed = false;
+    silent.retainAll(heardNanos.keySet());
+    Duration patience = term.timeouts().heartbeat().multipliedBy(2);
+    boolean anyFellSilent = false;
+    for (Incarnation server : live) {
+      long heard = heardNanos.computeIfAbsent(server, _ -> term.nanos());
+      anyFellSilent |= hasPassed(patience, heard) && silent.add(server);
+    }
+    if ((anyLeft || anyFellSilent)
+        && clock().hasTime()
+        && !Stakes.in(transaction.state()).ages().isEmpty()) {
+      silencesAwaitingMarks++;
+      readMarks(
+          transaction,
+          (_, wereRead) -> {
+            silencesAwaitingMarks--;
+            if (!wereRead) {
+              silent.clear(); // so that they are read again
+              marksAreOwed |= anyLeft;
+            }
+          });
+    }
   }
 
   /** A dead server may go on taking writes until its log is fenced. */

@@ -46,6 +46,7 @@ final class Machines {
   final RefloatClient client;
   boolean loseRepliesToHeartbeats;
   Predicate<CommandRequest> lostCommands = _ -> false;
+  boolean loseHeartbeats;
   boolean storageShowsItsClock;
   Faults faultsOfStorage = Faults.NONE;
   private final Simulation simulation;
@@ -97,6 +98,9 @@ final class Machines {
           Address to, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         if (request instanceof CommandRequest command && lostCommands.test(command)) {
           return CompletableFuture.failedFuture(Status.DEADLINE_EXCEEDED.asRuntimeException());
+        }
+        if (loseHeartbeats && request instanceof HeartbeatRequest) {
+          return new CompletableFuture<>();
         }
         CompletableFuture<R> reply = network.call(to, method, request, timeout);
         return loseRepliesToHeartbeats && request instanceof HeartbeatRequest

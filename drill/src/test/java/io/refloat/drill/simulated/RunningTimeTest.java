@@ -937,6 +937,36 @@ class RunningTimeTest {
         });
   }
 
+  @Test
+  void aCoordinatorWhoseClocksStoodStillCatchesUpThoughTheOtherServersStayDead() {
+    for (int owner : List.of(0, 2)) {
+      run(
+          3,
+          ofSeconds(25),
+          cluster -> {
+            List<Machine> all = cluster.machines.all;
+            var admin = cluster.machines.client.admin();
+            admin.run(OperationRequest.createTable("u", Cluster.family(ofHours(1)), List.of()));
+            var stopped = List.of(cluster.leaveOneCoordinator(), all.getFirst().server());
+            admin.run(OperationRequest.moveShard("u", copyFromUtf8("r"), all.get(1).toString()));
+            cluster.moveTo(all.get(owner));
+            cluster.put("old");
+            stopped.forEach(SimulatedNode::suspend);
+            cluster.machines.loseHeartbeats = true; // a suspended machine takes no packets
+            cluster.sleep(ofSeconds(35));
+            all.subList(1, 3).forEach(Machine::cutPower);
+            cluster.machines.loseHeartbeats = false;
+            stopped.forEach(SimulatedNode::resume);
+
+            assertThat(cluster.has("old")).isFalse();
+            cluster.put("r");
+            all.get(2).start();
+            cluster.sleep(ofSeconds(10));
+            assertThat(cluster.has("r")).isTrue();
+          });
+    }
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }

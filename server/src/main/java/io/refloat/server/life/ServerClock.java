@@ -269,10 +269,14 @@ public final class ServerClock {
     }
   }
 
+  /** Nobody has answered, and the server goes on stamping. */
+  synchronized void serveUnconfirmed() {
+    servesWithAnOpenGap = unwatchedMicros > 0;
+  }
+
   /** Lets cells expire up to now, unless two witnesses outvote this clock. */
   synchronized void confirmed(List<ClockReport> reports) {
     long own = look().running();
-    servesWithAnOpenGap = unwatchedMicros > 0 && reports.isEmpty();
     long shown =
         reports.stream()
             .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros() + USUAL_LAG_MICROS)

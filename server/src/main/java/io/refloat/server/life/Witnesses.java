@@ -52,6 +52,9 @@ public final class Witnesses implements AutoCloseable {
   private volatile long gapsAskedAbout;
   private volatile boolean closed;
 
+  /** In this round the coordinator has answered that it is still finding out what the time is. */
+  private volatile boolean isVetoed;
+
   // Guarded by this.
   private boolean underWay;
   private @Nullable CompletableFuture<Boolean> next;
@@ -125,6 +128,7 @@ public final class Witnesses implements AutoCloseable {
   private void begin(CompletableFuture<Boolean> round) {
     long began = environment.nanos();
     long gaps = clock.gaps();
+    isVetoed = false;
     List<Address> all = clock.witnesses();
     (all.isEmpty() ? askAlone(gaps) : askPeers(all, gaps))
         .exceptionally(_ -> List.of())
@@ -133,8 +137,12 @@ public final class Witnesses implements AutoCloseable {
               gapsAskedAbout = gaps;
               roundTimes.record(environment.since(began));
               // A gap in the middle of a round leaves the clock behind what was confirmed.
-              boolean isAnswered = all.isEmpty() || (!reports.isEmpty() && !clock.hasOpenGap());
+              boolean isAnswered =
+                  all.isEmpty() ? !isVetoed : !reports.isEmpty() && !clock.hasOpenGap();
               boolean isConfirmed = isAnswered && clock.gaps() == gaps;
+              if (all.isEmpty() && reports.isEmpty()) {
+                clock.serveUnconfirmed();
+              }
               if (isConfirmed) {
                 clock.confirmed(reports);
               }
@@ -264,6 +272,7 @@ public final class Witnesses implements AutoCloseable {
         .call(MembershipGrpc.getWitnessMethod(), QUESTION, wait)
         .handle(
             (report, failure) -> {
+              isVetoed = failure == null && report.getClusterMicros() == 0;
               if (failure != null || !clock.sharesRunningTime(report)) {
                 return List.of();
               }
