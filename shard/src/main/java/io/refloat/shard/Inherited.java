@@ -20,6 +20,17 @@ record Inherited(
     List<SortedFile> runs, List<MemoryTable> tables, List<SortedFile> spilled, boolean isEmpty) {
   static final Inherited NOTHING = new Inherited(List.of(), List.of(), List.of(), true);
 
+  /** The runs that are read from dead logs, in the order of their edits. */
+  List<SortedFile> leftInLog() {
+    return runs.stream().filter(SortedFile::isReadWhole).toList();
+  }
+
+  /** {@code file} has the edits of {@code some} of the runs. */
+  Inherited withSpilled(List<SortedFile> some, SortedFile file) {
+    List<SortedFile> others = runs.stream().filter(run -> !some.contains(run)).toList();
+    return new Inherited(others, tables, Sources.plus(spilled, List.of(file)), isEmpty);
+  }
+
   /** Cursors for reading once all that a flush must write. */
   List<CellCursor> cursorsToFlush(ReadScope scope) {
     return Stream.concat(

@@ -22,6 +22,9 @@ final class LeftInLog {
   /** A file is built of this much log, in several times as much memory. */
   static final long PIECE_BYTES = 2 << 20;
 
+  /** A merge holds all of each file that it reads, so it reads no more than these at once. */
+  static final int MOST_MERGED = 4;
+
   private final RebuiltFiles rebuilt;
   private final Epoch epoch;
   private final KeyRange range;

@@ -34,15 +34,13 @@ record Sources(
     return new Sources(live, change.apply(unflushed), inherited, files, readers);
   }
 
-  /**
-   * {@code file} holds all that the flush has taken, and all that was inherited but not spilled.
-   */
-  Sources withFlushed(SortedFile file) {
+  /** {@code written} hold all that the flush has taken, and all that was inherited. */
+  Sources withFlushed(List<SortedFile> written) {
     return new Sources(
         live,
         unflushed.withoutTaken(),
         Inherited.NOTHING,
-        plus(allFiles(), List.of(file)),
+        plus(files, written),
         inherited.runs().isEmpty() ? readers : readers.next());
   }
 

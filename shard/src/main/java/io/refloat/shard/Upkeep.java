@@ -2,6 +2,7 @@ package io.refloat.shard;
 
 import io.refloat.shard.budget.MemoryMeter;
 import io.refloat.shard.compaction.CompactionPlan;
+import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.SortedFile;
 import java.util.List;
@@ -41,6 +42,9 @@ final class Upkeep {
 
   private volatile Flushed flushed;
 
+  /** What a flush that failed had come to, so that the next writes no spill again. */
+  private @Nullable Inherited partlySpilled;
+
   Upkeep(ShardHost host, Contents contents, WritePath writes, FileMaker files, boolean inherits) {
     this.host = host;
     this.contents = contents;
@@ -64,15 +68,17 @@ final class Upkeep {
   }
 
   private void flush(Checkpoint checkpoint, BooleanSupplier cancelled) {
+    Inherited inherited = spillWhatIsLeftInLog(cancelled);
     Sources sources = contents.current();
-    Inherited inherited = sources.inherited();
     FileMaker.Inputs cursors =
         scope ->
             Sources.plus(sources.unflushed().takenCursors(scope), inherited.cursorsToFlush(scope));
     SortedFile file = files.write(cursors, inherited.reachOfFlush(), checkpoint, cancelled);
+    List<SortedFile> written = Sources.plus(inherited.spilled(), List.of(file));
+    partlySpilled = null;
     reporting.lock();
     try {
-      Sources before = contents.replace(current -> current.withFlushed(file));
+      Sources before = contents.replace(current -> current.withFlushed(written));
       if (!inherited.runs().isEmpty()) {
         contents.letGoOfReplacedFiles();
         try (var _ = contents.count(before)) {
@@ -80,10 +86,24 @@ final class Upkeep {
         }
       }
       flushed = new Flushed(checkpoint.asOf().counter(), true);
-      report(Sources.plus(inherited.spilled(), List.of(file)), List.of());
+      report(written, List.of());
     } finally {
       reporting.unlock();
     }
+  }
+
+  /** Leaves the flush as many of those files as it can merge. Reads see none of this yet. */
+  private Inherited spillWhatIsLeftInLog(BooleanSupplier cancelled) {
+    Inherited rest = partlySpilled != null ? partlySpilled : contents.current().inherited();
+    while (rest.leftInLog().size() > LeftInLog.MOST_MERGED) {
+      List<SortedFile> some = rest.leftInLog().subList(0, LeftInLog.MOST_MERGED);
+      FileMaker.Inputs cursors =
+          scope -> some.stream().map(it -> it.uncachedCursor(scope)).toList();
+      SortedFile file = files.write(cursors, Reach.SCATTERED, Spills.NO_CHECKPOINT, cancelled);
+      rest = rest.withSpilled(some, file);
+      partlySpilled = rest;
+    }
+    return rest;
   }
 
   /** The runs, and the flush that they follow. Never between a flush's install and its report. */

@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
 final class ReadAhead {
   private static final int LARGEST_READ = (1 << 20) - 64;
 
+  /** Of a file that would otherwise be built again for each read. */
+  private static final int LARGEST_WHOLE_READ = (3 << 20) - 64;
+
   private final FileBytes file;
   private ByteBuffer buffer;
   private long start;
@@ -53,7 +56,9 @@ final class ReadAhead {
     // A gap is allowed for, since cached blocks, indexes and filters are passed over.
     boolean onward = extent.offset() >= start && extent.offset() < start + 2L * held;
     long ahead = Math.max(onward ? 2L * held : 0, expectedEnd - extent.offset());
-    long wanted = Math.max(extent.length(), Math.min(ahead, LARGEST_READ));
+    boolean whole = file.isReadWhole() && expectedEnd == file.length();
+    long wanted =
+        Math.max(extent.length(), Math.min(ahead, whole ? LARGEST_WHOLE_READ : LARGEST_READ));
     return (int) Math.min(wanted, file.length() - extent.offset());
   }
 

@@ -242,10 +242,15 @@ public final class SortedFile {
     return new FileCursor(this, indexes(scope), cells, new ValueChunks(chunks));
   }
 
+  /** Whether its {@link #uncachedCursor} holds a large part of it from the first cell on. */
+  public boolean isReadWhole() {
+    return reader.isReadWhole();
+  }
+
   /** A cursor for reading everything once, which leaves the cache to others. */
   public CellCursor uncachedCursor(ReadScope scope) {
     var cells = new BlockReader(ref.path(), reader, null, scope, true);
-    cells.expectUpTo(reader.isReadWhole() ? ref.bytes() : 0);
+    cells.expectUpTo(isReadWhole() ? ref.bytes() : 0);
     return new FileCursor(
         this,
         new BlockReader(ref.path(), reader, null, scope, false),
