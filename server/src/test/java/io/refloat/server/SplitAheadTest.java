@@ -108,6 +108,30 @@ class SplitAheadTest {
         });
   }
 
+  /** The file that storage has lost may hold nothing but the manifest. */
+  @Test
+  void aFlushWithNothingToWriteStillReplacesTheManifestOnce() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", settings -> settings.withAhead(AheadPace.DEFAULT));
+          ShardRecord shard = bed.newShardOn(server);
+          server.put(shard, "row", "1");
+          server.obey(shard.flush(1));
+          bed.sleep(Duration.ofSeconds(130));
+          long lost = reportOf(bed, server).getManifest().getFile();
+
+          server.obey(shard.flush(2));
+          bed.sleep(Duration.ofSeconds(2));
+
+          long renewed = reportOf(bed, server).getManifest().getFile();
+          assertThat(renewed).isGreaterThan(lost);
+          assertThat(reportOf(bed, server).getEarlierFilesList()).isEmpty();
+          bed.sleep(Duration.ofSeconds(130));
+          assertThat(reportOf(bed, server).getManifest().getFile()).isEqualTo(renewed);
+        });
+  }
+
   @Test
   void aManifestWaitsUntilTheFlushThatItCountsOnIsRecorded() {
     run(

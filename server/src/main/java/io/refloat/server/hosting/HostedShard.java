@@ -233,6 +233,7 @@ public final class HostedShard {
     }
     if (lastFlush == null || lastFlush.request() != request) {
       CompletableFuture<Result> done = ledger.whenRecorded(true).thenApply(_ -> Result.DONE);
+      done.thenRun(host.flushesObeyed()::incrementAndGet);
       lastFlush = new Requested(request, done);
       host.flushWanted().raise();
     }
