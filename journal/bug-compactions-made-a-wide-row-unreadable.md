@@ -27,3 +27,6 @@ when the row has had its last piece (`Upkeep.reportCompactions`). Reports keep t
 Replaced files stay on the disks while a wide row is being read, for five minutes at most.
 
 A try still begins again if the row changes and one of these happens too: its shard moves, is compacted in full or flushes runs that it has inherited; the server is short of memory; or the try takes over five minutes.
+
+If the shard moves before a compaction is reported, that compaction's output is in no record. The coordinator's sweep, every five minutes, deletes such files of an epoch that has ended (`GarbageTest.theSweepDeletesStraysAndSparesWhatMayYetBeReported`).
+A tester suspected a leak there. By reading there is none, but that very case was not run.

@@ -30,6 +30,8 @@ Once there was room, flushing and scanning the table took 69 s together. All nin
 
 - **Those shards read slowly until they are flushed.** A block that is not cached costs a read of up to 16 MB of log, and a server builds one file at a time. In another such run, a scan of the table's 400 MB took 86 s.
   Reads can time out if there are many. Such a shard's flush is slower too.
+- **With random keys, scans all but stop**, since each piece of a scan touches every such file. A tester's scan of one shard of 380 MB gave 4 MB in 72 s, and one of four shards of 50 MB gave nothing in 17 s. Gets took up to 2 s.
+  440 MB in eight shards took 55.7 s to recover, and their flush had not ended after 200 s. Those runs were on a busy machine, and before [S17](bug-flush-of-a-dead-log-ran-out-of-memory.md) was fixed, which does nothing for scans.
 - An heir that is out of memory refuses deletes until it can flush. The indexes and the last few files may take a quarter more than the limit on memory tables, since no puts need memory then.
 - A replay no longer writes into the disks' reserve while that still has room.
 - If the dead log then loses all of its copies too, `lost list` names it only once the heir has been restarted.
@@ -38,3 +40,4 @@ Once there was room, flushing and scanning the table took 69 s together. All nin
 
 The first fix only gave a replay more memory, up to a quarter over the limit. That moved the bound and did not remove it.
 The first version of this one let replays take turns even when there was no memory to wait for. Each then read the whole log by itself, and the run above took 52 s.
+Its flush then held half of the log on the heap, which was [a bug of its own](bug-flush-of-a-dead-log-ran-out-of-memory.md).
