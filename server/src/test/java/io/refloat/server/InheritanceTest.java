@@ -156,9 +156,11 @@ class InheritanceTest {
           assertThat(opened.isDone()).isEqualTo(!heirCreeps);
           assertThat(opened.join()).containsOnly(DONE);
           assertWhole(heir, loss.shards());
-          assertThat(heir.inspect().getLogBytesSplit() <= loss.longestStretch())
-              .as("the heir has only timed one stretch")
-              .isEqualTo(heirCreeps);
+          if (heirCreeps) {
+            assertThat(heir.inspect().getLogBytesSplit()).isZero();
+          } else {
+            assertThat(heir.inspect().getLogBytesSplit()).isGreaterThan(loss.longestStretch());
+          }
         });
   }
 

@@ -214,7 +214,7 @@ class UpkeepTest {
           bed.coordinator.recordsFiles = false;
           bed.sleep(ofSeconds(2));
           assertThat(server.inspect().getFlushes()).as("they are spread").isBetween(4L, 12L);
-          bed.sleep(ofSeconds(2));
+          bed.sleep(ofSeconds(1));
 
           bed.coordinator.recordsFiles = true;
 
