@@ -54,12 +54,10 @@ public final class MonthsSimulation implements Drill {
 
   /**
    * The model's log, which is arrays of bytes; and the coordinator's last 256 recoveries and its
-   * chart of shards offline, which reach their limits only after more days than most runs have. A
-   * recovery has an immutable list, and a leak of such lists would show in whatever holds them.
+   * chart of shards offline, which reach their limits only after more days than most runs have.
    */
   private static final Pattern NOT_COUNTED =
-      Pattern.compile(
-          "\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point|ImmutableCollections.List.*)");
+      Pattern.compile("\\[B|.*\\.(Recovery.*|state\\.(ShardId|Incarnation)|OfflineHistory.Point)");
 
   /**
    * How many of these each sorted file needs, on its server and both coordinators. The files have a
