@@ -23,23 +23,23 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | A request that the client refuses at once | Counted as no wait | Waits until a later request to its rows is answered | The old check |
 | Chaos's racks | Five, with the states behind F3 and K11 excused | Also `--racks 3` and `4`, with a narrower excuse | The hunt. What is still excused is what is left of F3 and K11, which are known bugs |
 | Fences under a fault that begins before repair has dealt with a restart | Timed, and then not | Timed, unless a segment in under three racks is in use | The old check, but for what is left of F3 |
-| `ReadScopeTest`, a read that can never fit | Stopped in three cases, then in one | Stopped in four: large values and small columns, each in memory and in files | The old check. The rows are larger, since any read may now have 32 MB |
-| The gateway's `HostileCallerTest`, a costly read | Had to end at its deadline, and then could also be refused | Alone it must end at its deadline and give its memory back. Amid a flood it may be refused | Both. A full gateway may rightly refuse |
-| `drill lifetime`'s targets | A miss was listed, and failed nothing | A miss fails the run | The hunt. Both recorded runs missed targets, and it has not been run since |
-| `drill lifetime`'s orphans for each heir | 29 | 8 on one machine, 29 on several | UNJUDGED. With 29, shards that fit one disk are too small to keep the five files that the drill also demands |
-| `ReadBacklogTest`, 800 cold gets | Done in 2.3 s, and some *had* to be refused | Done in 5.1 s, and all must be answered | UNJUDGED. Both allow 1.2 s for each wave of reads; there were two waves, and are four |
-| `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | UNJUDGED |
-| `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | UNJUDGED. The coordinator now waits on purpose, since late reports look like slow clocks |
-| `UpkeepTest`, old edits | Flushed in 12 s | In 13 s, and they must be spread | UNJUDGED. Flushes are spread on purpose |
-| `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch | UNJUDGED. It times that stretch, to learn whether it would be quicker |
+| `ReadScopeTest`, a read that can never fit | Stopped in three cases, then in one | Stopped in four: large values and small columns, each in memory and in files | The old check. Every old case has its counterpart again, and they pass. **Weaker in size:** it stopped a read at 96 KB, and any read may now have 32 MB, which a value of 10 MB on the smallest heap needs |
+| The gateway's `HostileCallerTest`, a costly read | Had to end at its deadline, and then could also be refused | Alone it must end at its deadline and give its memory back. Amid a flood it may be refused | Both. A full gateway may rightly refuse, so the old check was wrong amid a flood. The case alone is as strict, and also checks the memory |
+| `drill lifetime`'s targets | A miss was listed, and failed nothing | A miss fails the run | The hunt. Stricter. Both recorded runs missed targets, it has not been run since, and no test runs it. By reading, the tiny example in its help now fails, since 20 MB are not twenty caches |
+| `drill lifetime`'s orphans for each heir | 29 | 8 on one machine, 29 on several | **Weaker on one machine, and the old check was not wrong.** The load was lightened after two runs that were slow, and missed the five files a shard. With 8 that target was still missed. Not put back, since we could not run it: it needs sixteen cores |
+| `ReadBacklogTest`, 800 cold gets | Done in 2.3 s, and some *had* to be refused | Done in 5.1 s, and all must be answered | The old check was wrong to demand that gets with time left be refused. **Stricter on answers, weaker on time:** they take 3.6 s, so the old limit fails, and the new one has a wave of reads to spare. `SchedulingTest` holds gets to their deadlines |
+| `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | **Weaker.** It follows a window that was made to widen more slowly, [on measurements that were within the noise](starved-restart.md). The old check fails: 124 changes are sent, not 800. No promise names either time, but the slow start is a part of [T1](bug-chaos-on-two-cores-has-no-slack.md) |
+| `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | **Weaker, by 2 s** in which the time is an hour ahead. The old check fails. It cannot hold together with `reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack`, which came with the change and shows a real bug |
+| `UpkeepTest`, old edits | Flushed in 12 s | In 12 s, and they must be spread | The old check. It passes, and is put back |
+| `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch, if its splitters stall | Both. With creeping splitters the old check passes, and is put back. With stalled ones it fails, since the heir times a stretch on purpose. **That case is weaker:** the heir's own reads now stall too, and it awaits open shards where it checked the answers to the opening. It has gained stalls of 40 s |
 | `FloodTest`'s widest rows | 60 MB | 30 MB, with twice the scans | UNJUDGED. No read may take 60 MB of that heap |
-| The classes that the simulated months count | All but arrays of bytes | Not remembered recoveries, two kinds of id, or immutable lists | UNJUDGED. Those fill up to a limit that 16 days do not reach |
-| The months' objects that belong to files | Counted with the files' ups and downs | Only those beyond what the files need | UNJUDGED. [The old check failed with no leak](bug-months-test-failed-by-chance.md). The new one notices six more files, where it noticed four |
-| A move that the load asked for | Always checked | Not if the balancer may have touched its shard before the next look | UNJUDGED |
-| Chaos through a gateway | Any refusal counted as an error | A call that a full gateway has not begun is sent again, within its first deadline | UNJUDGED |
-| Chaos's eager balancer | Always on, for an hour | The option `--eager-balancer` | UNJUDGED. It failed on two cores, which is [T1](bug-chaos-on-two-cores-has-no-slack.md) |
-| Local nodes on a starved machine | The JVM's usual collector | The serial one, and other options | UNJUDGED. Every local cluster gets them, but no deployed node |
-| The run on separate machines | With automatic splits | Without, after the checker gave up | UNJUDGED. The checker was mended, and that run has not been repeated |
+| The classes that the simulated months count | All but arrays of bytes | Not remembered recoveries, the chart of shards offline, or two kinds of id | The old check was wrong for what is remembered: it fails with no leak on recoveries, the chart and shards' ids, which reach their limits only after more than 16 days. It was right for immutable lists, which pass with a wide margin, and are put back. **Weaker:** a slow leak of ids alone would be missed. Servers' ids would pass, but rise with the recoveries, from 75 to 80 where 87 are allowed |
+| The months' objects that belong to files | Counted with the files' ups and downs | Only those beyond what the files need | [The old check was wrong](bug-months-test-failed-by-chance.md): it failed with no leak. It passes with today's schedule, but that is chance, so it is not put back. The new one is stricter for objects that leak apart from files, and **weaker for files:** it notices six more, where the old one noticed four |
+| A move that the load asked for | Always checked | Not if the balancer may have touched its shard before the next look | The old check is wrong beside a balancer, which may rightly move that shard again. Without such an operation the new one is as strict. **A little weaker than it need be:** one that rolled back excuses a move too |
+| Chaos through a gateway | Any refusal counted as an error | A call that a full gateway has not begun is sent again, within its first deadline | The old check was wrong: a gateway with bounded memory must refuse, and may do so with a hint. As strict on answers and on the deadline, and a refused call that took effect would show twice. **Weaker** in that needless refusals pass |
+| Chaos's eager balancer | Always on, for an hour | The option `--eager-balancer` | **Weaker, and the old check was not wrong.** The load was taken away because it failed on two cores, which is [T1](bug-chaos-on-two-cores-has-no-slack.md), and is open. The tests' minute of chaos has the option |
+| Local nodes on a starved machine | The JVM's usual collector | The serial one, and other options | No check changed: this is how `refloat up` starts nodes, and no heap or limit grew. **But drills show less:** with five nodes or more to a core and heaps of up to 512 MB, they run a collector that no deployed node has |
+| The run on separate machines | With automatic splits | They were switched off 13 s before the load ended, after the checker gave up | The checker was wrong, since it gave no verdict. **Weaker for those 13 s:** the faults were the same, and 348 such splits ran before. The checker has been mended, but the run has not been repeated |
 | **The cluster's time** | | | |
 | `GONE_FOR_GOOD` in the model (`TimeOff`) | A cell is gone 5 s after it expired | Later by each outage with a cold start, from the last answer before it to the first after it | **Weaker, as it must be.** It excuses nothing early, nothing that was found gone, and no step without a cold start. It allows two things beyond the time off: the seconds until shards serve, which a client cannot tell from it, and one more minute in which that lateness may last, for the fencing of logs. `promises.md` says both |
 | `TRUE_TIME` in the model | A timestamp is within 5 s | It may be behind by such an outage, until 5 s after most right clocks are up | **Weaker**, only in [the case that has no cure](bug-timestamps-without-right-clocks.md). Never ahead |
@@ -125,3 +125,16 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ClockWatch` | Excused a cold start when all servers and a coordinator were out | Only if a server was also killed | Stricter, and raises no false alarm, since a server that is only evicted keeps its copy of the time. Still generous: a cold start needs every server to have forgotten |
 | `TimeWatch`, `Wiretap` | Any step of the time counted as a cold start | Only a cold start does | Stricter |
 | `DeadDiskTest`, `SimulatedDisk`, `CostlyReadTest` | | Have more cases and assertions | Stricter. The old cases are the same |
+| **Since `6dd0d7a9`** | | | |
+| `AbandonLostTest`, lost runs | Expected the row in the log's tail to be lost with them | Expects exactly the old survivors and that row. A new test loses each file of runs in turn | The change. The old check demanded the bug K36. Stricter |
+| `AbandonDamagedLogTest` | Two tests, one a known bug, that looked for single rows | One, with exactly the survivors, and one more row beside the damage | The change. Stricter |
+| `MutualTlsTest`, the known bug K28 | Issuing a name again had to shut out its old certificate | A name in `revoked.txt` loses its open, new and resumed connections, and others keep theirs | The old check was wrong: issuing again is how one renews, and the old certificate must work until the new one is copied. Stricter on connections. **It demands less in one respect:** a holder cannot keep its name and lose only a stolen certificate |
+| `MutationsTest`, an append over a timestamp in the future | A new version, one microsecond later | It replaces that version | The change, which follows [a changed behaviour](bug-put-at-a-shown-timestamp-vanished.md). As exact |
+| The simulation's block cache | The shipped one | One that evicts what was read longest ago | The change: a run must repeat from its seed. **Weaker:** no simulated run tries the shipped cache. `BlockCacheTest` holds both to the old assertion |
+| `StoreCommandsTest`'s bad timestamps, and the seed of `CellLinesFuzz` | No final newline | They have one | The change. Without it they would now be refused for another reason. As strict |
+| `NodeOptionsTest`'s sound file | Its catalog did not list the node | It does | The change. No member could have started with the old file. As strict, with four more bad cases |
+| `HdfsFaultTest`, a hung DataNode | Hung the first write to any block | Hangs the first write to the log's segment | The change. A spare could use up the hang. The same assertions, and the writer must still leave the segment |
+| `BeyondTheModelTest`, two old disks | Rolled back and started each in turn | Rolls back both, and then starts both | As strict, and still a known bug |
+| `drill hostile`, `every-method` | Each method once | Also its twins, and a gateway's with `--gateway` | The change. Only heavier |
+| `SlowDiskOfThreeTest`, `RecoveryTest` on full disks, `SchedulingTest`'s unfetched answers | Known bugs (F8, K13, K29) | Must pass, with the same bodies | Stricter |
+| `HeldStream`, `SimulatedGateways`, `LocalCatalog`, `ToyTable`, `NaiveTable`, `CallRunnerTest`, `TestHdfs`, `TestLog`, `SpinModelTest` | | Follow signatures, or have more cases | As strict. No assertion went |
