@@ -32,7 +32,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | **Weaker, by 2 s** in which the time is an hour ahead. The old check fails. It cannot hold together with `reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack`, which came with the change and shows a real bug |
 | `UpkeepTest`, old edits | Flushed in 12 s | In 12 s, and they must be spread | The old check. It passes, and is put back |
 | `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch, if its splitters stall | Both. With creeping splitters the old check passes, and is put back. With stalled ones it fails, since the heir times a stretch on purpose. **That case is weaker:** the heir's own reads now stall too, and it awaits open shards where it checked the answers to the opening. It has gained stalls of 40 s |
-| `FloodTest`'s widest rows | 60 MB | 30 MB, with twice the scans | UNJUDGED. No read may take 60 MB of that heap |
+| `FloodTest`'s widest rows | 60 MB | Both 60 MB, and 30 MB with twice the scans | The old check. It passes, on half of the heap that it had, and is put back as a test of its own |
 | The classes that the simulated months count | All but arrays of bytes | Not remembered recoveries, the chart of shards offline, or two kinds of id | The old check was wrong for what is remembered: it fails with no leak on recoveries, the chart and shards' ids, which reach their limits only after more than 16 days. It was right for immutable lists, which pass with a wide margin, and are put back. **Weaker:** a slow leak of ids alone would be missed. Servers' ids would pass, but rise with the recoveries, from 75 to 80 where 87 are allowed |
 | The months' objects that belong to files | Counted with the files' ups and downs | Only those beyond what the files need | [The old check was wrong](bug-months-test-failed-by-chance.md): it failed with no leak. It passes with today's schedule, but that is chance, so it is not put back. The new one is stricter for objects that leak apart from files, and **weaker for files:** it notices six more, where the old one noticed four |
 | A move that the load asked for | Always checked | Not if the balancer may have touched its shard before the next look | The old check is wrong beside a balancer, which may rightly move that shard again. Without such an operation the new one is as strict. **A little weaker than it need be:** one that rolled back excuses a move too |
@@ -138,3 +138,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `drill hostile`, `every-method` | Each method once | Also its twins, and a gateway's with `--gateway` | The change. Only heavier |
 | `SlowDiskOfThreeTest`, `RecoveryTest` on full disks, `SchedulingTest`'s unfetched answers | Known bugs (F8, K13, K29) | Must pass, with the same bodies | Stricter |
 | `HeldStream`, `SimulatedGateways`, `LocalCatalog`, `ToyTable`, `NaiveTable`, `CallRunnerTest`, `TestHdfs`, `TestLog`, `SpinModelTest` | | Follow signatures, or have more cases | As strict. No assertion went |
+| `ByteRegexTest`, alternatives | 30,000 drawn patterns; a repeat of nothing after a plain word was refused | 100,000, from more parts; it is refused after a class | The draws are stricter. The plain case had gone, and is put back beside the new one |

@@ -111,6 +111,11 @@ class FloodTest {
     }
   }
 
+  @Test
+  void scansOfARowThatIsAQuarterOfTheHeap() {
+    scanADeepRow("deeper", 12, 16);
+  }
+
   @SuppressWarnings("ImmutableEnumChecker")
   enum Flood {
     SCANNED(FloodTest::scansOfManyLargeVersions),
@@ -145,7 +150,10 @@ class FloodTest {
 
   /** Each value is a fiftieth of the heap, so that a server with a cap on values takes it too. */
   private static void scansOfRowsThatAreLargeThoughNoValueIs(String name) {
-    int versions = 6;
+    scanADeepRow(name, 6, 32);
+  }
+
+  private static void scanADeepRow(String name, int versions, int scans) {
     List<Family> families = List.of(Family.named("f").withMaxVersions(versions));
     clients.getFirst().admin().run(OperationRequest.createTable(name, families, List.of()));
     for (int i = 0; i < versions; i++) {
@@ -157,7 +165,7 @@ class FloodTest {
     assertThat(
             flood(
                 name,
-                32,
+                scans,
                 (table, _) ->
                     table.scan(scan).nextPageAsync().thenApply(it -> it.get(0).cells().size())))
         .containsOnly(versions);

@@ -173,6 +173,7 @@ class ByteRegexTest {
         .as("a plain list, which is quick")
         .isEqualTo(keys);
     assertThat(matches(keys + "|[Kk]ey", "key")).isTrue();
+    assertThatThrownBy(() -> matches("a|*", "a")).hasMessageStartingWith("INVALID_ARGUMENT");
     assertThatThrownBy(() -> matches("[a]|*", "a")).hasMessageStartingWith("INVALID_ARGUMENT");
   }
 }
