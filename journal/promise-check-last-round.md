@@ -10,7 +10,7 @@ It uses none of the project's checkers. The kinds of request and fault that it l
 
 **At `d4d8bdc4`, 14 of the 15 scenarios held, and promise 21 is broken.** No run after the cure for wrong clocks lost a write, applied one twice, gave a stale read, expired a cell early or kept a shard away for over 60 s.
 Seven scenarios were run again at `3199c45a`, after more fixes, with the same result.
-Another reviewer ran eight at `d81606af`, after the fixes to failure detection, handshakes and the time, and all held. `few-clocks` was not among them. Later commits were not checked here.
+Another reviewer ran eight at `d81606af`, after the fixes to failure detection, handshakes and the time, and all held. `few-clocks` was not among them. [Later commits](#the-check-again-from-6dd0d7a9) have runs of their own.
 
 - **Timestamps are behind while most right clocks are missing (21).** In `few-clocks`, after a power cut, two of five machines have wrong clocks and a third stays away. Timestamps were then up to 15.9 s behind,
   and 11.6 s in the second run. All such answers came between that start and half a second after the clocks were mended. It is [an open bug](bug-timestamps-without-right-clocks.md). The check calls 22 broken whenever 21 is, but nothing expired early.
@@ -82,6 +82,56 @@ The nine runs on the old product are in [chaos-extras.md](chaos-extras.md#each-c
 
 **What this does not show.** The scenarios exercise only the promises that the list marks "record". HDFS, the brief's size, overload, hostile callers and the release were not run for this check.
 One pass on two cores says little about time on a starved machine, where about one run in four used to fail. The run through gateways lasted three minutes, and those that failed before lasted eight.
+
+## The check again, from `6dd0d7a9`
+
+Two more reviewers, who wrote none of the product, ran the same check (`check --scenario NAME --seed N`) against the same list. Each run had three cores of a machine whose load average was 100 to 150.
+Every seed was fresh, but for the one marked "again". **No run lost a write or gave a wrong answer. Promise 5, the 60 s, broke.**
+
+| commit | scenario | seed | acknowledged writes | faults | longest outage | expiry late by | verdict |
+|---|---|---|---|---|---|---|---|
+| `6dd0d7a9` | mixed | 621942894 | 111,036 | 21 | 47.4 s | 62.9 s | all held |
+| `6dd0d7a9` | storms | 331862012 | 100,914 | 102 | 20.4 s |  | all held |
+| `6dd0d7a9` | big | 862945427 | 50,569 | 15 | 45.0 s | 26.0 s | **broken: 5, 24** |
+| `6dd0d7a9` | power | 145676003 | 109,695 | 5 | 46.5 s | 74.9 s | all held |
+| `6dd0d7a9` | disks | 79717985 | 109,502 | 12 | 46.9 s | 29.6 s | all held |
+| `6dd0d7a9` | full | 217100329 | 96,027 | 10 | 35.7 s | 20.5 s | all held |
+| `6dd0d7a9` | partitions | 554147877 | 135,515 | 15 | 9.6 s |  | all held |
+| `6dd0d7a9` | big, again | 862945427 | 48,420 | 15 | 45.5 s | 21.2 s | all held |
+| `6dd0d7a9` | racks | 980670691 | 116,565 | 28 | 42.1 s |  | all held |
+| `6dd0d7a9` | gateway, faults for 110 s | 675328481 | 52,979 | 8 | 44.4 s | 28.8 s | all held |
+| `6dd0d7a9` | pairs, faults for 100 s | 773494158 | 71,202 | 13 | 17.7 s |  | all held |
+| `475a125b` | clocks | 642148784 | 105,232 | 13 | 49.3 s | 15.2 s | all held |
+| `475a125b` | one-host | 366589799 | 136,703 | 10 | 84.9 s | 44.0 s | **broken: 5** |
+| `a76cfe0e` | racks | 323402196 | 120,121 | 23 | 13.3 s |  | all held |
+| `a76cfe0e` | power | 639288146 | 96,678 | 5 | 43.0 s | 73.5 s | all held |
+| `a76cfe0e` | big | 303664502 | 46,797 | 16 | 42.7 s | 28.5 s | all held |
+| `c7f94ce8` | big | 904560034 | 46,321 | 16 | 31.5 s | 44.2 s | all held |
+
+- **`big`, 862945427.** Six reads of wide rows took 66 to 145 s, across a power cut and other faults. Their answers were right. **The cause was not found.** That the seed held the next time, with other timing, does not clear it.
+  [A bug that starved such reads](bug-compactions-made-a-wide-row-unreadable.md) has been fixed since, but nothing shows that it was this one.
+- **`one-host`, 366589799.** After a power cut one server started 31 s before the other four, and was given all 143 shards. It took 36 s to open them, and then refused requests for want of memory and time for another minute,
+  while the balancer moved one shard every ten seconds or so to the idle servers. The reviewer's own build shared the three cores for most of that time, so this is a starved cold start, like [T1](bug-chaos-on-two-cores-has-no-slack.md).
+  It was not run again. Builds also shared the cores with the start of `clocks` at `475a125b` and of `racks` at `a76cfe0e`.
+
+These are runs of `refloat drill chaos`, on three cores.
+
+| commit | options | seed | verdict |
+|---|---|---|---|
+| `6dd0d7a9` | `--minutes 2 --racks 3 --extras` | 1029620409 | **failed**: a shard was offline for 70 s, because [a writer had moved onto a hung disk](bug-writer-moved-onto-a-hung-disk.md) |
+| `6dd0d7a9` | `--minutes 1 --racks 4 --tls --gateway --eager-balancer` | 953229539 | passed, with a longest wait of 43.7 s |
+
+The first reviewer also ran programs of their own at `6dd0d7a9`, with real processes. The model is an exact one of every cell, and was not tried against planted bugs.
+
+| run | result |
+|---|---|
+| The model, seed 1, 150 s: kills and pauses | held: 23,786 writes, 239 operations, 21 faults |
+| The model, seed 2, 620 s: also power cuts, links, bad disks and swapped addresses | held: 35,858 writes, 730 operations, 38 faults |
+| The model, seed 3, 400 s: mostly bad and full disks, and power cuts | held: 56,246 writes, 461 operations, 29 faults |
+| 29,000 shards with one server left, twice | **broke 5 and 37**: [it ran out of memory](bug-too-many-orphans-killed-the-last-server.md). It held with one server lost, and twice with all restarted |
+| A busy wide row, in two sizes | **broke 6 and 15**: [it could not be read](bug-compactions-made-a-wide-row-unreadable.md). A third, larger one was stopped with a get unanswered for 150 s |
+| A hung disk, a pause of 1.0 or 1.5 s, and a restart, on three racks | **broke 5, 38 and 39**, by the same bug as chaos above. It held with a pause of 0.5 s, and with none |
+| Logs of odd shapes, twice | held 2 and 37. The second was stopped after four shapes. It shared its cores with the model, and one change took 61 s |
 
 ## What the list misses
 
