@@ -11,17 +11,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               1, 71f1d475",
-    "BLOCK,              1, 9f3b1585",
-    "SORTED_FILE,        1, b6a4addb",
-    "DEDUP_TABLE,        1, e8264628",
-    "MANIFEST,           1, 9c999c05",
-    "LOCATOR,            1, 00268aee",
-    "FRAMES,             1, cdf6962c",
-    "CATALOG_COMMAND,    1, 06968ae3",
-    "CATALOG_SNAPSHOT,   1, f3571939",
-    "PROCEDURE_LOG,      1, b2b4699a",
-    "PROCEDURE_SNAPSHOT, 1, c25e495c",
+    "EDIT,               2, 71f1d475",
+    "BLOCK,              2, 9f3b1585",
+    "SORTED_FILE,        2, b6a4addb",
+    "DEDUP_TABLE,        2, e8264628",
+    "MANIFEST,           2, 9c999c05",
+    "LOCATOR,            2, 00268aee",
+    "FRAMES,             2, cdf6962c",
+    "CATALOG_COMMAND,    2, 06968ae3",
+    "CATALOG_SNAPSHOT,   2, f3571939",
+    "PROCEDURE_LOG,      2, b2b4699a",
+    "PROCEDURE_SNAPSHOT, 2, c25e495c",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {
