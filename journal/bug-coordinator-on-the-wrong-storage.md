@@ -4,11 +4,11 @@ Id: K39 (the coordinator's half). Status: open.
 
 Found by: a review, by reading.
 
-It is cured while any of the right coordinators answers. What is left has no cure but `--cluster-id`.
+It is cured while any of the right coordinators names its cluster, or most of the list are right and answer at all. What is left has no cure but `--cluster-id`.
 
 ## What a user sees
 
-If a coordinator was started with another cluster's storage, and no other coordinator in a *new* client's list answers within a second, that client uses the other cluster without an error.
+If a coordinator was started with another cluster's storage, and no other coordinator in a *new* client's list names its cluster within a second, that client uses the other cluster without an error.
 So does one whose list is mostly of such coordinators. Give each coordinator the `--cluster-id` that `status` shows: it then refuses to start on any other storage.
 
 ## How it showed
@@ -22,6 +22,9 @@ Standbys now name their cluster too. A new client asks its whole list at once (`
 Otherwise its calls fail at their deadline, with an error that says which coordinator named which cluster. A server does not wait, since its storage has told it its cluster.
 
 Three cases of `StrangersTest` failed without the fix.
+
+A tester broke it with real processes. Coordinators that restart while their catalog is down name no cluster, and one stray then outvoted two of them. A client now waits while those that are still starting outnumber the votes:
+`StrangersTest.norWhileMostOfItsCoordinatorsAreStillWaitingForTheirStorage`. That also keeps new clients out of a sound cluster while most of its coordinators have never reached storage.
 
 ## What it cost
 

@@ -191,7 +191,11 @@ public final class ActiveCoordinator {
     List<Call<?, ?>> resend;
     synchronized (this) {
       beingAsked.remove(address);
-      choice.heard(address, reply == null ? ClusterBinding.UNKNOWN : reply.getClusterId());
+      if (reply == null) {
+        choice.failed(address);
+      } else {
+        choice.heard(address, reply.getClusterId());
+      }
       if (reply != null && reply.getActive() && !cluster.isForeign(reply.getClusterId())) {
         unconfirmed.merge(
             reply.getClusterId(),

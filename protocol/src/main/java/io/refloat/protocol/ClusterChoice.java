@@ -3,6 +3,7 @@ package io.refloat.protocol;
 import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,7 @@ final class ClusterChoice {
   private final int listed;
   private final Environment environment;
   private final Map<Address, Long> named = new LinkedHashMap<>();
+  private final Set<Address> starting = new HashSet<>();
   private boolean hasWaited;
   private long waitingSinceNanos;
 
@@ -31,13 +33,26 @@ final class ClusterChoice {
     return named.containsKey(coordinator);
   }
 
-  /** A call that failed names no cluster, and does not take back what was said before. */
+  /** One that has not yet read its storage names no cluster. */
   void heard(Address coordinator, long cluster) {
-    named.merge(
-        coordinator, cluster, (before, now) -> now == ClusterBinding.UNKNOWN ? before : now);
+    failed(coordinator);
+    if (cluster == ClusterBinding.UNKNOWN) {
+      starting.add(coordinator);
+    } else {
+      named.put(coordinator, cluster);
+    }
   }
 
-  /** Whether most of the list has named it, or none has named another in the time that they get. */
+  /** This does not take back what it named before. */
+  void failed(Address coordinator) {
+    starting.remove(coordinator);
+    named.putIfAbsent(coordinator, ClusterBinding.UNKNOWN);
+  }
+
+  /**
+   * Whether most of the list has named it; or none has named another in the time that they get, and
+   * those that are still starting could not outvote it.
+   */
   boolean settlesOn(long cluster) {
     if (!hasWaited) {
       hasWaited = true;
@@ -46,8 +61,8 @@ final class ClusterChoice {
     boolean waitIsOver =
         named.size() == listed
             || environment.since(waitingSinceNanos).compareTo(WAIT_FOR_THE_REST) >= 0;
-    return Collections.frequency(named.values(), cluster) > listed / 2
-        || (waitIsOver && !isDisputed());
+    int votes = Collections.frequency(named.values(), cluster);
+    return votes > listed / 2 || (waitIsOver && !isDisputed() && starting.size() <= votes);
   }
 
   boolean isDisputed() {

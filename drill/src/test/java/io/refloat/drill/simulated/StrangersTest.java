@@ -1,6 +1,7 @@
 package io.refloat.drill.simulated;
 
 import static io.refloat.drill.simulated.PlainCluster.COORDINATOR;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,8 @@ import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Routes;
+import io.refloat.protocol.admin.AdminGrpc;
+import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.ServerStatus;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.storage.memory.MemoryStorage;
@@ -61,6 +64,26 @@ class StrangersTest {
 
           assertThatThrownBy(() -> client.admin().tables())
               .hasMessageContaining("different clusters");
+        });
+  }
+
+  @Test
+  void norWhileMostOfItsCoordinatorsAreStillWaitingForTheirStorage() {
+    PlainCluster.run(
+        cluster -> {
+          Address stray = startCoordinator(cluster, "stray", otherStorage(cluster));
+          var starting = List.of(new Address("first", 1), new Address("second", 1));
+          for (Address address : starting) {
+            var knowsNothing =
+                new Routes()
+                    .add(
+                        AdminGrpc.getLocateMethod(),
+                        _ -> completedFuture(LocateReply.getDefaultInstance()));
+            cluster.simulation.node(address.host()).network().listen(address, knowsNothing);
+          }
+          RefloatClient client = newClient(cluster, stray, starting.getFirst(), starting.getLast());
+
+          assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
         });
   }
 
