@@ -159,6 +159,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 
 - [What was promised then](promises-at-0c425d1a.md), and [the independent check against it](promise-check-last-round.md)
 - [The requests and faults that chaos lacked](chaos-extras.md)
+- [The failover table again](failover-table-last-round.md), and [the tests with one seed, on other seeds](other-seeds.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Every check that was changed, and who was right](changed-checks.md)
 - [The reviewers' own fixes, attacked](review-of-the-reviewers-fixes.md)
@@ -166,35 +167,45 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | id | what happened | status |
 |---|---|---|
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](bug-timestamps-without-right-clocks.md) | open |
-| C11, C13 | [A monotonic clock that stands still, or leaps, can expire cells early](bug-stopped-clocks-expire-cells-early.md) | open |
-| C12 | [Cells that expired while the time could not be recorded come back at a cold start](bug-unrecorded-time-brings-cells-back.md) | open |
-| C20 | [A suspended coordinator can still take the time back when it wakes](bug-woken-coordinator-takes-the-time-back.md) | open |
-| C21 | [A woken coordinator caught up, and so expired a put that had just been acknowledged](bug-catching-up-expired-a-put.md) | open |
+| C22 | [Small leaps of the coordinator's monotonic clock add up, and expire cells early](bug-small-leaps-add-up.md) | open |
+| C31 | [The servers that are left may not hold every shard](bug-survivors-cannot-hold-every-shard.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
-| F8 | [On three file nodes, writers keep returning to a slow disk](bug-writers-return-to-a-slow-disk.md) | open |
-| K13 | [On full disks, a recovery that must write files waits for room](bug-recovery-waits-on-full-disks.md) | open |
+| G4 | [A put at the timestamp that HBase's API shows can vanish](bug-put-at-a-shown-timestamp-vanished.md) | open |
+| G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
+| G7 | [A gateway's increment can be stamped just below an earlier change to its row](bug-increment-stamped-below-an-earlier-change.md) | open |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
-| K20 (the quiet table), K23, K24, K25, K26, K37, K39 (the coordinator's half) | [Weaknesses that were recorded earlier, and have not been run again](bug-recorded-and-not-run-again.md) | open |
+| K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
+| K25 | [A catalog that is starved of processors commits nothing for a minute](bug-starved-catalog-commits-nothing.md) | open |
+| K26 | [A flood or starvation can get a healthy server evicted](bug-floods-evict-a-healthy-server.md) | open |
 | K27 | [A shard that really kills its servers can use them up](bug-deadly-shard-uses-up-servers.md) | open |
-| K28 | [One certificate cannot be revoked](bug-one-certificate-cannot-be-revoked.md) | open |
-| K29 (the storage server's part) | [Callers that never fetch their answers hold up other large reads](bug-unread-replies-hold-up-large-reads.md) | open |
 | K29 | [Clients share a port and its threads with nodes](bug-clients-share-a-port-with-nodes.md) | open |
-| K30 | [With Hadoop's default settings a lost rack may take minutes, and some set-ups of HDFS are untried](bug-hdfs-defaults-make-a-lost-rack-slow.md) | open |
+| K29 (the storage server's part) | [Callers that never take their answers hold up other large reads](bug-unread-replies-hold-up-large-reads.md) | open |
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
-| K36 | [Some losses of all three copies cost more than was lost](bug-some-losses-cost-more-than-was-lost.md) | open |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
-| S11 | [A server that was suspended returns cells that have expired](bug-suspended-server-has-an-old-time.md) | open |
+| K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | open |
+| R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
+| S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
+| S14 | [A file that is damaged in one place is given up whole](bug-damaged-file-is-given-up-whole.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
-|  | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | fixed |
-| K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed in part |
-| K39 | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed in part |
+| K20 | [Under overload, a quiet table's p99 passed three times its usual](bug-quiet-table-slows-under-overload.md) | not reproduced |
 | C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](bug-wrong-clocks-erased-cells.md) | fixed |
 | C7, K31 | [Small operations killed every coordinator, and tokens were forgotten early](bug-small-operations-killed-every-coordinator.md) | fixed |
 | C8, C9, T3, K10, P3 | [Quarantine kept harmless shards offline](bug-quarantine-kept-harmless-shards-offline.md) | fixed |
 | C10, K15, K12 | [Operations that never ended, and held up the drop](bug-operations-that-never-ended.md) | fixed |
+| C11, C13 | [A monotonic clock that stood still, or leapt, expired cells early](bug-stopped-clocks-expire-cells-early.md) | fixed |
+| C12 | [Cells that expired while the time could not be recorded came back at a cold start](bug-unrecorded-time-brings-cells-back.md) | fixed |
 | C14 | [Five ways in which the running time still hid a put, or brought cells back](bug-running-time-went-wrong.md) | fixed |
 | C15 | [A family's former limits grew without bound](bug-former-limits-grew-without-bound.md) | fixed |
+| C20 | [A suspended coordinator took the time back when it woke](bug-woken-coordinator-takes-the-time-back.md) | fixed |
+| C21 | [A woken coordinator caught up, and so expired a put that had just been acknowledged](bug-catching-up-expired-a-put.md) | fixed |
+| C23 | [Timestamps were behind for a minute after the coordinator was paused](bug-paused-coordinator-stamped-in-the-past.md) | fixed |
+| C24 | [Servers that woke late from a pause aged what had been written meanwhile](bug-late-wakers-aged-new-cells.md) | fixed |
+| C25 | [A new cluster's time began over 100 ms behind](bug-first-time-came-from-a-stale-report.md) | fixed |
+| C26 | [A woken coordinator did not read the marks of servers that had died meanwhile](bug-woken-coordinator-did-not-read-the-marks.md) | fixed |
+| C30 | [Too many orphans killed the last server, again and again](bug-too-many-orphans-killed-the-last-server.md) | fixed |
+| C32 | [A flood of held calls filled a coordinator's heap, which ended when it was a standby](bug-standby-ran-out-of-memory.md) | fixed |
+| C40 | [A drain into a full server took healthy shards offline](bug-drain-into-a-full-server-took-shards-offline.md) | fixed |
 | E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
 | E2 | [On HDFS, writes were acknowledged from one rack](bug-hdfs-acknowledges-from-one-rack.md) | fixed |
 | E4 | [A queued alteration undid the one before it](bug-queued-alter-undid-the-one-before.md) | fixed |
@@ -207,6 +218,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | E11 | [A token that was used again hid the second request](bug-reused-token-hid-a-request.md) | fixed |
 | E12 | [`drill power-loss` could not start on HDFS](bug-power-loss-drill-cannot-start-on-hdfs.md) | fixed |
 | E13 | [HDFS itself could cut a dead writer's log to its shortest copy, with no error](bug-hdfs-closes-an-abandoned-log-by-itself.md) | fixed |
+| E14 | [On a slow HDFS, every fence and writer piled up new files, which made it slower](bug-hdfs-fences-piled-up-new-files.md) | fixed |
 | F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
 | F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |
@@ -214,18 +226,39 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F5 | [Data that could be read was called lost](bug-readable-data-called-lost.md) | fixed |
 | F6 | [One rotten bit in the leader's snapshot could stop the catalog](bug-rotten-snapshot-kept-a-member-behind.md) | fixed |
 | F7 | [A late seal could list a copy on a retired node](bug-seal-named-a-retired-node.md) | fixed |
+| F8 | [On three file nodes, writers kept returning to a slow disk](bug-writers-return-to-a-slow-disk.md) | fixed |
+| F9 | [A catalog member could be taken in under another name than its own](bug-member-replaced-under-another-name.md) | fixed |
+| F10 | [A writer moved to two copies, of which one was on a hung disk](bug-writer-moved-onto-a-hung-disk.md) | fixed |
+| F20 | [The search past a damaged entry took hours](bug-search-past-damage-never-ended.md) | fixed |
+| G1 | [A gateway's resets made scans end early, with no error](bug-node-scans-ended-early-with-no-error.md) | fixed |
+| G2 | [Long text came back spoilt through Google's Node client](bug-text-was-cut-inside-a-character.md) | fixed |
+| G3 | [Some regular expressions matched the wrong rows](bug-regex-confused-upper-and-lower-case.md) | fixed |
+| G5 | [One entry that was too large failed its whole batch](bug-one-large-entry-failed-its-batch.md) | fixed |
 | K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](bug-rejecting-firewall-took-the-cluster-down.md) | fixed |
+| K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed |
+| K13 | [On full disks, a recovery that had to write files waited for room](bug-recovery-waits-on-full-disks.md) | fixed |
 | K21 | [When most heirs crept, they kept their shards without a limit](bug-creeping-heirs-kept-their-shards.md) | fixed |
+| K24 | [A coordinator that alone was slow was not replaced](bug-slow-coordinator-was-not-replaced.md) | fixed |
+| K28 | [One certificate could not be revoked](bug-one-certificate-cannot-be-revoked.md) | fixed |
+| K30 | [With Hadoop's default settings a lost rack stopped the whole cluster, and an open log could lose writes](bug-hdfs-defaults-make-a-lost-rack-slow.md) | fixed |
 | K32 | [A small server took versions that it then refused to return](bug-large-versions-refused.md) | fixed |
 | K35 | [A failed sync was forgotten at a restart](bug-failed-sync-forgotten-at-a-restart.md) | fixed |
+| K36 | [Giving up a lost part of a log cost more than was lost](bug-some-losses-cost-more-than-was-lost.md) | fixed |
+| K37 | [A forgotten vote could elect a leader that undid a change](bug-forgotten-vote-elected-a-leader.md) | fixed |
+| K39 (the nodes' half) | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed |
 | L1, L3 | [The client hung for good after a send that threw, or with an endless timeout](bug-client-hung-for-good.md) | fixed |
 | L2, L4, L5, L6 | [Requests waited out their whole timeout, though they could be answered or refused](bug-requests-waited-out-their-timeout.md) | fixed |
 | O1, O2 | [Catalog members whose disks were mounted late deleted the catalog](bug-late-mount-deleted-the-catalog.md) | fixed |
 | O3 | [One missing disk kept all of a machine's nodes down](bug-one-missing-disk-kept-a-machine-down.md) | fixed |
+| O4 | [`import` stored a line that had been cut off](bug-import-stores-a-line-that-was-cut-off.md) | fixed |
+| O5 | [A key that began with `-h` was taken for a call for help](bug-key-taken-for-a-call-for-help.md) | fixed |
+| O6 | [After the JDK was updated, `machine down` stopped nothing](bug-nodes-not-found-after-the-jdk-is-updated.md) | fixed |
+| O7, O8 | [Bad options were accepted, and stopped a node at its next start](bug-bad-options-accepted-until-the-next-start.md) | fixed |
+| O9 | [`status` missed a catalog leader that was not in its list](bug-status-misses-the-catalogs-leader.md) | fixed |
+| O10 | [The README's example printed the network's debugging log](bug-example-prints-debug-logs.md) | fixed |
 | R1, X6 | [A stranger's handshakes took a node's processor and memory](bug-strangers-handshakes-starved-nodes.md) | fixed |
 | R2, K33 | [One start on older data left it unreadable to both builds](bug-one-start-spoiled-older-data.md) | fixed |
-| R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | fixed |
 | S1, K5 | [Reads that waited kept flushed memory tables alive, and the server ran out of heap](bug-waiting-reads-fill-the-heap.md) | fixed |
 | S2, S4 | [A change with a condition spun and stopped its server, or could never be answered](bug-condition-spins-or-never-fits.md) | fixed |
 | S3 | [A few slow gets stopped every other table](bug-slow-gets-stop-other-tables.md) | fixed |
@@ -234,13 +267,23 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | S7 | [One table's backlog of large reads held up other tables](bug-large-reads-hold-up-other-tables.md) | fixed |
 | S8 | [A second reader made the first get half of a wide row](bug-later-reader-tore-a-wide-row.md) | fixed |
 | S9, S10 | [A row that a slow condition had claimed could stay shut](bug-claimed-row-never-freed.md) | fixed |
+| S11 | [A server that was suspended returned cells that had expired](bug-suspended-server-has-an-old-time.md) | fixed |
+| S12 | [With no coordinator, a restart of the other server stopped tables with a limit on age](bug-restarted-witness-confirmed-nothing.md) | fixed |
+| S15 | [Compactions made a wide row that was being written unreadable](bug-compactions-made-a-wide-row-unreadable.md) | fixed |
+| S16 | [For a minute after a flush, a server's heirs still needed its old file of runs](bug-flushed-runs-were-still-needed.md) | fixed |
+| S17 | [The flush of edits that were left in a dead log ended the server](bug-flush-of-a-dead-log-ran-out-of-memory.md) | fixed |
+| S18 | [A flush did not replace a lost manifest](bug-lost-manifest-was-not-written-again.md) | fixed |
 | T2, K20 | [An overload outlasted its cause by more than 10 s](bug-overload-outlasted-its-cause.md) | fixed |
 | X1 | [One ping halted any node](bug-one-ping-halted-any-node.md) | fixed |
 | X2, X4 | [A silent caller kept others' requests out](bug-silent-callers-kept-others-out.md) | fixed |
 | X3 | [A few small reads hung a gateway, long after their caller had left](bug-regex-on-empty-values-hung-a-gateway.md) | fixed |
 | X5, and the part of K28 about open connections | [An expired certificate still got in](bug-expired-certificates-got-in.md) | fixed |
 | X7, K14 | [Memory outside the heap had no budget](bug-buffers-had-no-budget.md) | fixed |
-|  | [A client's id came from an ordinary random source](bug-clients-ids-could-repeat.md) | fixed |
-|  | [A drill's pause waited for a process that was not its own](bug-pause-waited-for-a-stranger.md) | fixed |
-|  | [One exception would have stopped the coordinator's tick for good](bug-tick-stopped-for-good.md) | fixed |
-|  | [Stored control characters reached the terminal](bug-control-characters-reached-the-terminal.md) | fixed |
+| X8 | [A client whose clock was far behind had its outcomes forgotten early](bug-slow-clock-lost-its-outcomes.md) | fixed |
+| X9 | [Replacing the authority cut off every running client](bug-new-authority-cut-off-clients.md) | fixed |
+| X10 | [Large writes left a server's log no network buffers](bug-callers-buffers-starved-the-log.md) | fixed |
+| none (a fault of a test) | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | fixed |
+| none (a fault of the harness) | [A drill's pause waited for a process that was not its own](bug-pause-waited-for-a-stranger.md) | fixed |
+| none (the end of the hunt's notes on the coordinator) | [One exception would have stopped the coordinator's tick for good](bug-tick-stopped-for-good.md) | fixed |
+| none; one of the small points beside R3 | [A client's id came from an ordinary random source](bug-clients-ids-could-repeat.md) | fixed |
+| none; one of the small points beside X3 | [Stored control characters reached the terminal](bug-control-characters-reached-the-terminal.md) | fixed |

@@ -2,6 +2,8 @@
 
 Id: K18. Status: open.
 
+Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
+
 The gateway's own part in this is fixed. What is left cannot be, as long as Bigtable's clients send no token.
 
 ## What a user sees

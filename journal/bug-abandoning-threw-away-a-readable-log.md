@@ -2,6 +2,8 @@
 
 Id: F2. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 One machine was lost, and another file node restarted. A dead server's log could not be fenced, and was called lost. The operator gave it up, as the manual says, and all 100 acknowledged rows were gone, though each was on two live disks.

@@ -2,6 +2,8 @@
 
 Id: E6. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** `Admin.run` submitted the drop of a table, and then lost the coordinator while it waited. It threw `TIMED_OUT` with the effect `NONE`,
 which means "it did not happen and never will". The drop was durable, and the table went.
 

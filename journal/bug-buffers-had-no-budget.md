@@ -2,6 +2,8 @@
 
 Id: X7, K14. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** In the hunt's reproduction `UnreadStreams`, a reader that took no answers made a server with a heap of 1 GB hold over 3 GB. Earlier, `drill hostile` had run a server out of buffers in about three runs of ten,
 and the shipped limit had been raised to 4 GB, though the guide asks operators for 600 MB.
 

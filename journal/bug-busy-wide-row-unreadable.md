@@ -2,6 +2,8 @@
 
 Id: S5, K16. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** Gets of a row of 150 MB failed with `ROW_TOO_LARGE`, "kept changing while it was read", when one counter in it was being incremented.
 The hunt has two reproductions, both named `BusyWideRow`.
 

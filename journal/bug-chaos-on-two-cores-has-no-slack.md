@@ -2,6 +2,8 @@
 
 Id: T1, K9. Status: open.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## What a user sees
 
 If all the nodes of a cluster share two cores and lose power together, requests can wait for more than the promised 60 s after the power is back. Just after a spell of very slow disks, the client may also refuse requests as overloaded. Nothing is lost, and no answer is wrong.

@@ -2,6 +2,8 @@
 
 Id: S9, S10. Status: fixed.
 
+Found by: an independent reviewer, who attacked an earlier fix.
+
 An independent reviewer found both by reading the fix for [conditions that spun](bug-condition-spins-or-never-fits.md), which brought them. No release had them.
 
 **Changes that gave up waiting (S9).** Each change that waited for a claimed row was chained to the one before, also after its deadline. When the claim ended, the chain was unwound by recursion.

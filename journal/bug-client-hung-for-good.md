@@ -2,6 +2,8 @@
 
 Id: L1, L3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** L1: an application with little memory for buffers wrote several large values at once. The shortage passed, but that client could never again write to those tables.
 L3: with a timeout of `Long.MAX_VALUE` milliseconds, a write neither succeeded nor failed.
 

@@ -2,6 +2,8 @@
 
 Id: none; one of the small points beside R3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** Only by reading. A shard knows a retry by the client's id and the change's number, so two clients with one id would be given each other's outcomes,
 and a write could be acknowledged without being applied. Nobody made that happen.
 

@@ -2,6 +2,8 @@
 
 Id: K29. Status: open.
 
+Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
+
 K29 had three parts.
 
 **Calls that waited at the catalog had no bound. That is fixed.** Each had a thread, which lived on after its caller had left. `Routes.addBlocking` now allows 8,192 for each method, and refuses more with `UNAVAILABLE`.

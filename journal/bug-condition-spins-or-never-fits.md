@@ -2,6 +2,8 @@
 
 Id: S2, S4. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** Changes with a condition on a large value stopped a whole server, which was then evicted (the hunt's `ConditionsHangServer`).
 And a condition on a row with 60 MB of deleted cells timed out on a small server, though a get of that row worked (`ConditionOnWideRow`).
 

@@ -2,6 +2,8 @@
 
 Id: none; one of the small points beside X3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** Only by reading. `get` and `scan` escaped the control characters of ASCII, but printed U+0080 to U+009F as they were. Some terminals take those as commands,
 so whoever could write a cell could steer an operator's terminal.
 

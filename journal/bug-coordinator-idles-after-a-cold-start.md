@@ -2,6 +2,8 @@
 
 Id: E5. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** A cluster on HDFS, whose coordinator had been restarted seven times in its life, was killed and started again.
 The coordinator became active after 41 s, with a log of a few hundred entries. The brief allows 30 s for millions.
 

@@ -2,6 +2,8 @@
 
 Id: E10. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** `refloat scan t --tsv --versions 3 | refloat import copy` exited 0, and the copy had only the oldest version of each cell.
 
 **Cause.** The lines had no timestamps and came newest first, and of two lines for one cell the later wins.

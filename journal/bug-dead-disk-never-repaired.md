@@ -2,6 +2,8 @@
 
 Id: F1. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 A data disk began to fail every call, or to hang, and its file node went on running. The node stayed "live" and ready, and `status` said that no copy was missing.

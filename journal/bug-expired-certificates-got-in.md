@@ -2,6 +2,8 @@
 
 Id: X5, and the part of K28 about open connections. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** In the hunt's reproduction `ExpiredCertificate`, an admin connected 20 s after her certificate had expired, and dropped a table.
 A connection that was open already went on for as long as its caller liked. Expiry was then the only way to shut one person out.
 

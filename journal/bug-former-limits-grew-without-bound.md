@@ -2,6 +2,8 @@
 
 Id: C15. Status: fixed.
 
+Found by: reading, during the work on an earlier fix.
+
 A family [remembers the limits that were raised](raising-limits.md), unless a later entry hides all that they did. Going back and forth therefore costs nothing. But a script that raises the number of versions by one, again and again, adds an entry each time, and each is needed.
 Every coordinator holds them, every open of a shard carries them, and a read may look at each for every cell. The bound on all families together did not count them. This was found by reading; no cluster was seen to fail by it.
 

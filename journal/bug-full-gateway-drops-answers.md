@@ -2,6 +2,8 @@
 
 Id: E7, K17. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** `drill chaos --minutes 8 --gateway` failed, because some calls ended with an unknown outcome just as the shards came back, though no gateway had failed.
 
 **Cause.** An outage fills a gateway's memory with waiting calls. To make room it then evicted any call that was waiting for its caller, however briefly. Every healthy call does that twice:

@@ -2,6 +2,8 @@
 
 Id: E2. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** One rack's DataNodes started 15 s before the others'. Later, with every node up, writes were acknowledged that only this rack had. When it was lost, so were they.
 
 **Cause.** We counted the DataNodes of a pipeline and never their racks. A log also stayed on its first pipeline until it had 8 MB, and HDFS repairs no open file.

@@ -2,6 +2,8 @@
 
 Id: E13. Status: fixed.
 
+Found by: a developer, by reading Hadoop's source.
+
 This is what remained of [E1](bug-hdfs-cuts-a-log-to-its-shortest-copy.md). With the setting that we require, nothing is lost. Without it, the loss is now an error, and Refloat [no longer starts](bug-hdfs-defaults-make-a-lost-rack-slow.md).
 
 ## How it showed

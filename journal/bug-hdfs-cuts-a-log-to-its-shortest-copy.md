@@ -2,6 +2,8 @@
 
 Id: E1, K4, E3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 - Every node was killed, and one disk of three came back old, or with a file cut short. Up to 200 of 300 acknowledged writes were gone, and `check` said that all was well.

@@ -2,6 +2,8 @@
 
 Id: E8. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** A thread was interrupted while it waited for a page of a scan, and then went on with the same scanner. The scan ended normally, without that page's rows.
 
 **Cause.** The scanner's position moves when a page arrives. The reader had stopped waiting, but the page still came, moved the position, and was given to nobody.

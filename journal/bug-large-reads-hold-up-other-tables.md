@@ -2,6 +2,8 @@
 
 Id: S7. Status: fixed.
 
+Found by: chaos, with `--extras`.
+
 **How it showed.** `drill chaos --minutes 0.05 --seed 1637267998 --extras large-values` failed with "large-values held up another table", for 15 to 29 s, on four cores of a very busy machine.
 In it, 150 readers on a slow link ask for a value of 3 MB.
 

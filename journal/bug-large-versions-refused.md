@@ -2,6 +2,8 @@
 
 Id: K32. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
+
 **How it showed.** A server with a heap of 256 MB took three versions of 10 MB in one column, and refused a read of all three. Two cases of `FloodTest` failed with that heap.
 
 **Cause.** A row was cut only between columns, so all the selected versions of a column had to fit in one reply, and in the memory budget.

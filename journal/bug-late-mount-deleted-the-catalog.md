@@ -2,6 +2,8 @@
 
 Id: O1, O2. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 After a power cut, the catalog's members started a few seconds before their disks were mounted. If all of them did, every table was lost (O1).

@@ -2,6 +2,8 @@
 
 Id: S8. Status: fixed.
 
+Found by: an independent reviewer, who attacked an earlier fix.
+
 **How it showed.** An independent reviewer found it by reading the fix for [busy wide rows](bug-busy-wide-row-unreadable.md), which brought it. No release had it.
 One change wrote two cells with a limit on age. A read in pieces returned the first and not the second.
 

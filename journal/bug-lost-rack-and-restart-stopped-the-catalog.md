@@ -2,6 +2,8 @@
 
 Id: K11. Status: fixed for the default cluster. On three or four racks it cannot be cured with five members.
 
+Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
+
 ## How it showed
 
 `refloat cluster up` put the catalog's five members on four racks. After the loss of the rack that had two, a restart of any other member stopped all recovery, though three members ran with sound disks.

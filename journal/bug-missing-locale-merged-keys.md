@@ -2,6 +2,8 @@
 
 Id: E9. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** With `LANG=xx_XX.UTF-8`, as after ssh into a machine that lacks the caller's locale, `refloat put` of the keys `René` and `Renè` exited 0 twice.
 Both went to one row, whose key was neither.
 

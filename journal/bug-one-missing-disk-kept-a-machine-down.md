@@ -2,6 +2,8 @@
 
 Id: O3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** A node's data folder was a link to a disk that had died. `refloat machine up` then started none of the nodes that came after it in the list, at any tick of the timer.
 
 **The cause.** The first node that could not be launched ended the loop over all of them. A port that was taken did the same.

@@ -2,6 +2,8 @@
 
 Id: X1. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** Every node passes on pings and carries tunnels for callers who cannot reach some other node, and the lowest role may ask for both.
 The hunt's reproduction `RelayTarget` named `/x:1` as the target, and ten nodes of ten halted.
 

@@ -2,6 +2,8 @@
 
 Id: R2, K33. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** A build was started on the data of an older one. Its coordinator could not read the old log and stopped. But its catalog had already logged commands that the older build did not know, so there was no way back.
 
 **The cause.** Formats had changed, and nothing recorded which one a cluster had. Each part found out by failing, after others had written.

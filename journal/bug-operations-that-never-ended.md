@@ -2,6 +2,8 @@
 
 Id: C10, K15, K12. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** A split of a shard that could not open stayed at "rolling back" for ever, an alteration of its table never ended, and the drop that would have cured
 it all was queued behind them (C10, K15). On full disks, a drop waited behind a split for ten minutes, and behind a compaction for a year (K12).
 

@@ -2,6 +2,8 @@
 
 Id: T2, K20. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** In `drill overload`, latency was normal 11 to 15 s after the overload had ended. The limit is 10 s.
 
 **Cause.** The client let a queue of half its timeout stand for as long as the overload lasted. In the drill that is 5 s of work. Afterwards half of the capacity is still offered, so it took 10 s to work off.

@@ -2,6 +2,8 @@
 
 Id: none (a fault of the harness). Status: fixed.
 
+Found by: a run of the drills.
+
 **How it showed.** One run of chaos on two cores, with seed 11627574, ended with "a node was paused and has not stopped". Its logs were not kept.
 
 **Cause.** Faults overlap, so chaos often pauses a node that it has just killed. No signal goes to a dead process. But the wait for the pause

@@ -2,6 +2,8 @@
 
 Id: R3. Status: open.
 
+Found by: the independent hunt at `0c425d1a`.
+
 What first showed is fixed. What is open is described at the end.
 
 Each change carries a *stamp*, which is roughly its client's time. A shard's *horizon* is the highest stamp whose outcome it has forgotten, and it takes only changes above that as new.

@@ -2,6 +2,8 @@
 
 Id: E12. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** With `--storage hdfs` no coordinator could write its log, so no drill had ever given HDFS a power cut or a bad disk.
 
 **Cause.** To lose packets, the drill's shim makes each node call from an address of its own. The NameNode sends clients to the address that a DataNode called from, where nobody listens.

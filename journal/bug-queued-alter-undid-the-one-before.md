@@ -2,6 +2,8 @@
 
 Id: E4. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** A table was busy. One operator lifted a family's limit on age, and another raised its number of versions. Both
 alterations completed, but the limit on age was back, and cells expired. Through the Bigtable gateway, an `update` that was queued behind a
 `drop` brought the family back, and a second `create` replaced the first one's rule for garbage.

@@ -2,6 +2,8 @@
 
 Id: F5. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 With one very slow disk and one restart, logs were called lost although every entry could be read. So was a file whose three nodes were retiring, and had been silent for some seconds.

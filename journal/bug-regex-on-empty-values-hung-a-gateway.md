@@ -2,6 +2,8 @@
 
 Id: X3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** Eight valid reads of 4 KB kept a gateway from answering anyone for over a minute after their caller had hung up.
 
 **Cause.** A filter gives up its processor, and notices that its caller has gone, only when it has [reported enough work](gateway-bounds.md#regular-expressions).

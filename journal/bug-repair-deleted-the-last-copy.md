@@ -2,6 +2,8 @@
 
 Id: F4. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 A file node was off for a while, and its copy of a file was made elsewhere. Then the three listed disks were lost. The operator started the node that was off, as the manual says, and repair deleted its copy.

@@ -2,6 +2,8 @@
 
 Id: L2, L4, L5, L6. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 No data was harmed. L2 was seen with real processes, and the others were found by reading.
 
 | | what happened | cause | fix |

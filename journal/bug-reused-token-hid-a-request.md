@@ -2,6 +2,8 @@
 
 Id: E11. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** After `table create v --family f --token k`, the command `table drop t --yes --token k` printed "create v: completed", exited 0
 and dropped nothing.
 

@@ -2,6 +2,8 @@
 
 Id: F6. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** A member of the catalog had missed so many changes that it had to copy the leader's files. One bit of the leader's snapshot had rotted, so every copy failed its checksum.
 Once two other members were lost, the three that remained could commit nothing.
 

@@ -2,6 +2,8 @@
 
 Id: C14. Status: fixed.
 
+Found by: an independent reviewer, who attacked an earlier fix.
+
 An independent reviewer attacked [the cure for wrong clocks](bug-wrong-clocks-erased-cells.md). Each of these was reproduced in virtual time, by a test that was seen to fail before its fix. None was run with real processes.
 
 | how it showed | cause | fix | test |

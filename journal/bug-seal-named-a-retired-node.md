@@ -2,6 +2,8 @@
 
 Id: F7. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 This was found by reading. A fence has a second node fetch a segment, and is then paused. That node retires, since no listed copy holds it up, and is switched off. The fence wakes, and records the seal on both,
 so for a moment the segment has one copy. The catalog refused retired nodes in commits, new segments and moves, but not in seals.
 

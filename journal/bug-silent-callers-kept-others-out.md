@@ -2,6 +2,8 @@
 
 Id: X2, X4. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** In the hunt's reproduction `HeldRequests`, a reader began 2,900 requests and finished none, and another client's write of 2 KB was refused for as long as it liked. One empty call that announced 2 GB did the same to large writes.
 In `MonitorHolds`, a monitor so kept the servers from recording their flushes at the coordinator.
 

@@ -2,6 +2,8 @@
 
 Id: S3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** Four calls asked for the latest sample of a row with two million columns. A get of another table then took 34 s. The hunt's reproduction is `SlowGetsStopOtherTables`.
 
 **Cause.** A call's turn at a processor ended when it had *copied* 1 MB. A read that passes many cells and returns few never got there. It runs on a virtual thread,

@@ -2,6 +2,8 @@
 
 Id: C7, K31. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** With heaps of 256 MB, 10,000 merges behind a hold, of shards with keys of 4 KB, ran the coordinator out of memory. So did 60,000 requests that
 were all refused, with long names and tokens. They were in the procedure log, so every successor died too (C7). And a token was forgotten after 100,000 later operations,
 so that a retry then ran its operation a second time (K31).

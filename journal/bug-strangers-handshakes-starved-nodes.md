@@ -2,6 +2,8 @@
 
 Id: R1, X6. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** With no certificate, the hunt's reproduction `HelloFlood` sent the coordinators one recorded first TLS message again and again, and a dead server's shard stayed offline for over 70 s.
 `HalfHellos` left 8,000 long first messages unfinished, and a server took 1.3 GB beside its heap.
 

@@ -2,6 +2,8 @@
 
 Id: K6. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`, among the weaknesses that the journal had recorded.
+
 **How it showed.** A server's machine was suspended, its shards went to an heir, and the heir acknowledged new values. When the
 server woke, it answered reads with the old ones. The hunt's reproduction is `SuspendedServer`.
 

@@ -2,6 +2,8 @@
 
 Id: none (the end of the hunt's notes on the coordinator). Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** It was found by reading, and nothing is known to trigger it. The active coordinator looks for silent servers and unplaced shards in a
 *tick*, which scheduled the next tick as its last act. The engine survives work that throws before it has recorded anything. So after one such exception the
 coordinator would stay active, and never evict anybody again.

@@ -2,6 +2,8 @@
 
 Id: C1, C4, C5, C6 (what is left of them). Status: open.
 
+Found by: the independent hunt at `0c425d1a`.
+
 No wall clock can [make a cell that a server stamped expire early](bug-wrong-clocks-erased-cells.md) any more. But the true time is known only from wall clocks, and four things remain when most of them are wrong or away.
 
 ## What a user sees

@@ -2,6 +2,8 @@
 
 Id: F3, K3. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 A cluster of three racks lost all power, and everything came back but one file node. No coordinator could take over and no shard served, though every acknowledged write

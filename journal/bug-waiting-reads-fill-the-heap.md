@@ -2,6 +2,8 @@
 
 Id: S1, K5. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 **How it showed.** One client read large values over a slow link while another wrote to the same shard. The server died with an `OutOfMemoryError`, and then
 its heir did. The hunt's reproductions are `SlowReaderKillsServers` and `LargePutsKillServer`.
 

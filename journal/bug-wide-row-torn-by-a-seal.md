@@ -2,6 +2,8 @@
 
 Id: S6. Status: fixed.
 
+Found by: a developer, by reading.
+
 **How it showed.** It was found by reading, during the work on [busy wide rows](bug-busy-wide-row-unreadable.md), and then shown by a test. One change set two columns, and a read in two pieces returned one old and one new.
 
 **Cause.** The first piece took hold of the shard's memory tables, then fetched blocks from storage, and only then noted the last durable edit. If a seal began meanwhile, later edits went to a new table,

@@ -2,6 +2,8 @@
 
 Id: C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2. Status: fixed.
 
+Found by: the independent hunt at `0c425d1a`.
+
 ## How it showed
 
 A table kept its cells for an hour. It had 100 rows, a counter at 1000, and a lock that alice held. After each of the first four faults below a scan found no rows, the counter went to 1, and bob could take the lock.

@@ -30,3 +30,26 @@ The runs are short and share eight cores between four servers and the load, so t
 - A token is kept for a whole day, and submissions are refused when tokens fill an eighth of the coordinator's heap.
 - `scan --tsv --versions N` prints a fourth field, the timestamp.
 - An HDFS of your own must be set to let no lease expire.
+
+## The later fixes
+
+The same two commands, alternately, three times each. `c7f94ce8` does not yet have the fixes for X10 and T1, or the second fix of the cluster's time. X10 copies every frame that a port receives once more, and has not been timed.
+
+| | `6dd0d7a9` | `c7f94ce8` |
+|---|---|---|
+| only reads (C), a second | 10,974; 10,427; 10,656 | 11,271; 9,734; 13,777 |
+| their p99, ms | 15.8; 15.3; 15.2 | 14.1; 16.6; 11.8 |
+| half updates (A), operations a second | 7,717; 6,084; 5,991 | 7,128; 5,721; 8,188 |
+| inserts a second | 8,322; 7,969; 8,090 | 8,796; 7,383; 9,147 |
+| blackout from detection, s | 0.36; 0.41; 0.40 | 0.36; 0.41; 0.36 |
+| bystanders' p99 during the loss, ms | 102; 105; 107 | 94; 126; 95 |
+
+No difference shows. Those tables have no limit on age. Tables with one now wait for [witnesses](cluster-time.md): on a very busy machine, one thread got about 420 rows a second where it had 620.
+
+- **The file service's format is now 2, and that on HDFS 3, so data of `6dd0d7a9` is refused.** The coordinator's snapshot and log, and the files of runs, changed.
+- Nodes of the two commits must not be mixed: the catalog's votes, the time, the file nodes' calls and changes to rows have new fields.
+- Refloat does not start on an HDFS whose leases expire within a year.
+- A shard that was recovered on full disks, from a log larger than its heir's memory, [is read from that log](bug-recovery-waits-on-full-disks.md). With random keys a scan gave 4 MB in 72 s, and its flush kept out puts for 44 s.
+- A gateway's increments and appends get whole milliseconds, and one caller gets three quarters of its memory.
+- `import` refuses a last line with no newline.
+- A new client waits a second if half of its coordinators are silent.

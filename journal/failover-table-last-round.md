@@ -1,6 +1,6 @@
 # The failover table after the last round's fixes
 
-**Only 36 of the 91 cases were run**, with seed 1218821852, one at a time on three cores of a busy machine. [The drill](drill-failover.md) allows a wait of 10 s. No healthy server was evicted, and no answer was wrong.
+All 91 cases were run, in two parts, one at a time on three cores of a busy machine. [The drill](drill-failover.md) allows a wait of 10 s. No healthy server was evicted, and no answer was wrong.
 
 | role | cases | longest wait | code |
 |---|---|---|---|
@@ -9,10 +9,17 @@
 | most-servers | 4 | 6.4 s | its final form |
 | every-standby | 6 | 5.9 s | its final form |
 
-The roles `server`, `standby`, `catalog-leader` and `file-node` were not run in this way.
+Those had seed 1218821852. The other 55 had seed 883679244, at `00e88512`, and all passed:
+
+| role | cases | longest wait |
+|---|---|---|
+| server | 16 | 7.2 s, with a slow processor |
+| standby | 8 | 6.9 s |
+| catalog-leader | 15 | 7.9 s |
+| file-node | 16 | 9.0 s |
 
 **The failure.** The slow coordinator spent 6 s on a fence, and was replaced only when it fell silent. Its successor's detector started from nothing, and needed 8 s more to evict the rack's slow server.
 The first form of the fix took some 6 s to notice a slow coordinator, and had not acted. The final form takes under 4 s. With it the rack's case took 8.3 s in one run, and the coordinator's 9.0 and 4.5 s in two. That leaves little slack.
 
 **A first attempt failed throughout**, on the code from before these fixes. It ran two cases at once beside builds on the same three cores, where the drill asks for two cores for each case.
-We stopped it after ten cases of the role `server`, all of which had waits of 10.6 to 49 s; in one, 594 requests failed. We put that down to starvation, and have not shown it by running those ten again.
+We stopped it after ten cases of the role `server`, all of which had waits of 10.6 to 49 s; in one, 594 requests failed. We put that down to starvation. With three cores to itself, the role `server` passed, as above, though on later code.

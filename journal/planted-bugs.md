@@ -165,3 +165,8 @@ The two that were **missed** now have other checks:
   Its check is now the file service's simulation, where a catch repeats.
 
 With those two checks, all 30 that a simulation checks were run again at `1390716`, and all were caught.
+
+## In the last round
+
+All 36 were run at `000e8d0e`, each with its own check, and all were caught. That was before the fixes that followed the testers' finds. The slowest in the simulation was `heir-does-not-wait`, at 554 s on three busy cores.
+We did not run the same seeds without the bugs at that commit.
