@@ -173,6 +173,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G4 | [A put at the timestamp that HBase's API shows can vanish](bug-put-at-a-shown-timestamp-vanished.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | G7 | [A gateway's increment can be stamped just below an earlier change to its row](bug-increment-stamped-below-an-earlier-change.md) | open |
+| G8 | [Many slow scans through a gateway evict each other](bug-slow-scans-evict-each-other.md) | open |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
@@ -184,6 +185,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | open |
+| O11 | [`machine up` saves some bad options of the JVM](bug-some-jvm-options-are-saved-unchecked.md) | open |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
 | S14 | [A file that is damaged in one place is given up whole](bug-damaged-file-is-given-up-whole.md) | open |

@@ -16,4 +16,4 @@ Empty groups would do that too, but the library keeps room for every group's pos
 **The first form of the fix** marked every pattern. A tester found that a scan with a plain list of 1,000 keys then took 8 s, where the library alone needs 0.15, and that 5,000 keys were refused.
 Marks are now made only if the pattern has a class, the flag `i`, or alternatives in more than one group.
 
-**Cost.** A long list of alternatives in such a pattern is that much slower, and is refused from about 5,000 on. The limit on a pattern's size rose from 50,000 to 60,000 instructions, to make room for the marks.
+**Cost.** A long list of alternatives in such a pattern is that much slower, and is refused from about 5,000 on, as RE2/J refuses any such list that is not sorted. The limit on a pattern's size rose from 50,000 to 60,000 instructions, to make room for the marks.

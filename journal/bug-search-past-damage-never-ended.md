@@ -10,6 +10,8 @@ Found by: a tester, with real processes, who attacked the fix for K36.
 
 **Fix.** After 128 MB of guesses, only those are verified that a neighbour bears out: the damaged entry's length points there, the next number follows, or the file ends with it.
 
+A second tester broke that with readings that vary little, which often look as if the next number followed. So the place that the damaged entry's length names is now tried before any search.
+
 **Test.** `CopyFileTest.theSearchPastADamagedArrayOfSmallNumbersEnds`.
 
-**Cost.** Behind such an array, a single entry is missed if the header before it is damaged and no sound header follows it. A value that is made to look like a chain of entries can still slow the search.
+**Cost.** Behind such an array, a single entry is missed if the header before it is damaged and no sound header follows it. If the damage is in a header, a value that looks like a chain of entries, as such readings do, can still make the search too slow for its call.

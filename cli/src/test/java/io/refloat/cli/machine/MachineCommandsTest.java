@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.Main;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -88,6 +89,16 @@ class MachineCommandsTest {
     succeed("machine down" + dirOf(STORE));
     succeed("machine up" + dirOf(STORE));
     succeed(up(STORE, "--file-nodes 1 --file-node-option=--no-http"));
+  }
+
+  @Test
+  @KnownBug("O11")
+  void norIsAnAgentThatDoesNotExist() {
+    succeed(up(STORE, "--file-nodes 1"));
+
+    Invocation change = refloat(up(STORE, "--file-nodes 1 --jvm-option=-javaagent:/no/such.jar"));
+
+    assertThat(change.exitCode()).isNotZero();
   }
 
   @Test

@@ -113,6 +113,12 @@ final class CopyFile implements AutoCloseable {
   private long nextValid(long offset, long limit) throws IOException {
     long end = Math.min(limit, size());
     long afterFirst = offset + Frames.sizeAt(bytesAt(offset, Frames.HEADER_BYTES), 0);
+    if (afterFirst > offset
+        && !beginsFrame(offset, end)
+        && numberAt(afterFirst) == numberAt(offset) + 1
+        && beginsFrame(afterFirst, end)) {
+      return afterFirst; // only a payload is damaged, as is usual
+    }
     long guessedBytes = 0;
     for (long from = offset; from < end; from += SEEK_WINDOW_BYTES) {
       ByteBuffer window = bytesAt(from, SEEK_WINDOW_BYTES + Frames.HEADER_BYTES - 1);
@@ -127,12 +133,16 @@ final class CopyFile implements AutoCloseable {
                 || from + at == afterFirst
                 || after == end
                 || numberAt(after) == Frames.numberAt(window, at) + 1;
-        if (worthIt && !read(from + at, end, 0, Frames.ANY_NUMBER).range().isEmpty()) {
+        if (worthIt && beginsFrame(from + at, end)) {
           return from + at;
         }
       }
     }
     return -1;
+  }
+
+  private boolean beginsFrame(long offset, long end) throws IOException {
+    return !read(offset, end, 0, Frames.ANY_NUMBER).range().isEmpty();
   }
 
   private long numberAt(long offset) throws IOException {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyFileTest {
   private static final SegmentId SEGMENT = new SegmentId(1, 2);
@@ -35,11 +35,11 @@ class CopyFileTest {
 
   /** The damage is in a length, in a number, or in a payload. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 15, 1_000})
-  void theSearchPastADamagedArrayOfSmallNumbersEnds(int damaged, @TempDir Path folder)
-      throws IOException {
+  @CsvSource({"5, 0, 1000000", "15, 0, 1000000", "1000, 0, 1000000", "1000, 1000000, 1000004"})
+  void theSearchPastADamagedArrayOfSmallNumbersEnds(
+      int damaged, long least, long bound, @TempDir Path folder) throws IOException {
     var numbers = ByteBuffer.allocate(2 << 20);
-    new Random(1).longs(numbers.capacity() / Long.BYTES, 0, 1_000_000).forEach(numbers::putLong);
+    new Random(1).longs(numbers.capacity() / Long.BYTES, least, bound).forEach(numbers::putLong);
     ByteBuffer small = ByteBuffer.wrap(new byte[] {1});
     Frames frames = Frames.encode(SEGMENT, 0, List.of(numbers.flip(), small, small));
     FileChannel channel = FileChannel.open(folder.resolve("copy"), CREATE, READ, WRITE);

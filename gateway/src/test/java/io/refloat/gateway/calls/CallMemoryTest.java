@@ -1,0 +1,44 @@
+package io.refloat.gateway.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.refloat.knownbug.KnownBug;
+import io.refloat.simulation.Simulation;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class CallMemoryTest {
+  /** An evicted scan comes back and evicts the next, so that none of them gets anywhere. */
+  @Test
+  @KnownBug("G8")
+  void aNewCallIsRefusedRatherThanEndScansThatAreBeingRead() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var memory = new CallMemory(16 << 20, simulation.driver());
+          var evictions = new AtomicInteger();
+          for (int scans = 0; scans < 12; scans++) {
+            var page = new CallMemory.Reservation[1];
+            CallMemory.Account scan =
+                memory.open(
+                    () -> {
+                      evictions.incrementAndGet();
+                      page[0].close();
+                    });
+            page[0] = scan.reserve();
+            page[0].add(1 << 20);
+            for (int rows = 0; rows < 5; rows++) {
+              scan.setStalled(true);
+              simulation.driver().sleep(Duration.ofMillis(100));
+              scan.setStalled(false);
+            }
+            scan.setStalled(scans == 11);
+          }
+
+          assertThatThrownBy(() -> memory.open(() -> {}).reserve().admit(8 << 10));
+          assertThat(evictions).hasValue(0);
+        });
+  }
+}
