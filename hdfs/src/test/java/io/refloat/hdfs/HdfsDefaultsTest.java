@@ -8,12 +8,14 @@ import io.refloat.hdfs.TestHdfs.SilentPorts;
 import io.refloat.hdfs.local.LocalDaemons;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.LeaseLimit;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.hdfs.DFSOutputStream;
@@ -24,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** On an HDFS that lacks the settings that we advise. */
 class HdfsDefaultsTest {
   private static final int NOBODY_LISTENS = 1;
+
+  /** A DataNode of these tests waits at least 8 s for the next one in its pipeline. */
+  private static final Duration BEFORE_HADOOP_GIVES_UP = Duration.ofSeconds(5);
 
   /** The second keeps HDFS's own repairs away from the silent DataNode's port. */
   private static final Map<String, String> OFFERS_SILENT_NODES =
@@ -46,6 +51,23 @@ class HdfsDefaultsTest {
       log.crash();
       log.assertWholeOnceFenced(storage);
       assertThat(silent.wasInAPipeline()).isFalse();
+    }
+  }
+
+  /** Each disk hangs in turn, so that no lucky pipeline lets it pass. */
+  @Test
+  @KnownBug("E15")
+  void aLogLeavesAHungDiskThoughThereAreOnlyThreeDataNodes(@TempDir Path disks) throws Exception {
+    List<String> names = List.of("a1", "b1", "c1");
+    try (var hdfs = new TestHdfs(disks, names, OFFERS_SILENT_NODES)) {
+      for (String name : names) {
+        TestLog log = new TestLog(hdfs, "log-" + name).write(1);
+        try (var _ = hdfs.hangDiskOf(name)) {
+          assertThat(log.append()).succeedsWithin(BEFORE_HADOOP_GIVES_UP);
+        } finally {
+          log.crash();
+        }
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.refloat.hdfs.local.LocalDaemons;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.storage.HdfsPlugin.Daemon;
 import io.refloat.storage.SharedStorage;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.BindException;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -30,6 +32,7 @@ import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 
 /** Hadoop's NameNode and DataNodes in this process, on real sockets and disks. */
@@ -102,6 +105,25 @@ final class TestHdfs implements AutoCloseable {
   ServerSocketChannel silenceCallsTo(DatanodeInfo node) throws IOException {
     Objects.requireNonNull(dataNodes.get(LocalDaemons.nameOf(node))).ipcServer.stop();
     return listenOn(node.getIpcPort());
+  }
+
+  /** Its writes to disk wait until the result is closed. It still answers calls, and beats. */
+  Closeable hangDiskOf(String name) throws ReflectiveOperationException {
+    Object itsThreads = fieldOf(Objects.requireNonNull(dataNodes.get(name)), "threadGroup");
+    var healed = new CompletableFuture<Void>();
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void delayWriteToDisk() {
+            if (itsThreads.equals(Thread.currentThread().getThreadGroup())) {
+              healed.join();
+            }
+          }
+        });
+    return () -> {
+      DataNodeFaultInjector.set(new DataNodeFaultInjector());
+      healed.complete(null);
+    };
   }
 
   record SilentPorts(ServerSocketChannel forBytes, ServerSocketChannel forCalls)
