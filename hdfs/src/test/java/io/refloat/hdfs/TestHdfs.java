@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,7 @@ final class TestHdfs implements AutoCloseable {
   private final Map<String, DataNode> dataNodes = new ConcurrentHashMap<>();
   private final Map<String, Integer> ports = new ConcurrentHashMap<>();
   private final Map<String, String> nameNodeSettings;
+  private final Map<String, String> dataNodeSettings;
   private final URI address;
   private NameNode nameNode;
 
@@ -53,6 +55,16 @@ final class TestHdfs implements AutoCloseable {
   /** The first letter of a DataNode's name is its rack. */
   TestHdfs(Path folder, List<String> names, Map<String, String> nameNodeSettings)
       throws IOException {
+    this(folder, names, nameNodeSettings, Map.of());
+  }
+
+  TestHdfs(
+      Path folder,
+      List<String> names,
+      Map<String, String> nameNodeSettings,
+      Map<String, String> dataNodeSettings)
+      throws IOException {
+    this.dataNodeSettings = dataNodeSettings;
     this.folder = folder;
     this.nameNodeSettings = nameNodeSettings;
     nameNode = LocalDaemons.startNameNode(daemon("name-node", 0, nameNodeSettings));
@@ -172,7 +184,8 @@ final class TestHdfs implements AutoCloseable {
   /** On the ports that they had before. Heartbeats come quickly, so that starts do. */
   void start(Collection<String> names) throws IOException {
     for (String name : names) {
-      var settings = Map.of("dfs.heartbeat.interval", "100ms");
+      var settings = new HashMap<>(dataNodeSettings);
+      settings.put("dfs.heartbeat.interval", "100ms");
       DataNode node =
           LocalDaemons.startDataNode(daemon(name, ports.getOrDefault(name, 0), settings), address);
       dataNodes.put(name, node);

@@ -61,11 +61,14 @@ final class SegmentPipeline {
   static SegmentPipeline open(StoreRoot root) throws IOException {
     String path = root.stagingPath();
     DFSOutputStream out = root.tree().createSegment(path, BLOCK_BYTES);
+    Environment.Alarm ifSlow = root.tree().disks().watch(out, root);
     try {
       return new SegmentPipeline(root, path, out);
     } catch (IOException e) {
       discard(root.tree(), out);
       throw e;
+    } finally {
+      ifSlow.cancel();
     }
   }
 

@@ -29,7 +29,11 @@ import org.apache.hadoop.util.DataChecksum;
  * @param segmentClient writes the segments of logs, with {@link FixedPipelines} too
  */
 public record HdfsTree(
-    DFSClient client, DFSClient fileClient, DFSClient segmentClient, Configuration configuration)
+    DFSClient client,
+    DFSClient fileClient,
+    DFSClient segmentClient,
+    HungDisks disks,
+    Configuration configuration)
     implements Closeable {
   /** The bytes under one of HDFS's checksums. */
   public static final int CHUNK_BYTES = 512;
@@ -46,9 +50,10 @@ public record HdfsTree(
 
   public static HdfsTree of(DFSClient client, Configuration configuration, Environment environment)
       throws IOException {
-    DFSClient files = LivePipelines.clientBeside(client, configuration, environment);
+    var disks = new HungDisks(client, environment);
+    DFSClient files = LivePipelines.clientBeside(client, disks, configuration, environment);
     return new HdfsTree(
-        client, files, FixedPipelines.clientBeside(files, configuration), configuration);
+        client, files, FixedPipelines.clientBeside(files, configuration), disks, configuration);
   }
 
   /** A path that follows a file or directory through renames, and never leads to another. */

@@ -47,13 +47,15 @@ record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence)
 
   /** A client that calls the NameNode through {@code other}, which must outlive it. */
   static DFSClient clientBeside(
-      DFSClient other, Configuration configuration, Environment environment) throws IOException {
+      DFSClient other, HungDisks disks, Configuration configuration, Environment environment)
+      throws IOException {
     Object nameNode =
         Proxy.newProxyInstance(
             ClientProtocol.class.getClassLoader(),
             new Class<?>[] {ClientProtocol.class, Closeable.class},
             new LivePipelines(
-                other.getNamenode(), new SilentDataNodes(other, configuration, environment)));
+                other.getNamenode(),
+                new SilentDataNodes(other, disks, configuration, environment)));
     return new DFSClient(null, (ClientProtocol) nameNode, configuration, null);
   }
 

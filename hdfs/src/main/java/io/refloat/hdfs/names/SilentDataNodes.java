@@ -23,7 +23,7 @@ import org.apache.hadoop.ipc.RPC;
 
 /**
  * Finds the DataNodes that would keep a pipeline waiting, by calling each. One that refuses the
- * call is not silent: Hadoop's client gets past it at once. Thread-safe.
+ * call is not silent: Hadoop's client gets past it at once. One whose disk hangs is. Thread-safe.
  */
 final class SilentDataNodes {
   /** Beyond the time that the quickest takes, so that a slow machine does not silence them all. */
@@ -37,12 +37,15 @@ final class SilentDataNodes {
   private record Question(long askedNanos, CompletableFuture<Void> answer) {}
 
   private final DFSClient client;
+  private final HungDisks disks;
   private final Configuration configuration;
   private final Environment environment;
   private final Map<DatanodeInfo, Question> open = new ConcurrentHashMap<>();
 
-  SilentDataNodes(DFSClient client, Configuration configuration, Environment environment) {
+  SilentDataNodes(
+      DFSClient client, HungDisks disks, Configuration configuration, Environment environment) {
     this.client = client;
+    this.disks = disks;
     this.configuration = configuration;
     this.environment = environment;
   }
@@ -56,7 +59,8 @@ final class SilentDataNodes {
     var silent = new ArrayList<DatanodeInfo>();
     for (int i = 0; i < nodes.length; i++) {
       Question question = questions.get(i);
-      if (!comes(question.answer(), allowed.minus(environment.since(question.askedNanos())))) {
+      if (disks.isHung(nodes[i])
+          || !comes(question.answer(), allowed.minus(environment.since(question.askedNanos())))) {
         silent.add(nodes[i]);
       }
     }
