@@ -28,7 +28,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `drill lifetime`'s targets | A miss was listed, and failed nothing | A miss fails the run | The hunt. Stricter. Both recorded runs missed targets, it has not been run since, and no test runs it. By reading, the tiny example in its help now fails, since 20 MB are not twenty caches |
 | `drill lifetime`'s orphans for each heir | 29 | 8 on one machine, 29 on several | **Weaker on one machine, and the old check was not wrong.** The load was lightened after two runs that were slow, and missed the five files a shard. With 8 that target was still missed. Not put back, since we could not run it: it needs sixteen cores |
 | `ReadBacklogTest`, 800 cold gets | Done in 2.3 s, and some *had* to be refused | Done in 5.1 s, and all must be answered | The old check was wrong to demand that gets with time left be refused. **Stricter on answers, weaker on time:** they take 3.6 s, so the old limit fails, and the new one has a wave of reads to spare. `SchedulingTest` holds gets to their deadlines |
-| `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | **Weaker.** It follows a window that was made to widen more slowly, [on measurements that were within the noise](starved-restart.md). The old check fails: 124 changes are sent, not 800. No promise names either time, but the slow start is a part of [T1](bug-chaos-on-two-cores-has-no-slack.md) |
+| `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | **Weaker.** It follows a window that was made to widen more slowly, [on measurements that were within the noise](starved-restart.md). The old check fails: 124 changes are sent, not 800. The slow start was a part of [T1](bug-chaos-on-two-cores-has-no-slack.md), and has since been removed |
 | `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | **Weaker, by 2 s** in which the time is an hour ahead. The old check fails. It cannot hold together with `reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack`, which came with the change and shows a real bug |
 | `UpkeepTest`, old edits | Flushed in 12 s | In 12 s, and they must be spread | The old check. It passes, and is put back |
 | `InheritanceTest` | An heir read nothing of the log itself | It may read one stretch, if its splitters stall | Both. With creeping splitters the old check passes, and is put back. With stalled ones it fails, since the heir times a stretch on purpose. **That case is weaker:** the heir's own reads now stall too, and it awaits open shards where it checked the answers to the opening. It has gained stalls of 40 s |
@@ -139,3 +139,6 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `SlowDiskOfThreeTest`, `RecoveryTest` on full disks, `SchedulingTest`'s unfetched answers | Known bugs (F8, K13, K29) | Must pass, with the same bodies | Stricter |
 | `HeldStream`, `SimulatedGateways`, `LocalCatalog`, `ToyTable`, `NaiveTable`, `CallRunnerTest`, `TestHdfs`, `TestLog`, `SpinModelTest` | | Follow signatures, or have more cases | As strict. No assertion went |
 | `ByteRegexTest`, alternatives | 30,000 drawn patterns; a repeat of nothing after a plain word was refused | 100,000, from more parts; it is refused after a class | The draws are stricter. The plain case had gone, and is put back beside the new one |
+| `NewOwnerTest`, an unanswered backlog | 100 to 200 writes in flight after 0.9 s, and 800 to 1,600 after 19 s | 3,000 to 4,500 after 0.9 s | The change. The old check demanded the slow start, which is gone. It still has both bounds, and the same 200 ms to end. It no longer checks that nothing more is sent while no answer comes |
+| `NewOwnerTest`, a shard that opens just in time | A known bug (T1) | Must pass. The same with values of 4 KB is the known bug | Stricter: the same scene and limit |
+| `CopyFileTest`, `StoredFormatsTest`, `HdfsFaultTest`'s other format, and the fixtures of the shard | | One more case; the formats' new numbers, with the same checksums; signatures | As strict |
