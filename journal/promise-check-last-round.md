@@ -86,7 +86,7 @@ One pass on two cores says little about time on a starved machine, where about o
 ## The check again, from `6dd0d7a9`
 
 Two more reviewers, who wrote none of the product, ran the same check (`check --scenario NAME --seed N`) against the same list. Each run had three cores of a machine whose load average was 100 to 150.
-Every seed was fresh, but for the one marked "again". **No run lost a write or gave a wrong answer. Promise 5, the 60 s, broke.**
+Every seed was fresh, but for the one marked "again". **No run lost a write or read a wrong value. Promises 5 (the 60 s), 21 (true timestamps) and 24 (large values) broke.**
 
 | commit | scenario | seed | acknowledged writes | faults | longest outage | expiry late by | verdict |
 |---|---|---|---|---|---|---|---|
@@ -107,12 +107,17 @@ Every seed was fresh, but for the one marked "again". **No run lost a write or g
 | `a76cfe0e` | power | 639288146 | 96,678 | 5 | 43.0 s | 73.5 s | all held |
 | `a76cfe0e` | big | 303664502 | 46,797 | 16 | 42.7 s | 28.5 s | all held |
 | `c7f94ce8` | big | 904560034 | 46,321 | 16 | 31.5 s | 44.2 s | all held |
+| `905d3ada` | heirs | 182523425 | 129,927 | 16 | 8.4 s |  | all held |
+| `905d3ada` | few-clocks, faults for 110 s | 774156697 | 113,307 | 5 | 46.3 s | 36.2 s | **broken: 21, 22** |
 
 - **`big`, 862945427.** Six reads of wide rows took 66 to 145 s, across a power cut and other faults. Their answers were right. **The cause was not found.** That the seed held the next time, with other timing, does not clear it.
   [A bug that starved such reads](bug-compactions-made-a-wide-row-unreadable.md) has been fixed since, but nothing shows that it was this one.
 - **`one-host`, 366589799.** After a power cut one server started 31 s before the other four, and was given all 143 shards. It took 36 s to open them, and then refused requests for want of memory and time for another minute,
   while the balancer moved one shard every ten seconds or so to the idle servers. The reviewer's own build shared the three cores for most of that time, so this is a starved cold start, like [T1](bug-chaos-on-two-cores-has-no-slack.md).
   It was not run again. Builds also shared the cores with the start of `clocks` at `475a125b` and of `racks` at `a76cfe0e`.
+- **`few-clocks`, 774156697.** While two of five clocks were wrong and a third machine was away, 4,487 timestamps were up to 21.1 s behind. It is [the same open bug](bug-timestamps-without-right-clocks.md) as before. Nothing expired early.
+
+`starved` was not run. `disks`, `full`, `gateway`, `pairs`, `partitions`, `storms` and `mixed` ran only at `6dd0d7a9`, and `clocks` and `one-host` ran before the last fixes to the time. Nothing after `905d3ada` was checked.
 
 These are runs of `refloat drill chaos`, on three cores.
 
@@ -120,6 +125,8 @@ These are runs of `refloat drill chaos`, on three cores.
 |---|---|---|---|
 | `6dd0d7a9` | `--minutes 2 --racks 3 --extras` | 1029620409 | **failed**: a shard was offline for 70 s, because [a writer had moved onto a hung disk](bug-writer-moved-onto-a-hung-disk.md) |
 | `6dd0d7a9` | `--minutes 1 --racks 4 --tls --gateway --eager-balancer` | 953229539 | passed, with a longest wait of 43.7 s |
+| `c7f94ce8` | `--minutes 2 --racks 3 --extras`, again after the fix | 1029620409 | passed: 242,121 writes, 37 faults, and a longest wait of 20.3 s |
+| `905d3ada` | `--minutes 1 --tls --eager-balancer` | 1292720895 | passed: 62,785 writes, 19 faults, and a longest wait of 22.9 s |
 
 The first reviewer also ran programs of their own at `6dd0d7a9`, with real processes. The model is an exact one of every cell, and was not tried against planted bugs.
 
