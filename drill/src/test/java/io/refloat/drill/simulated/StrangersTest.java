@@ -72,18 +72,23 @@ class StrangersTest {
     PlainCluster.run(
         cluster -> {
           Address stray = startCoordinator(cluster, "stray", otherStorage(cluster));
-          var starting = List.of(new Address("first", 1), new Address("second", 1));
-          for (Address address : starting) {
-            var knowsNothing =
-                new Routes()
-                    .add(
-                        AdminGrpc.getLocateMethod(),
-                        _ -> completedFuture(LocateReply.getDefaultInstance()));
-            cluster.simulation.node(address.host()).network().listen(address, knowsNothing);
-          }
-          RefloatClient client = newClient(cluster, stray, starting.getFirst(), starting.getLast());
+          RefloatClient client =
+              newClient(cluster, stray, starting(cluster, "first"), starting(cluster, "second"));
 
           assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
+        });
+  }
+
+  @Test
+  @KnownBug("K40")
+  void standbysThatCannotReachTheirStorageKeepNoNewClientOut() {
+    PlainCluster.run(
+        cluster -> {
+          RefloatClient client =
+              newClient(
+                  cluster, COORDINATOR, starting(cluster, "first"), starting(cluster, "second"));
+
+          assertThat(client.admin().tables()).isEmpty();
         });
   }
 
@@ -153,6 +158,18 @@ class StrangersTest {
                   failure -> assertThat(failure.effect()).isEqualTo(RefloatException.Effect.NONE));
           assertThatThrownBy(cluster::status).hasMessageContaining("it belongs to cluster 2");
         });
+  }
+
+  /** A coordinator that answers, but names no cluster. */
+  private static Address starting(PlainCluster cluster, String name) {
+    var address = new Address(name, 1);
+    var knowsNothing =
+        new Routes()
+            .add(
+                AdminGrpc.getLocateMethod(),
+                _ -> completedFuture(LocateReply.getDefaultInstance()));
+    cluster.simulation.node(name).network().listen(address, knowsNothing);
+    return address;
   }
 
   private static MemoryStorage otherStorage(PlainCluster cluster) {
