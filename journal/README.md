@@ -185,6 +185,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | open |
+| K40 | [Standbys that cannot reach their storage keep new clients out](bug-starting-standbys-keep-new-clients-out.md) | open |
 | O11 | [`machine up` saves some bad options of the JVM](bug-some-jvm-options-are-saved-unchecked.md) | open |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
@@ -221,6 +222,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | E12 | [`drill power-loss` could not start on HDFS](bug-power-loss-drill-cannot-start-on-hdfs.md) | fixed |
 | E13 | [HDFS itself could cut a dead writer's log to its shortest copy, with no error](bug-hdfs-closes-an-abandoned-log-by-itself.md) | fixed |
 | E14 | [On a slow HDFS, every fence and writer piled up new files, which made it slower](bug-hdfs-fences-piled-up-new-files.md) | fixed |
+| E15 | [On HDFS with three DataNodes, one hung disk stops every log](bug-hdfs-one-hung-disk-of-three-stops-every-log.md) | fixed |
 | F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
 | F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |

@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
     name = "lifetime",
     description = {
       "Put data at rest, lose and return one rack after another under live traffic, and check every answer.",
-      "The small shape takes 25 minutes, sixteen cores and 40 GB of disk."
+      "The small shape takes 25 minutes, sixteen cores and 40 GB of disk.",
+      "A missed target fails the run, and a tiny cluster is too small to meet them all."
     },
     footer = {
       "refloat drill lifetime --json",
