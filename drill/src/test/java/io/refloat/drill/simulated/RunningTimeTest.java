@@ -967,6 +967,84 @@ class RunningTimeTest {
     }
   }
 
+  @Test
+  @KnownBug("C27")
+  void nothingComesBackIfTheCoordinatorIsPausedAgainBeforeItHasTheTime() {
+    run(
+        3,
+        ofSeconds(25),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.put("r");
+          coordinator.pause();
+          all.forEach(it -> it.server().pause());
+          cluster.sleep(ofSeconds(4));
+          coordinator.resume();
+          cluster.sleep(Duration.ofMillis(1_400));
+          coordinator.pause();
+          cluster.machines.loseHeartbeats = true; // or they would outlive their senders
+          all.forEach(it -> it.server().resume());
+          cluster.sleep(ofSeconds(30));
+          assertThat(cluster.has("r")).as("before the restart").isFalse();
+          cluster.machines.loseHeartbeats = false;
+          all.forEach(Machine::restartServer);
+          coordinator.resume();
+
+          assertThat(cluster.has("r")).as("after the restart").isFalse();
+        });
+  }
+
+  @Test
+  @KnownBug("C28")
+  void theFirstMachineToWakeStampsNothingInThePastInATableWithNoLimitOnAge() {
+    run(
+        3,
+        Duration.ZERO,
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.moveTo(all.getFirst());
+          cluster.put("learns where the shard is");
+          var first = List.of(cluster.leaveOneCoordinator(), all.getFirst().server());
+          var others = List.of(all.get(1).server(), all.get(2).server());
+          Stream.concat(first.stream(), others.stream()).forEach(SimulatedNode::pause);
+          cluster.sleep(ofSeconds(20));
+          first.forEach(SimulatedNode::resume);
+          others.forEach(it -> cluster.simulation.driver().after(ofSeconds(4), it::resume));
+          cluster.sleep(Duration.ofMillis(2_500));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug("C29")
+  void serversThatWerePausedAgeNothingThatASuspendedMachineStampedOnWaking() {
+    run(
+        3,
+        ofSeconds(20),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.moveTo(all.getFirst());
+          cluster.put("learns where the shard is");
+          var stopped = List.of(cluster.leaveOneCoordinator(), all.getFirst().server());
+          var others = List.of(all.get(1).server(), all.get(2).server());
+          stopped.forEach(SimulatedNode::suspend);
+          cluster.machines.loseHeartbeats = true; // a suspended machine takes no packets
+          cluster.sleep(Duration.ofMillis(1_200));
+          others.forEach(SimulatedNode::pause);
+          cluster.sleep(ofSeconds(22));
+          cluster.machines.loseHeartbeats = false;
+          stopped.forEach(SimulatedNode::resume);
+          cluster.put("r");
+          assertThat(cluster.has("r")).as("before the others wake").isTrue();
+          others.forEach(SimulatedNode::resume);
+          cluster.sleep(ofSeconds(5));
+
+          assertThat(cluster.has("r")).as("after the others woke").isTrue();
+        });
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }
