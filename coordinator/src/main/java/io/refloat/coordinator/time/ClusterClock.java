@@ -453,11 +453,11 @@ final class ClusterClock {
       unwatchedMicros += gap;
       if (hasTime) {
         hasTime = false;
-        wantsMarks = true;
         firstServerHeardMicros = Long.MAX_VALUE;
-        caughtUpMicros = Long.MAX_VALUE;
       }
-      caughtUpMicros += caughtUpMicros == Long.MAX_VALUE ? 0 : gap;
+      // Servers may have served during any gap, so marks that were read before it are too old.
+      wantsMarks = true;
+      caughtUpMicros = Long.MAX_VALUE;
       gapEndedMicros = now;
       lastLead = null;
     }

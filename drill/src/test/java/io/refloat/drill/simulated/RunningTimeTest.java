@@ -968,7 +968,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C27")
   void nothingComesBackIfTheCoordinatorIsPausedAgainBeforeItHasTheTime() {
     run(
         3,
@@ -996,7 +995,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C28")
   void theFirstMachineToWakeStampsNothingInThePastInATableWithNoLimitOnAge() {
     run(
         3,

@@ -269,7 +269,7 @@ public final class ServerClock {
     }
   }
 
-  /** Nobody has answered, and the server goes on stamping. */
+  /** Nobody has settled the gap, and the server goes on stamping. */
   synchronized void serveUnconfirmed() {
     servesWithAnOpenGap = unwatchedMicros > 0;
   }

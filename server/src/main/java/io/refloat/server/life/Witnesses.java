@@ -140,7 +140,7 @@ public final class Witnesses implements AutoCloseable {
               boolean isAnswered =
                   all.isEmpty() ? !isVetoed : !reports.isEmpty() && !clock.hasOpenGap();
               boolean isConfirmed = isAnswered && clock.gaps() == gaps;
-              if (all.isEmpty() && reports.isEmpty()) {
+              if (reports.isEmpty() || clock.hasOpenGap()) {
                 clock.serveUnconfirmed();
               }
               if (isConfirmed) {
