@@ -29,3 +29,5 @@ As a second defence, a coordinator does not follow one server far ahead if that 
 | Record the server's lag as a former line, as a step does | Lines hold for the whole cluster. Cells that had expired on the other servers would come back. |
 | Keep that line on the one server | It would have to be stored with each shard, through moves, splits and merges. |
 | Notice that the wall clock has been put right | That happens some time after waking, and a wrong wall clock looks the same. |
+
+Still open: [C42](bug-leap-of-the-only-machine-of-servers.md), a leap of the only machine of servers when the active coordinator is there too.
