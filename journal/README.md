@@ -168,12 +168,16 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 |---|---|---|
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](bug-timestamps-without-right-clocks.md) | open |
 | C22 | [Small leaps of the coordinator's monotonic clock add up, and expire cells early](bug-small-leaps-add-up.md) | open |
+| C29 | [Paused servers age what a suspended machine stamped on waking](bug-paused-servers-age-what-a-suspended-one-stamped.md) | open |
 | C31 | [The servers that are left may not hold every shard](bug-survivors-cannot-hold-every-shard.md) | open |
+| C41 | [Servers that wake after a cold start hide cells that come back](bug-late-wakers-hide-cells-that-come-back.md) | open |
+| C42 | [A leap of the only machine of servers expires cells if the active coordinator is there too](bug-leap-of-the-only-machine-of-servers.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
 | G4 | [A put at the timestamp that HBase's API shows can vanish](bug-put-at-a-shown-timestamp-vanished.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | G7 | [A gateway's increment can be stamped just below an earlier change to its row](bug-increment-stamped-below-an-earlier-change.md) | open |
 | G8 | [Many slow scans through a gateway evict each other](bug-slow-scans-evict-each-other.md) | open |
+| G9 | [A gateway that is overloaded with large values closes whole connections](bug-overloaded-gateway-closes-connections.md) | open |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
@@ -206,6 +210,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C24 | [Servers that woke late from a pause aged what had been written meanwhile](bug-late-wakers-aged-new-cells.md) | fixed |
 | C25 | [A new cluster's time began over 100 ms behind](bug-first-time-came-from-a-stale-report.md) | fixed |
 | C26 | [A woken coordinator did not read the marks of servers that had died meanwhile](bug-woken-coordinator-did-not-read-the-marks.md) | fixed |
+| C27 | [Expired cells came back after the coordinator was paused twice](bug-second-pause-left-the-marks-unread.md) | fixed |
+| C28 | [The first server to wake stamped tables with no limit on age in the past](bug-first-waker-stamped-plain-tables-in-the-past.md) | fixed |
 | C30 | [Too many orphans killed the last server, again and again](bug-too-many-orphans-killed-the-last-server.md) | fixed |
 | C32 | [A flood of held calls filled a coordinator's heap, which ended when it was a standby](bug-standby-ran-out-of-memory.md) | fixed |
 | C40 | [A drain into a full server took healthy shards offline](bug-drain-into-a-full-server-took-shards-offline.md) | fixed |
