@@ -18,4 +18,4 @@ Make no cold start until every server that has not been heard is fenced, and rea
 
 ## Test
 
-None yet.
+None yet. We staged the same faults in virtual time, with the coordinator awake for 0.5 to 7 s, and the cell did not come back. We do not know what that staging lacks. It ran with the fixes for C27 and C28, which the tester did not have.

@@ -18,4 +18,4 @@ A coordinator on the server's own machine should bear out a gap only as far as s
 
 ## Test
 
-None yet.
+`RunningTimeTest.aLeapOfTheMachineThatHasEveryServerAndTheActiveCoordinatorExpiresNothing` is expected to fail.

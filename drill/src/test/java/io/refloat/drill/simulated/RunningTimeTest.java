@@ -822,6 +822,27 @@ class RunningTimeTest {
   }
 
   @Test
+  @KnownBug("C42")
+  void aLeapOfTheMachineThatHasEveryServerAndTheActiveCoordinatorExpiresNothing() {
+    run(
+        2,
+        ofMinutes(5),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          all.getLast().server().kill();
+          var leaping = List.of(cluster.leaveOneCoordinator(), all.getFirst().server());
+          all.getLast().startCoordinator();
+          cluster.sleep(ofSeconds(5));
+          cluster.put("r");
+          leaping.forEach(it -> it.leap(ofHours(2)));
+
+          assertThat(cluster.has("r")).as("at once").isTrue();
+          cluster.sleep(ofSeconds(5));
+          assertThat(cluster.has("r")).as("later").isTrue();
+        });
+  }
+
+  @Test
   void serversThatWakeLongAfterTheOthersAgeNothingThatWasStampedMeanwhile() {
     for (boolean coordinatorRestarts : List.of(false, true)) {
       run(
