@@ -169,3 +169,5 @@ The "checked by" column is taken from the documents. Only the runs above were ma
 All 65 cases were run once at `dc065c27`, beside a full test run. 64 held. The other is K11's, which names [the old default layout](bug-lost-rack-and-restart-stopped-the-catalog.md) itself.
 
 A tester also ran `big` with seed 945779435 at `213421bc`. It **broke 5**: two requests waited 67 s, while a second cluster shared its three cores. A shorter run of that seed held on cores of its own, which does not show the cause.
+
+The 24 cases of C1 to C6, K6, F2, F3, F5, O1, E4, E6, E8 to E10, X1, X5 and S1 in the hunt's reproductions were run again at `a4b8cb3d`. All held.
