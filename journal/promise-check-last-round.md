@@ -171,3 +171,13 @@ All 65 cases were run once at `dc065c27`, beside a full test run. 64 held. The o
 A tester also ran `big` with seed 945779435 at `213421bc`. It **broke 5**: two requests waited 67 s, while a second cluster shared its three cores. A shorter run of that seed held on cores of its own, which does not show the cause.
 
 The 24 cases of C1 to C6, K6, F2, F3, F5, O1, E4, E6, E8 to E10, X1, X5 and S1 in the hunt's reproductions were run again at `a4b8cb3d`. All held.
+
+Somebody else ran five more scenarios at `5d4348a9`, which lacks only the fixes for C27 and C28. Every promise that they exercised held.
+
+| scenario | seed | writes | longest outage | late expiry, at most |
+|---|---|---|---|---|
+| `disks` | 741911056 | 104,005 | 28.4 s | 38.9 s |
+| `full` | 665231158 | 75,705 | 29.5 s | 44.3 s |
+| `gateway` | 839579487 | 103,869 | 45.3 s | 49.6 s |
+| `mixed` | 538360272 | 104,108 | 32.4 s | 45.4 s |
+| `partitions` | 438778803 | 134,795 | 14.2 s | none |
