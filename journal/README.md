@@ -172,6 +172,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C31 | [The servers that are left may not hold every shard](bug-survivors-cannot-hold-every-shard.md) | open |
 | C41 | [Servers that wake after a cold start hide cells that come back](bug-late-wakers-hide-cells-that-come-back.md) | open |
 | C42 | [A leap of the only machine of servers expires cells if the active coordinator is there too](bug-leap-of-the-only-machine-of-servers.md) | open |
+| C43 | [A server that is cut off while both of its clocks leap stamps cells in the future](bug-cut-off-server-stamps-by-a-leapt-clock.md) | open |
 | E16, E17 | [On HDFS, a slow disk, or a second hung one, stalls logs for over 10 s](bug-hdfs-logs-stay-on-a-slow-disk.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
 | G4 | [A put at the timestamp that HBase's API shows can vanish](bug-put-at-a-shown-timestamp-vanished.md) | open |
