@@ -1,16 +1,26 @@
-# `machine up` saves some bad options of the JVM
+# `machine up` saved some bad options of the JVM
 
-Id: O11. Status: open.
+Id: O11. Status: fixed.
 
 Found by: a tester, with real processes, who attacked the fix for O7.
 
-## What a user sees
+## How it showed
 
-While a machine's nodes run, `machine up --jvm-option=-javaagent:MISSING` exits with 0, and the nodes fail at their next start. So does any bad option that begins with neither `-XX:` nor `-Xm`.
-Restart one node after you change such an option.
+While a machine's nodes ran, `machine up --jvm-option=-javaagent:MISSING` exited with 0, and the nodes failed at their next start. So did any bad option that began with neither `-XX:` nor `-Xm`.
 
-## What is known
+## The cause
 
-The check starts a short JVM, and leaves those options out because they may name a log or a port that the running node has. No fix has been tried. It could pass on all but logs, agents and properties, and see that the files of those exist.
+The check starts a short JVM, and left all those options out, because some of them name a log or a port that the running node has.
 
-`MachineCommandsTest.norIsAnAgentThatDoesNotExist` is expected to fail.
+## The fix
+
+`TrialOptions` passes on every option but those. A log is tried as another file in the same folder, which is then deleted. An agent's file must exist.
+The agent itself is not started, nor is a debugger or JMX, since each may need the running node's port. So their own arguments are tried only by a restart.
+
+## The tests
+
+`MachineCommandsTest.norIsAnAgentThatDoesNotExist` and `norIsABadLogOrAnUnknownOptionAndTheRunningNodesLogIsLeftAlone`.
+
+## What it cost
+
+Nothing.

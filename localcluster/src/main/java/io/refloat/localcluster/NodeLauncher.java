@@ -42,13 +42,20 @@ record NodeLauncher(ClusterFolder folder, Site site) {
 
   /** Throws if the node would refuse its options. It may be running meanwhile. */
   void check(Node node) throws IOException, InterruptedException {
+    Files.createDirectories(folder.logs());
+    Path home = Files.isDirectory(folder.home(node)) ? folder.home(node) : folder.root();
+    try (var options = new TrialOptions(site.jvmOptions(node), home)) {
+      check(node, options.words(), home);
+    }
+  }
+
+  private void check(Node node, List<String> jvmOptions, Path home)
+      throws IOException, InterruptedException {
     List<String> command = Jvm.command(folder.root().resolve("check.options"));
-    // The JVM's other options may name a log or a port that the running node has.
-    site.jvmOptions(node).stream().filter(it -> it.matches("-X(X:|m).*")).forEach(command::add);
+    command.addAll(jvmOptions);
     command.addAll(List.of("-XX:-AlwaysPreTouch", Jvm.MAIN_CLASS));
     command.addAll(arguments(node));
     command.add("--check");
-    Path home = Files.isDirectory(folder.home(node)) ? folder.home(node) : folder.root();
     Process process = Jvm.attached(command).directory(home.toFile()).start();
     String said = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     if (process.waitFor() != 0) {

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.refloat.cli.ChildJvm;
 import io.refloat.cli.Invocation;
 import io.refloat.cli.Main;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.localcluster.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -92,13 +91,29 @@ class MachineCommandsTest {
   }
 
   @Test
-  @KnownBug("O11")
   void norIsAnAgentThatDoesNotExist() {
     succeed(up(STORE, "--file-nodes 1"));
 
     Invocation change = refloat(up(STORE, "--file-nodes 1 --jvm-option=-javaagent:/no/such.jar"));
 
     assertThat(change.exitCode()).isNotZero();
+    assertThat(change.err()).contains("/no/such.jar");
+  }
+
+  @Test
+  void norIsABadLogOrAnUnknownOptionAndTheRunningNodesLogIsLeftAlone() throws IOException {
+    Path logs = Files.createDirectories(folder.resolve("own-logs"));
+    String logging = "--file-nodes 1 --jvm-option=-Xlog:gc:file=" + logs.resolve("gc.log");
+    succeed(up(STORE, logging));
+
+    for (String bad : List.of("-Xlog:nonsense", "-Xlog:gc:/no/such/gc.log", "--nonsense")) {
+      assertThat(refloat(up(STORE, logging + " --jvm-option=" + bad)).err())
+          .as(bad)
+          .contains("the old ones stay");
+    }
+    succeed(up(STORE, logging + " --jvm-option=-Xlog:safepoint:stderr"));
+
+    assertThat(logs.toFile().list()).containsExactly("gc.log");
   }
 
   @Test
