@@ -111,7 +111,7 @@ Every seed was fresh, but for the one marked "again". **No run lost a write or r
 | `905d3ada` | few-clocks, faults for 110 s | 774156697 | 113,307 | 5 | 46.3 s | 36.2 s | **broken: 21, 22** |
 
 - **`big`, 862945427.** Six reads of wide rows took 66 to 145 s, across a power cut and other faults. Their answers were right. **The cause was not found.** That the seed held the next time, with other timing, does not clear it.
-  [A bug that starved such reads](bug-compactions-made-a-wide-row-unreadable.md) has been fixed since, but nothing shows that it was this one.
+  [A bug that starved such reads](bug-compactions-made-a-wide-row-unreadable.md) has been fixed since, but nothing shows that it was this one. Later we found [how a read could outlast its timeout](bug-wide-read-outlasted-its-timeout.md).
 - **`one-host`, 366589799.** After a power cut one server started 31 s before the other four, and was given all 143 shards. It took 36 s to open them, and then refused requests for want of memory and time for another minute,
   while the balancer moved one shard every ten seconds or so to the idle servers. The reviewer's own build shared the three cores for most of that time, so this is a starved cold start, like [T1](bug-chaos-on-two-cores-has-no-slack.md).
   It was not run again. Builds also shared the cores with the start of `clocks` at `475a125b` and of `racks` at `a76cfe0e`.

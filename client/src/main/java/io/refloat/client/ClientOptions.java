@@ -6,9 +6,10 @@ import java.time.Duration;
  * A client's bounds.
  *
  * @param timeout how long a request is retried. The default outlasts the longest time for which a
- *     shard may be offline. While a server is overloaded, a request that would wait behind others
- *     for over half of it fails at once, with {@code OVERLOADED}. That becomes an eighth once the
- *     overload has lasted for a whole timeout, and is all of it just after an outage.
+ *     shard may be offline. A row that comes in pieces has it once for all of them. While a server
+ *     is overloaded, a request that would wait behind others for over half of it fails at once,
+ *     with {@code OVERLOADED}. That becomes an eighth once the overload has lasted for a whole
+ *     timeout, and is all of it just after an outage.
  * @param maxOutstandingBytes the memory for unanswered requests. Beyond it a new one fails at once,
  *     with {@code OVERLOADED}.
  */

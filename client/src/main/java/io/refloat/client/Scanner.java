@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * no closing.
  *
  * <p>A row that is too large for one reply is fetched in pieces, all as of the first. If the server
- * can no longer do that, because the row has changed meanwhile, the row is begun again.
+ * can no longer do that, because the row has changed meanwhile, the row is begun again. All of that
+ * has one timeout, unless the pieces are returned as they come. A scanner that is continued after
+ * it keeps the pieces that it has.
  */
 public final class Scanner implements Iterable<Row> {
   private static final int MAX_PAGE_ROWS = 10_000;
@@ -90,6 +92,10 @@ public final class Scanner implements Iterable<Row> {
    * failed, timed out or was cancelled, this one has its rows.
    */
   public CompletableFuture<List<Row>> nextPageAsync() {
+    return nextPageAsync(router.scansWithOneTimeout(table));
+  }
+
+  CompletableFuture<List<Row>> nextPageAsync(RowTransport.Scans scans) {
     if (!fetched.isEmpty()) {
       var rest = new ArrayList<>(fetched);
       fetched.clear();
@@ -100,7 +106,7 @@ public final class Scanner implements Iterable<Row> {
       page = lastOffer.page();
     } else {
       page = new CompletableFuture<>();
-      fill(page);
+      fill(page, scans);
     }
     lastOffer = new Offer(page, RefloatException.translating(page, false));
     return lastOffer.given();
@@ -143,21 +149,23 @@ public final class Scanner implements Iterable<Row> {
     return StreamSupport.stream(spliterator(), false);
   }
 
-  private void fill(CompletableFuture<List<Row>> page) {
+  private void fill(CompletableFuture<List<Row>> page, RowTransport.Scans scans) {
     ByteString from = position;
     if (from == null) {
       page.complete(List.of());
       return;
     }
-    router
-        .scan(table, requestFrom(from))
+    scans
+        .send(requestFrom(from))
         .thenApply(reply -> advance(from, reply))
         .whenComplete(
             (rows, failure) -> {
               if (failure != null) {
                 page.completeExceptionally(RefloatException.from(failure, false));
               } else if (rows.isEmpty()) {
-                fill(page);
+                // A stretch with no row in it may be of any length, and is never gone over again.
+                boolean inARow = cut != null || failedTries > 0;
+                fill(page, inARow ? scans : router.scansWithOneTimeout(table));
               } else {
                 page.complete(rows);
               }

@@ -155,18 +155,20 @@ public final class Table {
   public CompletableFuture<Optional<Row>> getAsync(ByteString row, Cells cells) {
     Get get =
         Get.newBuilder().setRow(RowChange.checkedKey(row)).setSelection(cells.selection).build();
+    RowTransport.Scans pieces = router.scansWithOneTimeout(name);
     return RefloatException.translating(
-        router.get(name, get).thenCompose(got -> whole(got.getRow(), cells)), false);
+        router.get(name, get).thenCompose(got -> whole(got.getRow(), cells, pieces)), false);
   }
 
   /** A row that did not fit in one reply is read again by a scan, which can go on with it. */
-  private CompletableFuture<Optional<Row>> whole(io.refloat.protocol.data.Row row, Cells cells) {
+  private CompletableFuture<Optional<Row>> whole(
+      io.refloat.protocol.data.Row row, Cells cells, RowTransport.Scans pieces) {
     if (!row.getMore()) {
       return CompletableFuture.completedFuture(
           Optional.of(Row.of(row)).filter(it -> !it.cells().isEmpty()));
     }
     return scan(Scan.row(row.getKey()).select(cells))
-        .nextPageAsync()
+        .nextPageAsync(pieces)
         .thenApply(rows -> rows.stream().findFirst());
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.refloat.client.ScriptedCluster.Server;
+import io.refloat.protocol.data.Got;
+import io.refloat.protocol.data.Refusal;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.simulation.Simulation;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +143,101 @@ class ScannerTest {
           assertThatThrownBy(() -> table.scan(Scan.all()).stream().toList())
               .hasMessageContaining("row 'c' is large, and kept changing");
         });
+  }
+
+  @Test
+  void aGetOfARowInPiecesHasOneTimeoutWhichItsServerIsTold() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server server = serverOfCells(cluster);
+          var deadlines = new ArrayList<Duration>();
+          answerEvery(Duration.ofSeconds(40), server, simulation, deadlines);
+          var cut = Got.newBuilder();
+          cut.getRowBuilder().setKey(copyFromUtf8("c")).setMore(true);
+          server.onGet = _ -> cut.build();
+
+          assertThatThrownBy(() -> cluster.table().get("c")).hasMessageContaining("no answer");
+
+          assertThat(simulation.elapsed().toSeconds()).isEqualTo(70);
+          assertThat(deadlines).allMatch(deadline -> deadline.toSeconds() <= 70);
+        });
+  }
+
+  @Test
+  void soHasARowThatIsBegunAgain() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server server = serverOfCells(cluster);
+          server.onScan =
+              request ->
+                  request.hasAfter()
+                      ? ScanReply.newBuilder().setRowChanged(true).build()
+                      : page(request);
+          answerEvery(Duration.ofSeconds(30), server, simulation, new ArrayList<>());
+
+          assertThatThrownBy(() -> cluster.table().scan(Scan.prefix("c")).stream().toList())
+              .hasMessageContaining("no answer");
+
+          assertThat(simulation.elapsed().toSeconds()).isEqualTo(70);
+        });
+  }
+
+  @Test
+  void aScanThatIsContinuedAfterItsTimeoutKeepsThePiecesThatItHad() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          answerEvery(
+              Duration.ofSeconds(30), serverOfCells(cluster), simulation, new ArrayList<>());
+          Scanner scanner = cluster.table().scan(Scan.prefix("c"));
+
+          assertThatThrownBy(() -> scanner.iterator().next()).hasMessageContaining("no answer");
+
+          assertThat(namesOf(scanner.iterator().next())).isEqualTo(CELLS.subList(2, 7));
+        });
+  }
+
+  @Test
+  void aStretchWithNoRowsMayTakeLongerThanTheTimeout() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server server = serverOfCells(cluster);
+          server.onScan =
+              request -> {
+                ByteString from = request.getRange().getStart();
+                return from.size() < 4
+                    ? ScanReply.newBuilder().setResumeAt(from.concat(copyFromUtf8("0"))).build()
+                    : page(request);
+              };
+          answerEvery(Duration.ofSeconds(30), server, simulation, new ArrayList<>());
+
+          assertThat(namesOf(cluster.table().scan(Scan.all()).iterator().next()))
+              .containsExactly("a1");
+        });
+  }
+
+  /** Has the server refuse scans between its answers, and notes the deadline of each. */
+  private static void answerEvery(
+      Duration gap, Server server, Simulation simulation, List<Duration> deadlines) {
+    Function<ScanRequest, ScanReply> answer = server.onScan;
+    var answers = new AtomicInteger();
+    var busy = Refusal.newBuilder().setReason(Refusal.Reason.OVERLOADED);
+    server.onScan =
+        request -> {
+          deadlines.add(simulation.elapsed().plusMillis(request.getTimeoutMillis()));
+          if (simulation.elapsed().dividedBy(gap) <= answers.get()) {
+            return ScanReply.newBuilder().setRefusal(busy).build();
+          }
+          answers.incrementAndGet();
+          return answer.apply(request);
+        };
   }
 
   @Test

@@ -21,8 +21,12 @@ import io.refloat.protocol.admin.WatchMapReply;
 import io.refloat.protocol.admin.WatchMapRequest;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.DataGrpc;
+import io.refloat.protocol.data.Get;
+import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Progress;
+import io.refloat.protocol.data.ReadReply;
+import io.refloat.protocol.data.ReadRequest;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteReply;
@@ -153,6 +157,8 @@ final class ScriptedCluster {
 
     Function<ScanRequest, ScanReply> onScan = _ -> ScanReply.getDefaultInstance();
 
+    Function<Get, Got> onGet = _ -> Got.getDefaultInstance();
+
     private Server(long incarnation) {
       this.incarnation = incarnation;
       var address = new Address("server-" + incarnation, 1);
@@ -162,6 +168,7 @@ final class ScriptedCluster {
               .add(
                   DataGrpc.getWriteMethod(),
                   request -> completedFuture(write(request)).thenCombine(answers, (it, _) -> it))
+              .add(DataGrpc.getReadMethod(), request -> completedFuture(read(request)))
               .add(DataGrpc.getScanMethod(), request -> completedFuture(onScan.apply(request)));
       node.network().listen(address, routes);
       published.addServers(
@@ -174,6 +181,12 @@ final class ScriptedCluster {
 
     List<Change> changes() {
       return requests.stream().flatMap(request -> request.getChangesList().stream()).toList();
+    }
+
+    private ReadReply read(ReadRequest request) {
+      return ReadReply.newBuilder()
+          .addAllResults(request.getGetsList().stream().map(onGet).toList())
+          .build();
     }
 
     private WriteReply write(WriteRequest request) {

@@ -25,4 +25,14 @@ public interface RowTransport {
   CompletableFuture<Got> get(String table, Get get);
 
   CompletableFuture<ScanReply> scan(String table, ScanRequest scan);
+
+  /** Scans that have one timeout between them, which begins now: the pieces of one row. */
+  default Scans scansWithOneTimeout(String table) {
+    return scan -> scan(table, scan);
+  }
+
+  /** Sends scans of one table. */
+  interface Scans {
+    CompletableFuture<ScanReply> send(ScanRequest scan);
+  }
 }

@@ -49,7 +49,7 @@ enum Kind {
   /**
    * Attempts that travel together, and what the client says of itself with them.
    *
-   * @param admittedByNanos a request that was admitted at this time has no time left
+   * @param admittedByNanos a request whose timeout began at this time has no time left
    */
   record Batch(
       Address server,
@@ -59,7 +59,7 @@ enum Kind {
       long admittedByNanos,
       List<Attempt> attempts) {
     int timeoutMillis(Attempt attempt) {
-      long left = TimeUnit.NANOSECONDS.toMillis(attempt.request.admittedNanos - admittedByNanos);
+      long left = TimeUnit.NANOSECONDS.toMillis(attempt.request.beganNanos - admittedByNanos);
       return (int) Math.min(Math.max(left, 1), Integer.MAX_VALUE);
     }
   }

@@ -3,8 +3,11 @@ package io.refloat.client.routing;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.Address;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +19,17 @@ final class Outstanding {
    */
   private static final long HIGHEST_SHARED_HORIZON = 1L << 61;
 
+  private static final Comparator<Request> BY_TIMEOUT =
+      Comparator.<Request, Long>comparing(it -> it.beganNanos, (a, b) -> Long.signum(a - b))
+          .thenComparingLong(it -> it.number);
+
   private final long clientId;
   private final Environment environment;
   private final RequestList requests = new RequestList();
+
+  /** The scans among them, whose timeouts need not begin in that order. */
+  private final NavigableSet<Request> scans = new TreeSet<>(BY_TIMEOUT);
+
   private int count;
   private long bytes;
   private long nextNumber = 1;
@@ -37,18 +48,34 @@ final class Outstanding {
     request.admittedNanos = nowNanos;
     request.stamp = millis(nowNanos) + stampOffset;
     request.placeInOutstanding = requests.add(request);
+    if (request.kind == Kind.SCAN) {
+      scans.add(request);
+    } else {
+      request.beganNanos = nowNanos;
+    }
     count++;
     bytes += request.bytes;
   }
 
   void remove(Request request) {
     Objects.requireNonNull(request.placeInOutstanding).leave();
+    if (request.kind == Kind.SCAN) {
+      scans.remove(request);
+    }
     count--;
     bytes -= request.bytes;
   }
 
   @Nullable Request oldest() {
     return requests.first();
+  }
+
+  /** The one whose time will be up first. */
+  @Nullable Request firstDue() {
+    Request oldest = oldest();
+    return oldest != null && !scans.isEmpty() && BY_TIMEOUT.compare(scans.first(), oldest) < 0
+        ? scans.first()
+        : oldest;
   }
 
   int count() {

@@ -6,6 +6,7 @@ import io.refloat.protocol.Limits;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Mutation;
 import io.refloat.protocol.data.Outcome;
+import io.refloat.protocol.data.ScanRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,10 @@ final class Request {
   long number;
   long stamp;
   long admittedNanos;
+
+  /** When its timeout began: at its admission, or for a scan with the read that it is part of. */
+  long beganNanos;
+
   boolean ended;
   boolean abandoned;
 
@@ -59,6 +64,15 @@ final class Request {
     this.body = body;
     this.bytes = body.getSerializedSize() + Limits.ITEM_OVERHEAD_BYTES;
     this.laneKey = new Lane.Key(kind, table, body instanceof Change change && readsRow(change));
+  }
+
+  static Request scan(String table, ScanRequest scan, long beganNanos) {
+    var request = new Request(Kind.SCAN, table, scan.getRange().getStart(), scan);
+    request.beganNanos = beganNanos;
+    if (scan.hasAfter()) {
+      request.lastTrouble = "only a part of a large row has come";
+    }
+    return request;
   }
 
   static List<Request> writes(String table, List<Change> changes) {
