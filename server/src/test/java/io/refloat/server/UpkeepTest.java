@@ -9,6 +9,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.server.Testbed.Gate;
@@ -321,6 +322,24 @@ class UpkeepTest {
 
           server.storage().inject(Faults.NONE);
           awaitWritable(bed, server, shard);
+        });
+  }
+
+  @Test
+  @KnownBug("S20")
+  void writesGoOnForAsLongAsThereIsNoCoordinator() {
+    Testbed.run(
+        1,
+        bed -> {
+          TestServer server = bed.server("a", flushingAt(PLENTY, PLENTY, 50_000, NEVER));
+          ShardRecord shard = bed.newShardOn(server);
+          bed.simulation.links().isolate("coordinator");
+
+          for (int i = 0; i < 300; i++) {
+            Outcome outcome = server.write(bed.changes.put(shard, "r" + i, KILOBYTE));
+            assertThat(outcome.getRefusal().getMessage()).isEmpty();
+            bed.sleep(ofMillis(20));
+          }
         });
   }
 
