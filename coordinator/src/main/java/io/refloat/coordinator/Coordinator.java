@@ -20,6 +20,8 @@ import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
+import io.refloat.protocol.control.HeartbeatReply;
+import io.refloat.protocol.control.HeartbeatRequest;
 import io.refloat.protocol.control.MembershipGrpc;
 import io.refloat.protocol.inspection.InspectionGrpc;
 import io.refloat.storage.SharedStorage;
@@ -45,6 +47,7 @@ public final class Coordinator implements AutoCloseable {
   private final KnownCoordinators known;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
   private final SharedStorage storage;
+  private volatile boolean hasHeardAServer;
 
   /**
    * Starts as a standby, and returns at once. The caller closes the network and the storage, after
@@ -186,7 +189,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getListLossesMethod(), (to, ask) -> to.checks.listLosses(ask));
     add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
     add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
-    add(routes, MembershipGrpc.getHeartbeatMethod(), (to, ask) -> to.membership.heartbeat(ask));
+    add(routes, MembershipGrpc.getHeartbeatMethod(), this::heartbeat);
     add(routes, MembershipGrpc.getWitnessMethod(), (to, _) -> to.membership.witness());
     add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
     add(
@@ -194,6 +197,11 @@ public final class Coordinator implements AutoCloseable {
         MembershipGrpc.getRecordManifestMethod(),
         (to, ask) -> to.membership.recordManifest(ask));
     return routes;
+  }
+
+  private CompletableFuture<HeartbeatReply> heartbeat(Leadership to, HeartbeatRequest request) {
+    hasHeardAServer = true;
+    return to.membership.heartbeat(request);
   }
 
   /** Adds a route that only the active coordinator answers. */
@@ -232,6 +240,8 @@ public final class Coordinator implements AutoCloseable {
         .setRack(settings.rack())
         .setActive(status.active())
         .setClusterId(clusterId)
+        .addAllStorage(storage.addresses())
+        .setWithoutServers(!hasHeardAServer)
         .setGeneration(status.generation())
         .setWallMicros(environment.wallMicros())
         .setStarvedPercent(starvation.percent())

@@ -173,6 +173,11 @@ public final class HdfsStorage implements SharedStorage {
   }
 
   @Override
+  public List<String> addresses() {
+    return List.of(address.toString());
+  }
+
+  @Override
   public void probe() {
     try {
       root.requirePresent();

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -194,7 +195,7 @@ public final class ActiveCoordinator {
       if (reply == null) {
         choice.failed(address);
       } else {
-        choice.heard(address, reply.getClusterId());
+        choice.heard(address, reply);
       }
       if (reply != null && reply.getActive() && !cluster.isForeign(reply.getClusterId())) {
         unconfirmed.merge(
@@ -226,11 +227,18 @@ public final class ActiveCoordinator {
     return null;
   }
 
-  private synchronized String whyNoneAnswered(Duration timeout) {
-    return cluster.id() == ClusterBinding.UNKNOWN && choice.isDisputed()
-        ? choice.dispute()
-        : "no active coordinator among %s answered within %d ms%s"
-            .formatted(coordinators, timeout.toMillis(), lastTrouble);
+  /** Why no coordinator that has answered is believed, if that is what holds calls up. */
+  public synchronized Optional<String> doubt() {
+    return network.cluster() == ClusterBinding.UNKNOWN && cluster.id() == ClusterBinding.UNKNOWN
+        ? choice.doubt(unconfirmed.keySet())
+        : Optional.empty();
+  }
+
+  private String whyNoneAnswered(Duration timeout) {
+    return doubt()
+        .orElse(
+            "no active coordinator among %s answered within %d ms%s"
+                .formatted(coordinators, timeout.toMillis(), lastTrouble));
   }
 
   private synchronized @Nullable Active knownActive() {

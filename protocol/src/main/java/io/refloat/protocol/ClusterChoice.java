@@ -1,16 +1,21 @@
 package io.refloat.protocol;
 
 import io.refloat.environment.Environment;
+import io.refloat.protocol.admin.LocateReply;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides which cluster a new client means by its list of coordinators. One that was pointed at the
- * wrong storage is simply another cluster's, and only the rest of the list can show that. Not
+ * wrong storage is simply another cluster's, so one word is never enough: most of the list must say
+ * the same, or else that cluster's servers must have the coordinator in their own list. Not
  * thread-safe.
  */
 final class ClusterChoice {
@@ -19,8 +24,12 @@ final class ClusterChoice {
 
   private final int listed;
   private final Environment environment;
-  private final Map<Address, Long> named = new LinkedHashMap<>();
-  private final Set<Address> starting = new HashSet<>();
+  private final Set<Address> asked = new HashSet<>();
+  private final Map<Address, LocateReply> named = new LinkedHashMap<>();
+
+  /** Those that have not yet read their storage, and where each looks for it. */
+  private final Map<Address, List<String>> starting = new LinkedHashMap<>();
+
   private boolean hasWaited;
   private long waitingSinceNanos;
 
@@ -30,48 +39,85 @@ final class ClusterChoice {
   }
 
   boolean hasHeard(Address coordinator) {
-    return named.containsKey(coordinator);
+    return asked.contains(coordinator);
   }
 
-  /** One that has not yet read its storage names no cluster. */
-  void heard(Address coordinator, long cluster) {
-    failed(coordinator);
-    if (cluster == ClusterBinding.UNKNOWN) {
-      starting.add(coordinator);
-    } else {
-      named.put(coordinator, cluster);
+  void heard(Address coordinator, LocateReply reply) {
+    asked.add(coordinator);
+    starting.remove(coordinator);
+    if (reply.getActive() || reply.getClusterId() != ClusterBinding.UNKNOWN) {
+      named.put(coordinator, reply);
+    } else if (reply.getStorageCount() > 0) {
+      starting.put(coordinator, reply.getStorageList());
     }
   }
 
   /** This does not take back what it named before. */
   void failed(Address coordinator) {
+    asked.add(coordinator);
     starting.remove(coordinator);
-    named.putIfAbsent(coordinator, ClusterBinding.UNKNOWN);
   }
 
-  /**
-   * Whether most of the list has named it; or none has named another in the time that they get, and
-   * those that are still starting could not outvote it.
-   */
+  /** Whether most of the list is for it, or nothing speaks against it in the time that they get. */
   boolean settlesOn(long cluster) {
     if (!hasWaited) {
       hasWaited = true;
       waitingSinceNanos = environment.nanos();
     }
     boolean waitIsOver =
-        named.size() == listed
+        asked.size() == listed
             || environment.since(waitingSinceNanos).compareTo(WAIT_FOR_THE_REST) >= 0;
-    int votes = Collections.frequency(named.values(), cluster);
-    return votes > listed / 2 || (waitIsOver && !isDisputed() && starting.size() <= votes);
+    return votesFor(cluster) > listed / 2
+        || (waitIsOver && dispute().or(() -> objectionTo(cluster)).isEmpty());
   }
 
-  boolean isDisputed() {
-    return named.values().stream().filter(id -> id != ClusterBinding.UNKNOWN).distinct().count()
-        > 1;
+  /** What speaks against the clusters that have an active coordinator. */
+  Optional<String> doubt(Set<Long> clusters) {
+    return dispute().or(() -> clusters.stream().findFirst().flatMap(this::objectionTo));
   }
 
-  String dispute() {
-    return "the coordinators are of different clusters, %s; one of them has the wrong storage, or does not belong in the list"
-        .formatted(named);
+  private Optional<String> dispute() {
+    var clusters = new LinkedHashMap<Address, Long>();
+    named.forEach((coordinator, reply) -> clusters.put(coordinator, reply.getClusterId()));
+    return Set.copyOf(clusters.values()).size() <= 1
+        ? Optional.empty()
+        : Optional.of(
+            "the coordinators are of different clusters, %s; one of them has the wrong storage, or does not belong in the list"
+                .formatted(clusters));
+  }
+
+  private Optional<String> objectionTo(long cluster) {
+    var elsewhere = new LinkedHashMap<>(starting);
+    elsewhere.values().removeIf(storage -> isStorageOf(cluster, storage));
+    if (elsewhere.size() >= votesFor(cluster)) {
+      return Optional.of(
+          "%s may have the wrong storage, since other coordinators wait for another: %s"
+              .formatted(named.keySet(), elsewhere));
+    }
+    if (repliesOf(cluster).allMatch(LocateReply::getWithoutServers)) {
+      return Optional.of(
+          "%s may have the wrong storage, since no server has reported to it and the other coordinators do not confirm it; start a server or another coordinator, or list only this one"
+              .formatted(named.keySet()));
+    }
+    return Optional.empty();
+  }
+
+  /** One that is starting votes with those whose storage it waits for. */
+  private long votesFor(long cluster) {
+    return asked.stream()
+        .filter(
+            it ->
+                starting.containsKey(it)
+                    ? isStorageOf(cluster, starting.get(it))
+                    : named.containsKey(it) && named.get(it).getClusterId() == cluster)
+        .count();
+  }
+
+  private boolean isStorageOf(long cluster, List<String> storage) {
+    return repliesOf(cluster).anyMatch(it -> !Collections.disjoint(it.getStorageList(), storage));
+  }
+
+  private Stream<LocateReply> repliesOf(long cluster) {
+    return named.values().stream().filter(it -> it.getClusterId() == cluster);
   }
 }

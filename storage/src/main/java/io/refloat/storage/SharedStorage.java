@@ -19,6 +19,14 @@ public interface SharedStorage extends AutoCloseable {
   long clusterId();
 
   /**
+   * Where this client looks for the storage, if it can say. Two that have an address in common mean
+   * the same one, which can so be told before it has answered. Never blocks.
+   */
+  default List<String> addresses() {
+    return List.of();
+  }
+
+  /**
    * How much room is left, as of the last second or so. Never blocks, and is cheap enough to ask
    * for each request. {@link StorageSpace#AMPLE} until the storage has been heard from.
    */

@@ -18,11 +18,18 @@ import io.refloat.protocol.Routes;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.ServerStatus;
+import io.refloat.server.Identity;
+import io.refloat.server.ServerSettings;
+import io.refloat.server.StorageServer;
 import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slip with an address must end in an error, never in a write that lands in another cluster. */
 class StrangersTest {
@@ -80,7 +87,6 @@ class StrangersTest {
   }
 
   @Test
-  @KnownBug("K40")
   void standbysThatCannotReachTheirStorageKeepNoNewClientOut() {
     PlainCluster.run(
         cluster -> {
@@ -123,9 +129,7 @@ class StrangersTest {
         });
   }
 
-  /** The client sees just what it would of a sound cluster with one coordinator down. */
   @Test
-  @KnownBug("K39")
   void norWhenTheStrayAloneAnswers() {
     PlainCluster.run(
         cluster -> {
@@ -135,6 +139,68 @@ class StrangersTest {
           RefloatClient client = newClient(cluster, stray, COORDINATOR);
 
           assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
+        });
+  }
+
+  /** Only its servers could show it up, and it has one that is as wrong. */
+  @Test
+  @KnownBug("K39")
+  void norWhenTheStrayAloneAnswersAndHasAServer() {
+    PlainCluster.run(
+        cluster -> {
+          Address stray = startOtherCluster(cluster);
+          cluster.kill(COORDINATOR.host());
+          RefloatClient client = newClient(cluster, stray, COORDINATOR);
+
+          assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aStrayWithServersDoesNotOutvoteThoseThatWaitForAnotherStorage(int waiting) {
+    PlainCluster.run(
+        cluster -> {
+          var list = new ArrayList<>(List.of(startOtherCluster(cluster)));
+          for (int i = 0; i < waiting; i++) {
+            list.add(startCutOff(cluster, "waiting-" + i));
+          }
+          RefloatClient client = newClient(cluster, list.toArray(Address[]::new));
+
+          assertThatThrownBy(() -> client.table("t").get("row"))
+              .hasMessageContaining("other coordinators wait for another");
+        });
+  }
+
+  @Test
+  void standbysThatWaitForTheSameStorageOutvoteAStray() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          Address stray = startOtherCluster(cluster);
+          RefloatClient client =
+              newClient(
+                  cluster,
+                  stray,
+                  COORDINATOR,
+                  startCutOff(cluster, "a"),
+                  startCutOff(cluster, "b"));
+
+          assertThat(client.admin().tables()).hasSize(1);
+        });
+  }
+
+  @Test
+  void theLastCoordinatorOfASoundClusterServesNewClientsSoonAfterItsRestart() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          cluster.kill(COORDINATOR.host());
+          cluster.startCoordinator(cluster.storage);
+          RefloatClient client =
+              newClient(cluster, new Address("down", 1), new Address("gone", 1), COORDINATOR);
+
+          assertThat(client.admin().tables()).hasSize(1);
         });
   }
 
@@ -172,17 +238,42 @@ class StrangersTest {
     return address;
   }
 
+  /** A coordinator of the cluster, whose every call to storage fails. */
+  private static Address startCutOff(PlainCluster cluster, String name)
+      throws InterruptedException {
+    return startCoordinator(cluster, name, cluster.storage, (_, _) -> new Faults.Fate.Refuse());
+  }
+
+  /** Returns its coordinator. */
+  private static Address startOtherCluster(PlainCluster cluster) throws InterruptedException {
+    MemoryStorage storage = otherStorage(cluster);
+    SimulatedNode node = cluster.simulation.node("stray-server");
+    var identity = new Identity(node.host(), "rack", new Address(node.host(), 1));
+    var settings =
+        ServerSettings.of(identity, List.of(new Address("stray", 1))).withHeap(256 << 20);
+    node.start(
+        "main", () -> StorageServer.start(settings, node, node.network(), storage.connect(node)));
+    return startCoordinator(cluster, "stray", storage);
+  }
+
   private static MemoryStorage otherStorage(PlainCluster cluster) {
     return new MemoryStorage(cluster.simulation.driver(), 2);
   }
 
   private static Address startCoordinator(PlainCluster cluster, String name, MemoryStorage storage)
       throws InterruptedException {
+    return startCoordinator(cluster, name, storage, Faults.NONE);
+  }
+
+  private static Address startCoordinator(
+      PlainCluster cluster, String name, MemoryStorage storage, Faults faults)
+      throws InterruptedException {
     SimulatedNode node = cluster.simulation.node(name);
+    MemoryStorage own = storage.connect(node);
+    own.inject(faults);
     var address = new Address(name, 1);
     var settings = CoordinatorSettings.of(name, "rack", address);
-    node.start(
-        "main", () -> Coordinator.start(settings, node, node.network(), storage.connect(node)));
+    node.start("main", () -> Coordinator.start(settings, node, node.network(), own));
     cluster.sleep(Duration.ofSeconds(5));
     return address;
   }

@@ -49,6 +49,7 @@ public final class FileService implements SharedStorage {
 
   private final Set<LogWriter> writers = Collections.synchronizedSet(new LinkedHashSet<>());
   private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
+  private final List<String> addresses;
   private final NodeDirectory nodes;
   private final Names names;
   private final FileLookups lookups;
@@ -61,6 +62,7 @@ public final class FileService implements SharedStorage {
       Timeouts timeouts,
       Network network,
       Environment environment) {
+    addresses = catalogMembers.stream().map(Address::toString).toList();
     var catalog =
         new CatalogClient(
             network, environment, catalogMembers, CatalogClient.ANY_CATALOG, timeouts);
@@ -111,6 +113,11 @@ public final class FileService implements SharedStorage {
   @Override
   public long clusterId() {
     return names.catalog().id(names.patience());
+  }
+
+  @Override
+  public List<String> addresses() {
+    return addresses;
   }
 
   @Override

@@ -97,6 +97,11 @@ public final class MemoryStorage implements SharedStorage {
   }
 
   @Override
+  public List<String> addresses() {
+    return List.of("memory:" + clusterId);
+  }
+
+  @Override
   public StorageSpace space() {
     return contents.capacity().space();
   }
