@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server does 1,000 writes a second, and holds its client back from any more. */
 class OverloadTest {
@@ -25,6 +27,7 @@ class OverloadTest {
 
   private final List<RefloatException> failures = new ArrayList<>();
   private Duration slowestFailure = Duration.ZERO;
+  private int capacity = CAPACITY;
   private int answered;
   private long period;
   private int doneInPeriod;
@@ -91,6 +94,51 @@ class OverloadTest {
         });
   }
 
+  /** As when every disk is very slow for a while. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aSlowSpellUnderTheUsualLoadIsWaitedOutWithNoRefusal(int seconds) {
+    run(
+        (driver, table, _) -> {
+          offer(driver, table, CAPACITY / 2, 2);
+          capacity = CAPACITY / 20;
+          offer(driver, table, CAPACITY / 2, seconds);
+          capacity = CAPACITY;
+          offer(driver, table, CAPACITY / 2, 4);
+          driver.sleep(TIMEOUT);
+
+          assertThat(failures).isEmpty();
+        });
+  }
+
+  @Test
+  void aServerThatStaysSlowIsOverloadedAfterAll() {
+    run(
+        (driver, table, _) -> {
+          offer(driver, table, CAPACITY / 2, 2);
+          capacity = CAPACITY / 10;
+          offer(driver, table, CAPACITY / 2, 10);
+          failures.clear();
+          answered = 0;
+          offer(driver, table, CAPACITY / 2, 4);
+
+          assertThat(answered).isGreaterThan(3 * capacity);
+          assertThat(failures).isNotEmpty().allMatch(it -> it.code() == Code.OVERLOADED);
+        });
+  }
+
+  @Test
+  void aLoadThatHasGrownIsRefusedBeforeAnythingTimesOut() {
+    run(
+        (driver, table, _) -> {
+          offer(driver, table, CAPACITY * 9 / 10, 3);
+          offer(driver, table, 3 * CAPACITY, 6);
+          driver.sleep(TIMEOUT);
+
+          assertThat(failures).isNotEmpty().allMatch(it -> it.code() == Code.OVERLOADED);
+        });
+  }
+
   private void offer(SimulatedNode driver, Table table, int perSecond, int seconds)
       throws InterruptedException {
     for (int i = 0; i < perSecond * seconds; i++) {
@@ -122,7 +170,7 @@ class OverloadTest {
             .setReason(Refusal.Reason.OVERLOADED)
             .setHoldBack(true)
             .setRetryAfterMillis((int) (HINT_MILLIS - now.toMillis() % HINT_MILLIS));
-    return doneInPeriod <= CAPACITY * HINT_MILLIS / 1_000
+    return doneInPeriod <= capacity * HINT_MILLIS / 1_000
         ? Outcome.getDefaultInstance()
         : Outcome.newBuilder().setRefusal(full).build();
   }

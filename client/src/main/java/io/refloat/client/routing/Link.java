@@ -67,9 +67,11 @@ final class Link {
   /**
    * Whether a request should be refused rather than wait so long. Usually it may wait for half of
    * its timeout. But a queue that stands adds nothing to what gets done, and must be worked off
-   * afterwards. And a server that is just back from an outage is cold, and will soon be faster.
+   * afterwards. And a server that is just back from an outage is cold, and will soon be faster. So
+   * will one that fails at a {@linkplain ProvenLoad load that has not grown}, unless that lasts.
    */
-  boolean isTooLong(Duration wait, String table, long nowNanos, long windowNanos) {
+  boolean isTooLong(
+      Duration wait, String table, boolean loadHasGrown, long nowNanos, long windowNanos) {
     long timeoutNanos = WaitEstimate.WINDOWS_PER_TIMEOUT * windowNanos;
     if (wait.toNanos() <= timeoutNanos / 8) {
       return false;
@@ -81,7 +83,7 @@ final class Link {
       }
       recovering |= lane.estimate.isRecovering(nowNanos, windowNanos);
     }
-    return wait.toNanos() > (recovering ? timeoutNanos : timeoutNanos / 2);
+    return loadHasGrown && wait.toNanos() > (recovering ? timeoutNanos : timeoutNanos / 2);
   }
 
   /** The calls to make now, each of which counts until its lanes have heard of it. */

@@ -33,10 +33,13 @@ final class Links {
   }
 
   /** Notes a new request. Returns the wait before it if that is too long, or else zero. */
-  Duration hopelessWait(Address server, Request request, long nowNanos, long windowNanos) {
+  Duration hopelessWait(
+      Address server, Request request, boolean loadHasGrown, long nowNanos, long windowNanos) {
     Link link = byServer.computeIfAbsent(server, Link::new);
     Duration wait = link.offer(request, nowNanos, windowNanos);
-    return link.isTooLong(wait, request.table, nowNanos, windowNanos) ? wait : Duration.ZERO;
+    return link.isTooLong(wait, request.table, loadHasGrown, nowNanos, windowNanos)
+        ? wait
+        : Duration.ZERO;
   }
 
   /** A reply, or its loss, may have made room in the lanes of {@code call}. */

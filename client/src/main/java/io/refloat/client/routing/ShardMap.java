@@ -30,6 +30,8 @@ final class ShardMap {
   /** Requests that came before the first copy did. */
   final Set<Request> waiting = new LinkedHashSet<>();
 
+  private final Map<Lane.Key, ProvenLoad> loads = new HashMap<>();
+
   private volatile NavigableMap<byte[], Route> byStart = noRoutes();
 
   // Used by one update at a time, and between updates to ask for the next.
@@ -44,6 +46,11 @@ final class ShardMap {
 
   ShardMap(String table) {
     this.table = table;
+  }
+
+  /** Only in the router's turns. */
+  ProvenLoad loadOf(Request request) {
+    return loads.computeIfAbsent(request.laneKey, key -> new ProvenLoad());
   }
 
   @Nullable Route routeFor(byte[] row) {
