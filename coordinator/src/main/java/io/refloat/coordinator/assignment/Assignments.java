@@ -64,7 +64,7 @@ public final class Assignments {
     this.admission = new OperationAdmission(term, detector);
     this.quarantine = new Quarantine(term);
     this.probation = new Probation(term);
-    this.unplaced = new PlacementQueue(term, muster, loads, patience, quarantine);
+    this.unplaced = new PlacementQueue(term, book, muster, loads, patience, quarantine);
     this.flushes = new StalledFlushes(term);
   }
 

@@ -57,6 +57,8 @@ final class Order {
   /** Roughly the size of its command. */
   final long bytes;
 
+  final long givenNanos;
+
   /** Since when the server has been to blame for not having finished. */
   long sinceNanos;
 
@@ -78,6 +80,7 @@ final class Order {
     this.need = need;
     this.bytesToReplay = shard.contents().bytesToReplay();
     this.bytes = need.kind() == Kind.OPEN ? bytesOfOpen(shard) : 0;
+    this.givenNanos = nowNanos;
     this.sinceNanos = nowNanos;
     this.advancedNanos = nowNanos;
     this.leaseNanos = shard.assignment().formerLease().toNanos();

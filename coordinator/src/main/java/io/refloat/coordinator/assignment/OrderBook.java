@@ -9,12 +9,13 @@ import io.refloat.coordinator.state.Incarnation;
 import io.refloat.coordinator.state.Shard;
 import io.refloat.coordinator.state.ShardId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /** The one order that each unsettled shard has, and those of them that are due to be sent. */
 final class OrderBook {
@@ -23,7 +24,7 @@ final class OrderBook {
 
   private final Loads loads;
   private final Map<ShardId, Order> current = new HashMap<>();
-  private final Map<Incarnation, TreeSet<Long>> epochsOpening = new HashMap<>();
+  private final Map<Incarnation, TreeMap<Long, Order>> epochsOpening = new HashMap<>();
   private final List<Order> due = new ArrayList<>();
 
   OrderBook(Loads loads) {
@@ -46,8 +47,8 @@ final class OrderBook {
     due.add(order);
     if (order.need.kind() == Kind.OPEN) {
       epochsOpening
-          .computeIfAbsent(shard.server(), _ -> new TreeSet<>())
-          .add(shard.epoch().value());
+          .computeIfAbsent(shard.server(), _ -> new TreeMap<>())
+          .put(shard.epoch().value(), order);
       loads.addReplay(shard.server(), order.bytesToReplay);
     }
   }
@@ -56,7 +57,7 @@ final class OrderBook {
     Order order = current.remove(shard);
     if (order != null && order.need.kind() == Kind.OPEN) {
       Incarnation server = order.need.server();
-      TreeSet<Long> epochs = requireNonNull(epochsOpening.get(server));
+      TreeMap<Long, Order> epochs = requireNonNull(epochsOpening.get(server));
       epochs.remove(order.need.epoch().value());
       if (epochs.isEmpty()) {
         epochsOpening.remove(server);
@@ -78,10 +79,16 @@ final class OrderBook {
     return epochsOpening.size();
   }
 
+  /** What the server is still to open, in the order in which it was told. */
+  Collection<Order> opensOn(Incarnation server) {
+    TreeMap<Long, Order> epochs = epochsOpening.get(server);
+    return epochs == null ? List.of() : epochs.values();
+  }
+
   /** The lowest epoch that the server is still to open, if any. */
   OptionalLong firstEpochOpening(Incarnation server) {
-    TreeSet<Long> epochs = epochsOpening.get(server);
-    return epochs == null ? OptionalLong.empty() : OptionalLong.of(epochs.first());
+    TreeMap<Long, Order> epochs = epochsOpening.get(server);
+    return epochs == null ? OptionalLong.empty() : OptionalLong.of(epochs.firstKey());
   }
 
   /**

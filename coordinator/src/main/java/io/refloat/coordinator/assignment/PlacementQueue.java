@@ -5,6 +5,7 @@ import io.refloat.coordinator.core.Term;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.placement.Muster;
 import io.refloat.coordinator.placement.Placement;
+import io.refloat.coordinator.state.Assignment.Phase;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
 import io.refloat.coordinator.state.Directives;
@@ -16,16 +17,25 @@ import io.refloat.coordinator.state.Table;
 import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The closed shards that want a server, and the choice of the servers that each may go to. */
 final class PlacementQueue {
+  private static final Logger log = LoggerFactory.getLogger(PlacementQueue.class);
+
+  /** A server replays so many long logs at once, and work that has begun is not thrown away. */
+  private static final int LEAST_SHARE = 4;
+
   private final Term term;
+  private final OrderBook book;
   private final Muster muster;
   private final Loads loads;
   private final Patience patience;
@@ -36,8 +46,15 @@ final class PlacementQueue {
 
   private boolean placedThisTurn;
 
-  PlacementQueue(Term term, Muster muster, Loads loads, Patience patience, Quarantine quarantine) {
+  PlacementQueue(
+      Term term,
+      OrderBook book,
+      Muster muster,
+      Loads loads,
+      Patience patience,
+      Quarantine quarantine) {
     this.term = term;
+    this.book = book;
     this.muster = muster;
     this.loads = loads;
     this.patience = patience;
@@ -77,6 +94,7 @@ final class PlacementQueue {
     List<Server> present = withoutDrained(state, candidates);
     List<Server> servers = quarantine.reserveAmong(state, present);
     quarantine.advance(transaction, present);
+    shareOpens(transaction, servers);
     if (servers.isEmpty() || unplaced.isEmpty()) {
       return;
     }
@@ -100,6 +118,53 @@ final class PlacementQueue {
         transaction,
         plan(state, retried, withoutStragglers(withDrained(servers, candidates, present))));
     placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
+  }
+
+  /**
+   * The first servers to be back after a power cut get every shard, since nobody knows whether more
+   * will come. So while one is idle, none keeps far more to open than its share of all shards. The
+   * end of its queue is closed, and placed afresh. That is nobody's failure.
+   */
+  private void shareOpens(
+      Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {
+    if (book.serversOpening() == 0 || servers.stream().noneMatch(this::isIdle)) {
+      return;
+    }
+    ClusterState state = transaction.state();
+    int share = Math.max(Math.ceilDiv(state.shards().size(), servers.size()), LEAST_SHARE);
+    long grace = term.timeouts().openGrace().toNanos();
+    for (Server server : state.servers().latest()) {
+      Collection<Order> opens = book.opensOn(server.incarnation());
+      if (opens.size() <= share + share / 2) {
+        continue;
+      }
+      List<ShardId> excess =
+          opens.stream()
+              .skip(share)
+              .takeWhile(open -> term.nanos() - open.givenNanos > grace)
+              .map(open -> open.need.shard())
+              .filter(id -> state.findShard(id).filter(it -> isPlainOpen(it, server)).isPresent())
+              .toList();
+      if (!excess.isEmpty()) {
+        log.info(
+            "Taking {} shards that {} has yet to open, since others are idle",
+            excess.size(),
+            server);
+        transaction.change(new Change.ShardsAdvanced(Change.Advance.CLOSING, excess));
+      }
+    }
+  }
+
+  private boolean isIdle(Server server) {
+    Incarnation id = server.incarnation();
+    return book.opensOn(id).isEmpty() && !patience.hasGivenUpOn(id) && !patience.creeps(id);
+  }
+
+  /** The book may not yet have followed the latest change. */
+  private static boolean isPlainOpen(Shard shard, Server server) {
+    return shard.phase() == Phase.OPENING
+        && shard.server().equals(server.incarnation())
+        && !shard.isQuarantined();
   }
 
   /** Nobody can use a table that is being created. By this time a late server is back, or dead. */

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,9 @@ public final class SimulatedServer {
 
   /** How long the answer to a command is held back, once the command has been carried out. */
   public Duration replyTime = Duration.ZERO;
+
+  /** What is done to each later incarnation before it gets a command. */
+  public Consumer<StandIn> onJoining = _ -> {};
 
   /** Whether it has stopped sending heartbeats, though it answers every call. */
   public boolean mute;
@@ -82,6 +86,7 @@ public final class SimulatedServer {
     long former = 0;
     while (true) {
       StandIn standIn = world.join(join(former), this::record);
+      onJoining.accept(standIn);
       current = standIn;
       var heartbeat = HeartbeatRequest.newBuilder().setIncarnation(standIn.incarnation);
       while (!ask(

@@ -38,6 +38,9 @@ public final class StandIn {
   /** Until when, on the world's clock, its opens are held up. */
   public Duration opensHeldUntil = Duration.ZERO;
 
+  /** How long each open takes. They are done one after another. */
+  public Duration eachOpenTakes = Duration.ZERO;
+
   /** How fast it says that it is getting on meanwhile. */
   public long bytesPerSecond;
 
@@ -50,6 +53,7 @@ public final class StandIn {
   private final Map<Long, HostedShard> byEpoch = new TreeMap<>();
   private final Set<Long> closedEpochs = new HashSet<>();
   private final Map<Long, Long> schemaVersions = new HashMap<>();
+  private final Map<Long, Long> opensEndAt = new HashMap<>();
   private long generation;
   private long opensSettledBelow;
 
@@ -152,10 +156,18 @@ public final class StandIn {
     HostedShard shard =
         byEpoch.computeIfAbsent(
             command.getEpoch(), _ -> new HostedShard(world, this, command, logs));
-    boolean serves =
-        world.now() >= opensHeldUntil.toNanos() && !world.stalling.test(command) && shard.serve();
+    long heldUntil = Math.max(opensHeldUntil.toNanos(), endOfOpen(command.getEpoch()));
+    boolean serves = world.now() >= heldUntil && !world.stalling.test(command) && shard.serve();
     IntStream.range(0, 4).forEach(_ -> shard.write());
     return serves;
+  }
+
+  private long endOfOpen(long epoch) {
+    if (!eachOpenTakes.isZero() && !opensEndAt.containsKey(epoch)) {
+      long begins = opensEndAt.values().stream().reduce(world.now(), Math::max);
+      opensEndAt.put(epoch, begins + eachOpenTakes.toNanos());
+    }
+    return opensEndAt.getOrDefault(epoch, 0L);
   }
 
   private boolean flush(ShardCommand command) {
@@ -179,6 +191,7 @@ public final class StandIn {
       return false;
     }
     byEpoch.remove(command.getEpoch());
+    opensEndAt.remove(command.getEpoch());
     return true;
   }
 }

@@ -1,0 +1,82 @@
+package io.refloat.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After a power cut one server is back long before the rest, and is given all 150 shards. */
+class LateServersTest {
+  private static final int SERVERS = 5;
+  private static final Duration HEAD_START = Duration.ofSeconds(15);
+  private static final String SPLITS =
+      IntStream.range(0, 125)
+          .mapToObj(i -> Character.toString(0x100 + i))
+          .collect(Collectors.joining());
+
+  /** Alone it would need 105 s, and it is no straggler. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "2500, false", "0, true"})
+  void thoseThatComeLaterTakeWhatTheFirstHasYetToOpen(int millisApart, boolean newCoordinator) {
+    afterAPowerCut(
+        Duration.ofMillis(700),
+        cluster -> {
+          Duration start = cluster.simulation.elapsed().minus(HEAD_START);
+          if (newCoordinator) {
+            cluster.restartCoordinator(0);
+          }
+          for (int i = 1; i < SERVERS; i++) {
+            restart(cluster, i, Duration.ofMillis(700));
+            cluster.sleep(Duration.ofMillis(millisApart));
+          }
+
+          cluster.awaitRecovered(SERVERS);
+
+          assertThat(cluster.simulation.elapsed().minus(start)).isLessThan(Duration.ofSeconds(55));
+        });
+  }
+
+  @Test
+  void theFirstStillOpensAllInTheEndIfTheOthersCanOpenNothing() {
+    afterAPowerCut(
+        Duration.ofMillis(300),
+        cluster -> {
+          for (int i = 1; i < SERVERS; i++) {
+            cluster.restartServer(i);
+            cluster.servers.get(i).onJoining = it -> it.failing = command -> command.hasOpen();
+          }
+
+          assertThat(cluster.awaitRecovered(SERVERS).plus(HEAD_START))
+              .isLessThan(Duration.ofSeconds(55));
+        });
+  }
+
+  private static void afterAPowerCut(Duration eachOpen, SimulatedCluster.Script script) {
+    SimulatedCluster.run(
+        1,
+        1,
+        SERVERS,
+        cluster -> {
+          cluster.complete(Ask.create("u", SPLITS));
+          cluster.servers.forEach(server -> server.node.kill());
+          cluster.restartCoordinator(0);
+          restart(cluster, 0, eachOpen);
+          cluster.sleep(HEAD_START);
+          assertThat(cluster.shardCounts().getFirst()).isEqualTo(150);
+          script.run(cluster);
+        });
+  }
+
+  private static void restart(SimulatedCluster cluster, int server, Duration eachOpen) {
+    cluster.restartServer(server);
+    cluster.servers.get(server).onJoining =
+        it -> {
+          it.eachOpenTakes = eachOpen;
+          it.bytesPerSecond = 80 << 20;
+        };
+  }
+}
