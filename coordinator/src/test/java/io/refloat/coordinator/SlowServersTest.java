@@ -201,6 +201,30 @@ class SlowServersTest {
         });
   }
 
+  /** As when two have small heaps, and are full. Having few shards, they look the best. */
+  @Test
+  void twoServersThatCanOpenNothingDoNotKeepOrphansFromOneThatFailedForAMoment() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          SimulatedServer large = cluster.servers.get(3);
+          for (char key = 'b'; key <= 'x'; key++) {
+            SimulatedServer owner = cluster.ownerOf("" + key);
+            if (!owner.equals(large) && !owner.equals(cluster.servers.get(0))) {
+              cluster.complete(Ask.move("t", "" + key, large.name));
+            }
+          }
+          cluster.servers.forEach(server -> server.standIn().failing = ShardCommand::hasOpen);
+          cluster.servers.get(0).node.kill();
+          cluster.sleep(Duration.ofSeconds(3));
+          large.standIn().failing = _ -> false;
+
+          assertThat(cluster.awaitRecovered(1)).isLessThan(Duration.ofSeconds(35));
+        });
+  }
+
   @Test
   void aServerThatIsLateForAMomentStillGetsItsShareOfANewTable() {
     SimulatedCluster.run(

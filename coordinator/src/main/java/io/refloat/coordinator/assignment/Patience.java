@@ -68,7 +68,10 @@ final class Patience {
     return abandonedOpens.getOrDefault(shard, 0);
   }
 
-  /** Whether a shard has been taken from this server, and some such shard has yet to open. */
+  /**
+   * Whether a shard has been taken from this server in this round of tries, which ends when all
+   * such shards are open or every server has failed.
+   */
   boolean hasGivenUpOn(Incarnation server) {
     return gaveUpOn.contains(server);
   }
@@ -85,6 +88,10 @@ final class Patience {
   void abandon(Order open) {
     abandonedOpens.merge(open.need.shard(), 1, Integer::sum);
     gaveUpOn.add(open.need.server());
+  }
+
+  void tryAgain(Incarnation server) {
+    gaveUpOn.remove(server);
   }
 
   void forget(ShardId shard) {

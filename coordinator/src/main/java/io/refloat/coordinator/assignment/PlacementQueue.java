@@ -114,9 +114,12 @@ final class PlacementQueue {
           }
         });
     assign(transaction, plan(state, urgent, servers));
-    assign(
-        transaction,
-        plan(state, retried, withoutStragglers(withDrained(servers, candidates, present))));
+    if (!retried.isEmpty()) {
+      List<Server> next = withoutStragglers(withDrained(servers, candidates, present));
+      assign(transaction, plan(state, retried, next));
+      // Once all have failed, each gets another turn, or the two lightest would have every one.
+      next.forEach(server -> patience.tryAgain(server.incarnation()));
+    }
     placeEvenly(transaction, ofNewTables, servers).forEach(id -> unplaced.put(id, waited.get(id)));
   }
 
