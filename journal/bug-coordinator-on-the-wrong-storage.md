@@ -4,11 +4,11 @@ Id: K39 (the coordinator's half). Status: open.
 
 Found by: a review, by reading.
 
-It is cured while any of the right coordinators names its cluster, or most of the list are right and answer at all. What is left has no cure but `--cluster-id`.
+It is cured unless the stray has servers of its own *and* none of the right coordinators answers. That has no cure but `--cluster-id`.
 
 ## What a user sees
 
-If a coordinator was started with another cluster's storage, and no other coordinator in a *new* client's list names its cluster within a second, that client uses the other cluster without an error.
+If a coordinator *and a server* were started with another cluster's storage, as by one wrong file on their machine, and no other coordinator in a *new* client's list answers within a second, that client uses the other cluster without an error.
 So does one whose list is mostly of such coordinators. Give each coordinator the `--cluster-id` that `status` shows: it then refuses to start on any other storage.
 
 ## How it showed
@@ -24,15 +24,20 @@ Otherwise its calls fail at their deadline, with an error that says which coordi
 Three cases of `StrangersTest` failed without the fix.
 
 A tester broke it with real processes. Coordinators that restart while their catalog is down name no cluster, and one stray then outvoted two of them. A client now waits while those that are still starting outnumber the votes:
-`StrangersTest.norWhileMostOfItsCoordinatorsAreStillWaitingForTheirStorage`. That also keeps new clients out of a sound cluster while most of its coordinators have never reached storage.
+`StrangersTest.norWhileMostOfItsCoordinatorsAreStillWaitingForTheirStorage`. That also [kept new clients out of a sound cluster](bug-starting-standbys-keep-new-clients-out.md), so now only those count against it that wait for another storage. They win a tie.
+
+A server's list of coordinators is a second opinion, since a server reports only to a coordinator of its own storage. So without a majority, a new client now believes a coordinator only once some server has reported to it.
+`StrangersTest.norWhenTheStrayAloneAnswers` and `aStrayWithServersDoesNotOutvoteThoseThatWaitForAnotherStorage` fail without these.
 
 ## What it cost
 
 - A new client's first call waits a second if half of its coordinators or more are *silent*. One that is down and refuses the connection costs nothing.
 - With two coordinators of which one is a stray, new clients are refused, also where the stray was a harmless standby. A client that has seen the dispute stays refused until the stray answers for the right cluster, or it is made anew.
+- While half of the coordinators or more are down, and no server has reported to the active one since its process began, new clients are refused with an error that says so. No shard serves then, but `table list` used to work. `status` still does, and so does a list of that one address.
+- With two coordinators, new clients are refused while one of them waits for a storage that is not the other's.
 
 ## Why the rest has no cure
 
-Take a client that is given the addresses a and b. In one history a is down and b is its sound standby, which has taken over. In the other a is down and b was started on the wrong storage. The client sees the same, and in the first it must be served.
+Take a client that is given the addresses a and b. In one history a is down and b is its sound standby, which has taken over. In the other a is down and b was started on the wrong storage, with a server beside it. The client sees the same, and in the first it must be served.
 Nor can b tell: the address of its storage is all that it was given. Calls from another cluster's servers prove nothing to it either, or one stray server could stop a sound coordinator.
-Somebody must name the cluster a second time, which is what `--cluster-id` does. `StrangersTest.norWhenTheStrayAloneAnswers` shows it, and is expected to fail.
+Somebody must name the cluster a second time, which is what `--cluster-id` does. `StrangersTest.norWhenTheStrayAloneAnswersAndHasAServer` shows it, and is expected to fail.

@@ -25,6 +25,9 @@ The changes that it suggested were made then, and the figures above are from aft
 A quicker replay would only move the limit. The fault is that nothing bounds the log: while snapshots fail, the coordinator warns and goes on.
 It could refuse new operations then, but half of the entries are servers' flushes, and to refuse those would stop writes. We judged a slow restart to be the lesser harm.
 
+We looked once more for a bound that does no harm, and found none. The likeliest cause of failing snapshots is full storage, and the cure for that is an operation, `table drop`, which must not be refused.
+While storage takes no files, servers cannot flush either, so the log then grows by little more than operations and one record a second. To write snapshots as logs would pass the test below, but we know of no real fault that refuses files and takes logs of the same size.
+
 ## Test
 
 `SnapshotsTest.whatARestartMustReplayIsBoundedEvenWhileSnapshotsFail` shows the missing bound in virtual time, and is marked as a known bug.

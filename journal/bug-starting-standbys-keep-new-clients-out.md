@@ -1,19 +1,16 @@
-# Standbys that cannot reach their storage keep new clients out
+# Standbys that cannot reach their storage kept new clients out
 
-Id: K40. Status: open.
+Id: K40. Status: fixed.
 
 Found by: a tester, with real processes, who attacked the second fix for K39.
 
-## What a user sees
+**How it showed.** Two of three coordinators were started while they could not reach the catalog. Every *new* client then failed with "no coordinator said where the table is", though the active coordinator and the servers worked.
 
-If two of three coordinators are started while they cannot reach the catalog, every *new* client fails with "no coordinator said where the table is", though the active coordinator and the servers work.
-Clients that are already connected go on. Stop those two, mend their link, or give new clients only the active one's address.
+**Cause.** It came with [the fix for a stray coordinator](bug-coordinator-on-the-wrong-storage.md). A new client saw the same in both cases: one coordinator that names a cluster, and two that name none.
 
-## What is known
+**Fix.** Every coordinator now says at which addresses it looks for its storage. One that is still starting votes *for* a cluster whose coordinator has one of those addresses too, and otherwise against it.
+A read or write that fails for such a doubt now says so, and names the addresses.
 
-It came with [the fix for a stray coordinator](bug-coordinator-on-the-wrong-storage.md). A new client sees the same in both cases: one coordinator that names a cluster, and two that name none.
-We kept the fix, since the old bug read and wrote another cluster's rows, and a refusal is better than that.
+**Tests.** `StrangersTest.standbysThatCannotReachTheirStorageKeepNoNewClientOut` and `standbysThatWaitForTheSameStorageOutvoteAStray` fail without the fix.
 
-The cure that is left to try gives the client more to go by. A coordinator that is starting would name its `--cluster-id`, or the catalog that it waits for, and count against a cluster only if that differs.
-
-`StrangersTest.standbysThatCannotReachTheirStorageKeepNoNewClientOut` is expected to fail.
+**Cost.** A new field in the protocol. Addresses are compared as text, so a starting coordinator whose `--catalog` spells every member differently still votes against. And two storages that are both called `localhost` look the same.

@@ -14,4 +14,7 @@ The coordinator logs "this server's heap holds no more than ... shards". Nothing
 An open shard takes memory, and the brief allows any number of servers to be lost. So only two things could cure it. One is to refuse tables that a single server could not hold, which rules out the brief's own cluster unless every heap has 3 GB.
 The other is shards that serve without staying in memory, which is another design. The limit for creating tables, 10,000 shards for each server, bears the loss of one server in three even on the least heap.
 
+A server that is set aside for [a shard that crashes its servers](bug-deadly-shard-uses-up-servers.md) counts as lost here. By reading, it is emptied even if the others are full, and its shards then wait until the quarantine ends.
+To give them back whenever the others fail would also let any shard with a lost file end the quarantine, so we left that.
+
 **Test.** `CommandTest.theLastServerOpensEveryShardOfATableThatWasAccepted` is marked as a known bug.

@@ -114,7 +114,7 @@ Every seed was fresh, but for the one marked "again". **No run lost a write or r
   [A bug that starved such reads](bug-compactions-made-a-wide-row-unreadable.md) has been fixed since, but nothing shows that it was this one. Later we found [how a read could outlast its timeout](bug-wide-read-outlasted-its-timeout.md).
 - **`one-host`, 366589799.** After a power cut one server started 31 s before the other four, and was given all 143 shards. It took 36 s to open them, and then refused requests for want of memory and time for another minute,
   while the balancer moved one shard every ten seconds or so to the idle servers. The reviewer's own build shared the three cores for most of that time, so this is a starved cold start, like [T1](bug-chaos-on-two-cores-has-no-slack.md).
-  It was not run again. Builds also shared the cores with the start of `clocks` at `475a125b` and of `racks` at `a76cfe0e`.
+  It has since been [explained and fixed](bug-first-server-back-kept-every-shard.md). Builds also shared the cores with the start of `clocks` at `475a125b` and of `racks` at `a76cfe0e`.
 - **`few-clocks`, 774156697.** While two of five clocks were wrong and a third machine was away, 4,487 timestamps were up to 21.1 s behind. It is [the same open bug](bug-timestamps-without-right-clocks.md) as before. Nothing expired early.
 
 `starved` was not run. `disks`, `full`, `gateway`, `pairs`, `partitions`, `storms` and `mixed` ran only at `6dd0d7a9`, and `clocks` and `one-host` ran before the last fixes to the time. Nothing after `905d3ada` was checked.

@@ -40,7 +40,7 @@ the guard against attackers. A file node with a new disk refuses calls that do n
 cluster that it then turns out not to belong to.
 
 A coordinator has no disk and no second source, so with the wrong storage it is simply a coordinator of the wrong cluster. Servers and running
-clients refuse it, and a new client [compares it with the others of its list](bug-coordinator-on-the-wrong-storage.md). If it alone answers, that client cannot know better. `--cluster-id` closes that, by refusing to start.
+clients refuse it, and a new client [compares it with the others of its list](bug-coordinator-on-the-wrong-storage.md). If it alone answers, and has a server of its own, that client cannot know better. `--cluster-id` closes that, by refusing to start.
 
 ## A log that is missing or short
 

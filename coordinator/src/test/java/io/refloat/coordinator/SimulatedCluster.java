@@ -277,6 +277,8 @@ final class SimulatedCluster {
   }
 
   private SimulatedServer launchServer(int index) {
-    return new SimulatedServer(world, simulation.node("s" + index), "r" + index % RACKS, addresses);
+    SimulatedNode node = simulation.node("s" + index);
+    node.network().bindTo(storage.clusterId()); // as a real server does before it joins
+    return new SimulatedServer(world, node, "r" + index % RACKS, addresses);
   }
 }
