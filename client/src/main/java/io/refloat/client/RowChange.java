@@ -52,10 +52,17 @@ public final class RowChange {
   /** Sets the version with this timestamp. Reads return the highest timestamp first. */
   public RowChange put(
       String family, ByteString qualifier, long timestampMicros, ByteString value) {
-    if (timestampMicros < 0) {
-      throw RefloatException.invalid("a timestamp cannot be negative: " + timestampMicros);
-    }
-    Put.Builder put = putOf(family, qualifier, value).setTimestampMicros(timestampMicros);
+    return add(Mutation.newBuilder().setPut(putOf(family, qualifier, timestampMicros, value)));
+  }
+
+  /**
+   * The same for a caller who may know timestamps only to the millisecond. At a whole one, it
+   * replaces the newest version in that millisecond that a server stamped, if there is any, and
+   * takes its timestamp. The server must look at the row for that.
+   */
+  public RowChange putInPlace(
+      String family, ByteString qualifier, long timestampMicros, ByteString value) {
+    Put.Builder put = putOf(family, qualifier, timestampMicros, value).setInPlace(true);
     return add(Mutation.newBuilder().setPut(put));
   }
 
@@ -72,14 +79,6 @@ public final class RowChange {
   /** Adds a version that is the newest, even if another has a timestamp in the future. */
   public RowChange putNewest(String family, ByteString qualifier, ByteString value) {
     return add(Mutation.newBuilder().setPutNewest(putOf(family, qualifier, value)));
-  }
-
-  /**
-   * Stamps the increments and {@link #putNewest}s after this as Bigtable does: with the whole
-   * millisecond, or in place of the newest version if that is no older.
-   */
-  public RowChange inWholeMillis() {
-    return add(Mutation.newBuilder().setWholeMillis(true));
   }
 
   /**
@@ -173,6 +172,14 @@ public final class RowChange {
     }
     change.addMutations(mutation);
     return this;
+  }
+
+  private static Put.Builder putOf(
+      String family, ByteString qualifier, long timestampMicros, ByteString value) {
+    if (timestampMicros < 0) {
+      throw RefloatException.invalid("a timestamp cannot be negative: " + timestampMicros);
+    }
+    return putOf(family, qualifier, value).setTimestampMicros(timestampMicros);
   }
 
   private static Put.Builder putOf(String family, ByteString qualifier, ByteString value) {

@@ -191,7 +191,7 @@ class MutationsTest extends BigtableTestCase {
                 .increment("g", "n", 3)
                 .append("f", "text", "c"));
     assertThat(mixed).isEqualTo(data.readRow(table, "r", FILTERS.limit().cellsPerColumn(1)));
-    assertThat(cellsOf(mixed)).first().isEqualTo("f:text@" + FUTURE + "=abc");
+    assertThat(cellsOf(mixed)).first().isEqualTo("f:text@" + (FUTURE + 1) + "=abc");
 
     Row counted =
         data.readModifyWriteRow(
@@ -257,11 +257,13 @@ class MutationsTest extends BigtableTestCase {
   private void assertAPutAtTheMillisecondShownReplaces(Consumer<String> write) {
     for (String row : List.of("a", "b", "c", "d", "e")) {
       write.accept(row);
-      long micros = data.readRow(table, row).getCells().getFirst().getTimestamp() / 1_000 * 1_000;
+      long micros = data.readRow(table, row).getCells().getFirst().getTimestamp();
 
-      write(row, set("f", "q", micros, "new"));
+      for (String value : List.of("new", "newer")) {
+        write(row, set("f", "q", micros / 1_000 * 1_000, value));
 
-      assertThat(read(row)).containsExactly("f:q@" + micros + "=new");
+        assertThat(read(row)).containsExactly("f:q@" + micros + "=" + value);
+      }
     }
   }
 
@@ -280,11 +282,38 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug("G4")
   void aPutAtTheMillisecondOfANativePutReplacesIt() {
     assertAPutAtTheMillisecondShownReplaces(
         row ->
             cluster.direct.table(name).write(RowChange.of(row).put("f", bytes("q"), bytes("old"))));
+  }
+
+  @Test
+  void aPutAtTheMillisecondOfAVersionThatOutlivedADeleteOfOthersReplacesIt() {
+    assertAPutAtTheMillisecondShownReplaces(
+        row -> {
+          write(row, Mutation.createUnsafe().setCell("f", "q", -1, "old").setCell("f", "q", 0, ""));
+          write(row, deleteBetween(Mutation.create(), 0, 1000));
+        });
+  }
+
+  @Test
+  void aDeleteOfOtherVersionsKeepsTwoThatShareAMillisecond() {
+    write("r", set("f", "q", FUTURE, "a"));
+    data.readModifyWriteRow(ReadModifyWriteRow.create(table, "r").append("f", "q", "b"));
+
+    write("r", deleteBetween(Mutation.create(), 0, 1000));
+
+    assertThat(read("r")).containsExactly("f:q@" + (FUTURE + 1) + "=ab", "f:q@" + FUTURE + "=a");
+  }
+
+  /** Rounded down, it would lie below whatever else its millisecond has changed in the row. */
+  @Test
+  void anIncrementIsStampedToTheMicrosecond() {
+    var increment = ReadModifyWriteRow.create(table, "r").increment("g", "n", 1);
+
+    assertThat(IntStream.range(0, 20).mapToObj(_ -> data.readModifyWriteRow(increment)))
+        .anyMatch(row -> row.getCells().getFirst().getTimestamp() % 1_000 != 0);
   }
 
   @Test

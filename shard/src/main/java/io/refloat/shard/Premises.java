@@ -11,6 +11,7 @@ import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Row;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
+import io.refloat.shard.read.PickedVersions;
 import io.refloat.shard.read.ReadPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param newest of each column that it increments or otherwise reads
  * @param selected by its condition on cells
+ * @param picked the {@link PickedVersions} that its puts in place may replace
  */
-record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
+record Premises(Schema schema, List<Cell> newest, List<Cell> selected, List<Cell> picked) {
   /** More than the largest change's counters and the largest value of a condition take. */
   private static final long MAX_BYTES_READ = 32 << 20;
 
@@ -46,7 +48,7 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
         var plan = new ReadPlan(condition.selection(), schema, now);
         selected = cells(change, plan, scope, "the cells that the condition selects are too large");
       }
-      return new Premises(schema, newest, selected);
+      return new Premises(schema, newest, selected, picked(change, schema, scope));
     }
 
     /**
@@ -64,7 +66,8 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
         var plan = new ReadPlan(selection.withAllColumns(), schema, now);
         Row row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
         if (!row.more() || columnsIn(row.cells()) > limit) {
-          var read = new Premises(schema, newest(change, schema, now, scope), row.cells());
+          List<Cell> newest = newest(change, schema, now, scope);
+          var read = new Premises(schema, newest, row.cells(), picked(change, schema, scope));
           return new Early(read, limit, row.more());
         }
         scope.dropResult();
@@ -80,6 +83,19 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
       }
       var plan = new ReadPlan(new Selection(List.of(), columns, 1, 0, 0, 0), schema, now);
       return cells(change, plan, scope, "the cells to increment are too large to be counters");
+    }
+
+    private List<Cell> picked(Change change, Schema schema, ReadScope scope) {
+      var versions = new PickedVersions(change, schema);
+      if (!versions.needsRead()) {
+        return List.of();
+      }
+      ReadStart start = ReadStart.ofRow(change.row());
+      return contents.read(
+          () -> contents.enter(through),
+          start,
+          scope,
+          (_, cursors) -> versions.read(cursors, start.key(), scope));
     }
 
     private List<Cell> cells(Change change, ReadPlan plan, ReadScope scope, String ifTooLarge) {
@@ -118,7 +134,8 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected) {
       }
       return mayHaveMore && columns < maxColumns
           ? null
-          : new Premises(present, read.newest().stream().filter(kept).toList(), selected);
+          : new Premises(
+              present, read.newest().stream().filter(kept).toList(), selected, read.picked());
     }
   }
 

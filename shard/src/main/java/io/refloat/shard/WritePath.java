@@ -208,7 +208,15 @@ final class WritePath {
     ClusterInstant now = host.expiry();
     Premises premises = source.premises(schema, now);
     long timestamp = history.nextTimestamp(host.stampMicros());
-    var draft = new Draft(change, schema, premises.newest(), premises.selected(), now, timestamp);
+    var draft =
+        new Draft(
+            change,
+            schema,
+            premises.newest(),
+            premises.selected(),
+            premises.picked(),
+            now,
+            timestamp);
     long counter = lastCounter + 1;
     byte[] bytes = draft.encode(new Sequence(opening.epoch().value(), counter));
 

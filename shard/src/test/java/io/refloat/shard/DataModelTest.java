@@ -11,7 +11,6 @@ import static io.refloat.shard.fixture.Words.putAt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.TestCluster;
 import io.refloat.shard.model.Change;
@@ -67,24 +66,6 @@ class DataModelTest {
     afterSplit.write("r", put("f:a", "3"));
 
     assertThat(afterSplit.read("r")).containsExactly("f:a=3", "f:a=2", "f:a=1");
-  }
-
-  @Test
-  @KnownBug("G7")
-  void anIncrementInWholeMillisecondsIsNotStampedBelowAnEarlierChangeToItsRow() {
-    var readPut = new Mutation.ReadTimestamp(column("f:a"));
-    shard.write("r", put("f:a", "1"));
-    var put = (Outcome.Applied) shard.write("r", put("f:a", "2"), readPut);
-
-    var counted =
-        (Outcome.Applied)
-            shard.write(
-                "r",
-                new Mutation.WholeMillis(),
-                increment("f:n", 1),
-                new Mutation.ReadTimestamp(column("f:n")));
-
-    assertThat(counted.counters().getLast()).isGreaterThanOrEqualTo(put.counters().getLast());
   }
 
   @Test

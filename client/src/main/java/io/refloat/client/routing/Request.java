@@ -102,6 +102,7 @@ final class Request {
     for (int i = 0; i < change.getMutationsCount(); i++) {
       Mutation mutation = change.getMutations(i);
       reads |= mutation.hasIncrement() || mutation.hasPutNewest() || mutation.hasReadTimestamp();
+      reads |= mutation.getPut().getInPlace();
     }
     return reads;
   }

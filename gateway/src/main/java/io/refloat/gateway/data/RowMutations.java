@@ -86,11 +86,12 @@ final class RowMutations {
     for (ColumnName column : columnsRead()) {
       change.deleteColumn(column.family(), Objects.requireNonNull(column.qualifier()));
     }
-    for (Cell cell : stored) {
+    // Oldest first, so that none at a whole millisecond takes the place of a newer one.
+    for (Cell cell : stored.reversed()) {
       var column = new ColumnName(cell.family(), cell.qualifier());
       if (rangedDeletes.containsKey(column)
           && !isDeletedAfter(-1, column, cell.timestampMicros())) {
-        change.put(cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
+        change.putInPlace(cell.family(), cell.qualifier(), cell.timestampMicros(), cell.value());
       }
     }
     for (int position = 0; position < mutations.size(); position++) {
@@ -128,7 +129,7 @@ final class RowMutations {
     if (micros == SERVER_TIME) {
       change.put(family, qualifier, cell.getValue());
     } else {
-      change.put(family, qualifier, micros, cell.getValue());
+      change.putInPlace(family, qualifier, micros, cell.getValue());
     }
   }
 

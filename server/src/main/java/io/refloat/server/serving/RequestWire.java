@@ -123,9 +123,9 @@ final class RequestWire {
 
   private static Mutation mutation(MutationOrBuilder mutation) {
     return switch (mutation.getKindCase()) {
-      case PUT -> put(mutation.getPut());
+      case PUT ->
+          mutation.getPut().getInPlace() ? putInPlace(mutation.getPut()) : put(mutation.getPut());
       case INCREMENT -> increment(mutation.getIncrement());
-      case WHOLE_MILLIS -> new Mutation.WholeMillis();
       case PUT_NEWEST -> putNewest(mutation.getPutNewest());
       case READ_TIMESTAMP -> new Mutation.ReadTimestamp(column(mutation.getReadTimestamp()));
       case DELETE_COLUMN -> new Mutation.DeleteColumn(column(mutation.getDeleteColumn()));
@@ -151,6 +151,14 @@ final class RequestWire {
         put.hasTimestampMicros()
             ? OptionalLong.of(put.getTimestampMicros())
             : OptionalLong.empty());
+  }
+
+  private static Mutation putInPlace(Put message) {
+    if (!message.hasTimestampMicros()) {
+      throw new InvalidRequestException("a put in place needs a timestamp");
+    }
+    Mutation.Put put = put(message);
+    return new Mutation.PutInPlace(put.column(), put.value(), message.getTimestampMicros());
   }
 
   private static Mutation putNewest(Put message) {

@@ -20,6 +20,9 @@ public final class StoredCell implements Comparable<StoredCell> {
   /** In the tag of a stored cell whose limits version is not 0, in every format. */
   public static final int HAS_LIMITS_VERSION = 8;
 
+  /** In the tag of a put whose timestamp a server picked, in every format. */
+  public static final int PICKED = 64;
+
   private static final byte[] NOTHING = {};
 
   private byte[] bytes = NOTHING;
@@ -33,6 +36,7 @@ public final class StoredCell implements Comparable<StoredCell> {
   private long epoch = Long.MAX_VALUE;
   private long counter = Long.MAX_VALUE;
   private int limitsVersion;
+  private boolean picked;
   private int valueFrom;
   private int valueTo;
 
@@ -87,6 +91,13 @@ public final class StoredCell implements Comparable<StoredCell> {
     return key;
   }
 
+  /** A key just before this column's puts at or below a timestamp. */
+  public StoredCell beforeVersion(long timestamp) {
+    StoredCell key = afterAllOf(Kind.PUT);
+    key.setVersion(timestamp, Long.MAX_VALUE, Long.MAX_VALUE);
+    return key;
+  }
+
   /** A short key that is not before this cell, and is before {@code next}. */
   public StoredCell separatorBefore(StoredCell next) {
     int same = Arrays.mismatch(bytes, rowFrom, rowTo, next.bytes, next.rowFrom, next.rowTo);
@@ -122,6 +133,7 @@ public final class StoredCell implements Comparable<StoredCell> {
     qualifierTo = other.qualifierTo;
     setVersion(other.timestamp, other.epoch, other.counter);
     limitsVersion = other.limitsVersion;
+    picked = other.picked;
     valueFrom = other.valueFrom;
     valueTo = other.valueTo;
     chunks = other.chunks;
@@ -148,8 +160,9 @@ public final class StoredCell implements Comparable<StoredCell> {
     this.counter = counter;
   }
 
-  /** Reads the limits version if {@code tag} says that there is one. */
+  /** Takes what {@code tag} says in every format, and the limits version if there is one. */
   public void readLimitsVersion(int tag, ByteReader in) {
+    picked = (tag & PICKED) != 0;
     limitsVersion = (tag & HAS_LIMITS_VERSION) == 0 ? 0 : in.readVarInt();
   }
 
@@ -188,6 +201,11 @@ public final class StoredCell implements Comparable<StoredCell> {
   /** Of a put: how often its family's limits had been raised when it was written. */
   public int limitsVersion() {
     return limitsVersion;
+  }
+
+  /** Of a put: whether a server picked its timestamp, rather than a client. */
+  public boolean isPicked() {
+    return picked;
   }
 
   public Sequence sequence() {

@@ -36,14 +36,19 @@ public final class Draft {
   /** The newest stored version of the columns that the change reads, until it deletes them. */
   private final NavigableSet<NewCell> stored = new TreeSet<>(NewCell.ORDER);
 
+  /** Stored versions that a server stamped, in the milliseconds of the puts in place. */
+  private final NavigableSet<NewCell> pickedBefore = new TreeSet<>(NewCell.ORDER);
+
+  /** Those, and the change's own, as the mutations so far have left them. */
+  private final NavigableSet<NewCell> picked = new TreeSet<>(NewCell.ORDER);
+
   private final List<Long> counters = new ArrayList<>();
   private final Outcome.Decided outcome;
-  private boolean wholeMillis;
 
-  /** For a change with no condition on cells. */
+  /** For a change with no condition on cells, and no put in place. */
   public Draft(
       Change change, Schema schema, List<Cell> newest, ClusterInstant now, long pickedTimestamp) {
-    this(change, schema, newest, List.of(), now, pickedTimestamp);
+    this(change, schema, newest, List.of(), List.of(), now, pickedTimestamp);
   }
 
   /**
@@ -51,6 +56,7 @@ public final class Draft {
    *
    * @param newest the newest version of each of {@link #columnsRead} that has one
    * @param selected the cells that a condition {@linkplain Condition.OnCells on cells} selects
+   * @param pickedVersions that a server stamped, in the milliseconds of the puts in place
    * @param pickedTimestamp for the puts that have none
    */
   public Draft(
@@ -58,6 +64,7 @@ public final class Draft {
       Schema schema,
       List<Cell> newest,
       List<Cell> selected,
+      List<Cell> pickedVersions,
       ClusterInstant now,
       long pickedTimestamp) {
     this.change = change;
@@ -65,8 +72,12 @@ public final class Draft {
     this.now = now;
     this.pickedTimestamp = pickedTimestamp;
     for (Cell cell : newest) {
-      stored.add(version(cell.column(), cell.timestampMicros(), cell.value()));
+      stored.add(version(cell.column(), cell.timestampMicros(), false, cell.value()));
     }
+    for (Cell cell : pickedVersions) {
+      pickedBefore.add(version(cell.column(), cell.timestampMicros(), true, cell.value()));
+    }
+    picked.addAll(pickedBefore);
     outcome = decide(selected);
     if (!(outcome instanceof Outcome.Applied)) {
       cells.clear();
@@ -109,14 +120,14 @@ public final class Draft {
     for (Mutation mutation : change.mutations()) {
       switch (mutation) {
         case Mutation.Put put -> put(put);
+        case Mutation.PutInPlace put -> putInPlace(put);
         case Mutation.Increment increment -> allCounters &= increment(increment);
         case Mutation.PutNewest(Column column, byte[] value) ->
-            replace(version(column, timestampAbove(newest(column)), value));
+            replace(version(column, timestampAbove(newest(column)), true, value));
         case Mutation.ReadTimestamp(Column column) -> {
           NewCell newest = newest(column);
           counters.add(newest == null ? -1 : newest.timestamp());
         }
-        case Mutation.WholeMillis _ -> wholeMillis = true;
         case Mutation.DeleteColumn(Column column) -> delete(tombstone(column));
         case Mutation.DeleteFamily(String name) ->
             delete(NewCell.deleteFamily(schema.named(name).id()));
@@ -141,10 +152,19 @@ public final class Draft {
 
   private void put(Mutation.Put put) {
     long timestamp = put.timestampMicros().orElse(pickedTimestamp);
-    if (timestamp < 0) {
-      throw new InvalidRequestException("a timestamp cannot be negative");
+    replace(version(put.column(), timestamp, put.timestampMicros().isEmpty(), put.value()));
+  }
+
+  /** A version that is deleted and put back by one change stays one that a server stamped. */
+  private void putInPlace(Mutation.PutInPlace put) {
+    NewCell exact = version(put.column(), put.timestampMicros(), false, put.value());
+    long highest = exact.timestamp() == put.firstOfMilli() ? put.lastOfMilli() : exact.timestamp();
+    NewCell old = picked.ceiling(version(put.column(), highest, true, put.value()));
+    if (old != null && NewCell.ORDER.compare(old, exact) <= 0) {
+      replace(version(put.column(), old.timestamp(), true, put.value()));
+    } else {
+      replace(version(put.column(), exact.timestamp(), pickedBefore.contains(exact), put.value()));
     }
-    replace(version(put.column(), timestamp, put.value()));
   }
 
   /** Returns false if the column holds something other than a counter. */
@@ -159,24 +179,19 @@ public final class Draft {
     }
     counters.add(sum);
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(sum).array();
-    replace(version(increment.column(), timestampAbove(newest), value));
+    replace(version(increment.column(), timestampAbove(newest), true, value));
     return true;
   }
 
   /** A client may have chosen a timestamp in the future. */
   private long timestampAbove(@Nullable NewCell newest) {
-    if (wholeMillis) {
-      // Never a step up, or a busy counter would run ahead of the time and hide later puts.
-      long whole = pickedTimestamp - pickedTimestamp % 1_000;
-      return newest == null ? whole : Math.max(whole, newest.timestamp());
-    }
     return newest == null || newest.timestamp() <= pickedTimestamp
         ? pickedTimestamp
         : Math.min(newest.timestamp(), Long.MAX_VALUE - 1) + 1;
   }
 
   private void delete(NewCell tombstone) {
-    for (NavigableSet<NewCell> set : List.of(cells, stored)) {
+    for (NavigableSet<NewCell> set : List.of(cells, stored, picked)) {
       Iterator<NewCell> following = set.tailSet(tombstone, true).iterator();
       while (following.hasNext() && tombstone.covers(following.next())) {
         following.remove();
@@ -188,6 +203,11 @@ public final class Draft {
   private void replace(NewCell cell) {
     cells.remove(cell);
     cells.add(cell);
+    if (cell.picked()) {
+      picked.add(cell);
+    } else {
+      picked.remove(cell);
+    }
   }
 
   /** The column's newest version, as the mutations so far have left it. */
@@ -205,10 +225,19 @@ public final class Draft {
     return newest;
   }
 
-  private NewCell version(Column column, long timestamp, byte[] value) {
+  private NewCell version(Column column, long timestamp, boolean isPicked, byte[] value) {
+    if (timestamp < 0) {
+      throw new InvalidRequestException("a timestamp cannot be negative");
+    }
     Family family = schema.named(column.family());
     return new NewCell(
-        Kind.PUT, family.id(), column.qualifier(), timestamp, family.limitsVersion(), value);
+        Kind.PUT,
+        family.id(),
+        column.qualifier(),
+        timestamp,
+        isPicked,
+        family.limitsVersion(),
+        value);
   }
 
   private NewCell tombstone(Column column) {

@@ -94,7 +94,8 @@ public final class EditFormat {
     boolean ownTimestamp = cell.timestamp() != pickedTimestamp;
     out.writeVarLong(distance);
     int hasLimitsVersion = cell.limitsVersion() == 0 ? 0 : StoredCell.HAS_LIMITS_VERSION;
-    out.writeByte(cell.kind().code() | (ownTimestamp ? OWN_TIMESTAMP : 0) | hasLimitsVersion);
+    int flags = (ownTimestamp ? OWN_TIMESTAMP : 0) | (cell.picked() ? StoredCell.PICKED : 0);
+    out.writeByte(cell.kind().code() | flags | hasLimitsVersion);
     out.writeVarLong(cell.family() + 1L);
     out.writeSized(cell.qualifier(), 0, cell.qualifier().length);
     if (ownTimestamp) {

@@ -7,7 +7,13 @@ import java.util.Comparator;
 
 /** A put or a tombstone of an edit that is being drafted, ordered as stored cells of a row are. */
 record NewCell(
-    Kind kind, int family, byte[] qualifier, long timestamp, int limitsVersion, byte[] value) {
+    Kind kind,
+    int family,
+    byte[] qualifier,
+    long timestamp,
+    boolean picked,
+    int limitsVersion,
+    byte[] value) {
   static final Comparator<NewCell> ORDER =
       Comparator.comparingInt(NewCell::family)
           .thenComparing(NewCell::qualifier, Arrays::compareUnsigned)
@@ -17,14 +23,14 @@ record NewCell(
   private static final byte[] NOTHING = {};
 
   static final NewCell DELETE_ROW =
-      new NewCell(Kind.DELETE_ROW, StoredCell.NO_FAMILY, NOTHING, 0, 0, NOTHING);
+      new NewCell(Kind.DELETE_ROW, StoredCell.NO_FAMILY, NOTHING, 0, false, 0, NOTHING);
 
   static NewCell deleteFamily(int family) {
-    return new NewCell(Kind.DELETE_FAMILY, family, NOTHING, 0, 0, NOTHING);
+    return new NewCell(Kind.DELETE_FAMILY, family, NOTHING, 0, false, 0, NOTHING);
   }
 
   static NewCell deleteColumn(int family, byte[] qualifier) {
-    return new NewCell(Kind.DELETE_COLUMN, family, qualifier, 0, 0, NOTHING);
+    return new NewCell(Kind.DELETE_COLUMN, family, qualifier, 0, false, 0, NOTHING);
   }
 
   /** Whether {@code other} lies in this tombstone's scope. */

@@ -7,6 +7,21 @@ public sealed interface Mutation {
   /** Sets one version of a column. With no timestamp, the shard picks one. */
   record Put(Column column, byte[] value, OptionalLong timestampMicros) implements Mutation {}
 
+  /**
+   * A put for callers who may know timestamps only to the millisecond. At a whole one, it replaces
+   * the newest version in that millisecond whose timestamp a server picked, if there is any. What
+   * replaces such a version counts as one too.
+   */
+  record PutInPlace(Column column, byte[] value, long timestampMicros) implements Mutation {
+    public long firstOfMilli() {
+      return timestampMicros - timestampMicros % 1_000;
+    }
+
+    public long lastOfMilli() {
+      return Math.min(firstOfMilli(), Long.MAX_VALUE - 999) + 999;
+    }
+  }
+
   /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
   record Increment(Column column, long amount) implements Mutation {}
 
@@ -15,9 +30,6 @@ public sealed interface Mutation {
 
   /** Changes nothing. Adds the newest version's timestamp, or -1, to the outcome's counters. */
   record ReadTimestamp(Column column) implements Mutation {}
-
-  /** Later increments and newest puts take the whole millisecond, or replace what is no older. */
-  record WholeMillis() implements Mutation {}
 
   record DeleteColumn(Column column) implements Mutation {}
 

@@ -1,0 +1,118 @@
+package io.refloat.shard.read;
+
+import io.refloat.shard.cells.CellCursor;
+import io.refloat.shard.cells.Kind;
+import io.refloat.shard.cells.MergedCursor;
+import io.refloat.shard.cells.Sequence;
+import io.refloat.shard.cells.StoredCell;
+import io.refloat.shard.file.ReadScope;
+import io.refloat.shard.model.Cell;
+import io.refloat.shard.model.Change;
+import io.refloat.shard.model.Column;
+import io.refloat.shard.model.Mutation;
+import io.refloat.shard.model.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the versions whose timestamps a server picked, in the milliseconds of a change's
+ * {@linkplain Mutation.PutInPlace puts in place}. It seeks to each, so its cost follows neither the
+ * values nor the column's other versions. It does not apply the family's limits: where they hide a
+ * version, they hide a put further down in its millisecond too.
+ */
+public final class PickedVersions {
+  private static final int HEAP_PER_VERSION = 256;
+  private static final byte[] NO_VALUE = {};
+
+  private static final Comparator<Wanted> STORED_ORDER =
+      Comparator.comparingInt(Wanted::family)
+          .thenComparing(it -> it.column.qualifier(), Arrays::compareUnsigned)
+          .thenComparingLong(it -> -it.first);
+
+  private record Wanted(int family, Column column, long first, long last) {}
+
+  private final SortedSet<Wanted> wanted = new TreeSet<>(STORED_ORDER);
+
+  public PickedVersions(Change change, Schema schema) {
+    for (Mutation mutation : change.mutations()) {
+      if (mutation instanceof Mutation.PutInPlace put && put.timestampMicros() >= 0) {
+        int family = schema.named(put.column().family()).id();
+        wanted.add(new Wanted(family, put.column(), put.firstOfMilli(), put.lastOfMilli()));
+      }
+    }
+  }
+
+  public boolean needsRead() {
+    return !wanted.isEmpty();
+  }
+
+  /** The cells have no values. */
+  public List<Cell> read(List<CellCursor> sources, StoredCell row, ReadScope scope) {
+    var search = new Search(new MergedCursor(sources, row), scope);
+    Sequence rowDeleted = search.deletedAt(row, Kind.DELETE_ROW, Sequence.FIRST);
+    Sequence familyDeleted = rowDeleted;
+    Sequence columnDeleted = rowDeleted;
+    Wanted previous = null;
+    for (Wanted next : wanted) {
+      StoredCell column = row.beforeColumn(next.family, next.column.qualifier());
+      boolean newFamily = previous == null || previous.family != next.family;
+      if (newFamily) {
+        StoredCell family = row.beforeFamily(next.family);
+        familyDeleted = search.deletedAt(family, Kind.DELETE_FAMILY, rowDeleted);
+      }
+      if (previous == null
+          || newFamily
+          || !Arrays.equals(previous.column.qualifier(), next.column.qualifier())) {
+        columnDeleted = search.deletedAt(column, Kind.DELETE_COLUMN, familyDeleted);
+      }
+      search.collect(column, next, columnDeleted);
+      previous = next;
+    }
+    return search.found;
+  }
+
+  private static final class Search {
+    private final MergedCursor cursor;
+    private final ReadScope scope;
+    private final List<Cell> found = new ArrayList<>();
+    private long movesNoted;
+
+    Search(MergedCursor cursor, ReadScope scope) {
+      this.cursor = cursor;
+      this.scope = scope;
+    }
+
+    /** The later of {@code wider} and the latest tombstone of the scope that begins at the key. */
+    Sequence deletedAt(StoredCell key, Kind kind, Sequence wider) {
+      StoredCell cell = seek(key);
+      return cell != null && cell.kind() == kind && cell.compareTo(key.afterAllOf(kind)) < 0
+          ? cell.sequence().max(wider)
+          : wider;
+    }
+
+    /** Of the cells with one timestamp the first is the latest, and has replaced the others. */
+    void collect(StoredCell column, Wanted milli, Sequence deleted) {
+      StoredCell end = column.beforeVersion(milli.first - 1);
+      StoredCell cell = seek(column.beforeVersion(milli.last));
+      while (cell != null && cell.compareTo(end) < 0) {
+        if (cell.isPicked() && !cell.sequence().isBefore(deleted)) {
+          scope.chargeResult(HEAP_PER_VERSION);
+          found.add(new Cell(milli.column, cell.timestamp(), NO_VALUE));
+        }
+        cell = seek(column.beforeVersion(cell.timestamp() - 1));
+      }
+    }
+
+    private @Nullable StoredCell seek(StoredCell key) {
+      cursor.seek(key);
+      scope.noteMoves(cursor.moves() - movesNoted);
+      movesNoted = cursor.moves();
+      return cursor.current();
+    }
+  }
+}
