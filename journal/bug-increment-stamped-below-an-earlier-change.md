@@ -1,18 +1,15 @@
-# A gateway's increment can be stamped just below an earlier change to its row
+# A gateway's increment could be stamped just below an earlier change to its row
 
-Id: G7. Status: open.
+Id: G7. Status: fixed.
 
-Found by: a tester, with real processes, who attacked the fix for G4.
+Found by: a tester, with real processes, who attacked the first fix for G4.
 
-## What a user sees
+**How it showed.** An increment or append through a gateway got a timestamp up to 999 microseconds below that of an earlier change to another column of its row. That breaks `TRUE_TIME`. No cell was lost or hidden.
 
-An increment or append through a gateway can get a timestamp up to 999 microseconds below that of an earlier change to another column of its row. No cell is lost or hidden.
-Compare the timestamps of different columns only to the millisecond.
+**Cause.** The first fix for [G4](bug-put-at-a-shown-timestamp-vanished.md) rounded those timestamps down to the millisecond.
 
-## What is known
+**Fix.** G4 now has a cure that needs no rounding. The rounding is gone, and a gateway's increments are stamped like any other.
 
-It came with [the fix for G4](bug-put-at-a-shown-timestamp-vanished.md), which rounds those timestamps down. It breaks `TRUE_TIME`, by which a server's timestamps never go back in a row.
-Rounding up would keep that promise, but each pair of a native put and a gateway's increment would then move the shard's time by a millisecond, and a busy shard's would run away.
-We kept the fix, since G4 lost acknowledged puts. The cure that is left to try for G4 would make the rounding needless, and so end this too.
+**Test.** `MutationsTest.anIncrementIsStampedToTheMicrosecond`. It replaces a known bug's test in the shard, which used the mutation that no longer exists.
 
-`DataModelTest.anIncrementInWholeMillisecondsIsNotStampedBelowAnEarlierChangeToItsRow` is expected to fail.
+**Cost.** Increments or appends within one millisecond each leave a version again, and HBase's API shows those with the same timestamp.

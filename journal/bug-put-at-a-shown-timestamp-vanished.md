@@ -1,31 +1,31 @@
-# A put at the timestamp that HBase's API shows can vanish
+# A put at the timestamp that HBase's API shows vanished
 
-Id: G4. Status: open.
+Id: G4. Status: fixed.
 
 Found by: a tester of the clients and connectors, with real processes.
 
-It is cured for increments and appends through a gateway. It is open for other cells that a server stamped.
+**How it showed.** An increment or an append through HBase's API, then a get, then a put at the cell's timestamp: 50 of 50 puts were acknowledged and never seen.
+The same went for a cell from Refloat's own client, or from a `SetCell` at the server's time (-1).
 
-## What a user sees
+**Cause.** Servers stamp in microseconds, and HBase's API shows and takes milliseconds. The put landed up to 999 microseconds below the version that it was meant to replace.
 
-A cell is written by Refloat's own client, or by a `SetCell` at the server's time (-1). A program reads it through HBase's API, and overwrites it with a put at the timestamp that it was shown.
-The put is acknowledged, but the old value stays the newest. Put with no timestamp, or with a later one.
+**Fix.** Each stored version now says whether a server picked its timestamp. A gateway sends its puts *in place* (`RowChange.putInPlace`). If such a put names a whole millisecond, and the column has versions in that millisecond
+that a server stamped, it replaces the newest of them and takes its timestamp. The shard decides that as it does an increment, so it is atomic. `PickedVersions` seeks to the millisecond, and copies no value.
 
-## What is known
+- The number of versions stays the same, so a limit on versions pushes no other out. Older versions of the same millisecond stay beneath.
+- What replaces such a version counts as one too, so a second put replaces the first. So does a version that a delete of a range of time puts back.
+- A deleted version lends no timestamp.
+- A version whose timestamp a *client* chose is replaced only by a put at exactly that timestamp. [That leaves a case open](bug-put-beneath-a-clients-microseconds.md).
 
-**How it showed.** An increment or an append through HBase's API, then a get, then a put at the cell's timestamp: 50 of 50 puts were never seen.
+**Tests.** `MutationsTest.aPutAtTheMillisecondOfANativePutReplacesIt` and its three twins fail if the gateway sends plain puts. `PutInPlaceTest` has the rules, through flushes, compactions and replay.
+The program that first showed the bug loses 0 of 50.
 
-**Cause.** Servers stamp in microseconds, and HBase's API shows and takes milliseconds. The put lands up to 999 microseconds below the version that it was meant to replace.
+**Cost.** A put with a timestamp through a gateway is no longer blind: the server looks at its row first, which on a cold shard means a wait for storage, and fails if the row's file cannot be read. We have not measured that.
+A client that sees microseconds reads the put back with the timestamp that it took over. Edits and files use one more bit of each cell's tag, which older builds ignore, so the format's number stays. Cells that older builds wrote count as stamped by a client.
+The protocol's `Put` has a field `in_place`, and the mutation `whole_millis` is gone, so servers and gateways must be upgraded together.
 
-**Fix, for increments and appends.** A gateway now has them stamped as Bigtable does: with the whole millisecond, or in place of the newest version if that is no older. They read their column anyway, so this is exact.
-`MutationsTest.aPutAtTheMillisecondOfAnIncrementReplacesIt` and its twin for appends show it.
-
-**Cost.** The protocol has one more kind of mutation, `whole_millis`. Increments or appends within one millisecond now leave one version, and one that meets a timestamp in the future replaces that version. Native increments are as they were.
-
-**What is left.** `MutationsTest.aPutAtTheMillisecondOfANativePutReplacesIt` is expected to fail.
-
-| cure | why it is not built |
+| tried or rejected | why |
 |---|---|
+| Stamp a gateway's increments and appends with the whole millisecond | This was the first fix. It did nothing for other cells, and [broke the order of a row's timestamps](bug-increment-stamped-below-an-earlier-change.md). It has been taken out |
 | Stamp every put with the whole millisecond | Native puts of one millisecond would replace each other, though each is promised a version |
-| Round down only a gateway's puts at the server's time | One would hide behind a native put of the same millisecond, unless every such put read its column first. It does nothing for native cells |
-| Let a gateway's put at a whole millisecond replace all versions within it | This would be right, and is left to try. It needs a read before every put, or a tombstone for a range of time |
+| Let a put at a whole millisecond replace every version in it | A program that writes its own microseconds, at 1500 and then at 1000, would lose the first |

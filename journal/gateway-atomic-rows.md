@@ -47,7 +47,7 @@ So the store gained two small mutations: a put that is certain to be the newest 
 That way the timestamp is remembered for a retry with no change to the dedup table's format.
 
 We first meant to round the server's timestamps to milliseconds, as Bigtable's are. Rounding down hides a put behind a native one of the same millisecond. Rounding up lets native and gateway writes
-push each other ahead by a millisecond each, so a busy shard's time would run away. They stay in microseconds, [except for increments and appends](bug-put-at-a-shown-timestamp-vanished.md).
+push each other ahead by a millisecond each, so a busy shard's time would run away. They stay in microseconds, and [a put at a whole millisecond takes the place of what a server stamped in it](bug-put-at-a-shown-timestamp-vanished.md).
 
 ## Tables with no family
 

@@ -10,7 +10,8 @@ import org.apache.hadoop.hbase.util.Bytes;
 
 /**
  * HBase's API, unchanged, against the address in the property {@code gateway}. With the argument {@code
- * features} it tries tables, writes, reads and filters. Otherwise it plays its part in RackLossTest.
+ * features} it tries tables, writes, reads and filters, and with {@code odd-scans} those that the library
+ * gets wrong. Otherwise it plays its part in RackLossTest.
  */
 static final byte[] F = toBytes("f");
 static final byte[] G = toBytes("g");
@@ -25,6 +26,8 @@ void main(String[] arguments) throws Exception {
   try (Connection connection = BigtableConfiguration.connect(settings)) {
     if (arguments[0].equals("features")) {
       features(connection);
+    } else if (arguments[0].equals("odd-scans")) {
+      oddScans(connection);
     } else {
       rackLoss(connection, Integer.parseInt(arguments[1]));
     }
@@ -74,6 +77,26 @@ void scans(Table table) throws Exception {
   expect("[x2]", keys(table, new Scan().setFilter(new FilterList(ending, new KeyOnlyFilter()))));
   Result[] got = table.get(List.of(new Get(toBytes("x2")), new Get(toBytes("absent"))));
   expect("[of x2][]", values(got[0]) + values(got[1]));
+}
+
+void oddScans(Connection connection) throws Exception {
+  TableName name = TableName.valueOf("odd-scans");
+  connection.getAdmin().createTable(
+      TableDescriptorBuilder.newBuilder(name).setColumnFamily(ColumnFamilyDescriptorBuilder.of(F)).build());
+  Table table = connection.getTable(name);
+  for (String key : List.of("a", "b")) {
+    table.put(new Put(toBytes(key)).addColumn(F, Q, Q));
+  }
+  expectUnlessRefused("[b, a]", table, new Scan().setReversed(true));
+  expectUnlessRefused("[]", table, new Scan().withStartRow(toBytes("b")).withStopRow(toBytes("b")));
+}
+
+void expectUnlessRefused(String expected, Table table, Scan scan) {
+  try {
+    expect(expected, keys(table, scan));
+  } catch (Exception refusal) {
+    // That is no wrong answer.
+  }
 }
 
 void versions(Table table) throws Exception {

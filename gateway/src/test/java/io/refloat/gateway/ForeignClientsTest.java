@@ -1,5 +1,6 @@
 package io.refloat.gateway;
 
+import io.refloat.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The checks are in the programs, under src/test/node and src/test/hbase. */
@@ -7,6 +8,14 @@ class ForeignClientsTest {
   @Test
   void googlesNodeClientWorks() throws Exception {
     try (var client = ForeignClient.node(GatewayCluster.shared().address(), "features")) {
+      client.awaitSuccess();
+    }
+  }
+
+  @Test
+  @KnownBug("G10")
+  void reversedAndEmptyScansThroughTheHBaseApiAreRightOrRefused() throws Exception {
+    try (var client = ForeignClient.hbase(GatewayCluster.shared().address(), "odd-scans")) {
       client.awaitSuccess();
     }
   }

@@ -298,6 +298,12 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
+  @KnownBug("G11")
+  void aPutAtTheMillisecondThatAClientStampedFinerReplacesIt() {
+    assertAPutAtTheMillisecondShownReplaces(row -> write(row, set("f", "q", 1_500, "old")));
+  }
+
+  @Test
   void aDeleteOfOtherVersionsKeepsTwoThatShareAMillisecond() {
     write("r", set("f", "q", FUTURE, "a"));
     data.readModifyWriteRow(ReadModifyWriteRow.create(table, "r").append("f", "q", "b"));
