@@ -53,6 +53,11 @@ The shard refuses it only if the same gateway has since sent it a write, at a ti
 The last is the only one that closes anything. It would cost a second round trip for every write, a version for each row that survives moves and deletes, and writers to one row who refuse each other.
 And a caller could rely on nothing more than now, because when its deadline passes it cannot tell on which side of the fetch its attempt is.
 
+**The window has since been narrowed.** A change tells its server how much longer its sender will wait, and a server begins none that has waited longer, for a processor or for storage.
+A gateway gave its own 70 s there, whatever its caller's deadline, so a busy server could begin a write a minute after its caller had tried again. It now gives what is left of the caller's deadline.
+`AbandonedAttemptTest.theStoreIsToldOnlyTheTimeThatTheCallerHasLeft` fails without that. The cost is that a server turns down a write with a short deadline sooner, and serves it before those with longer ones.
+Time in the network, or in a server that is paused before it has read the request, is still counted by nobody. A cancellation before the deadline is not passed on, since the call to the server carries other callers' writes too.
+
 ## Attempts to break it
 
 An independent reviewer broke the fix in two ways. Both are fixed, and each test was seen to fail without its cure.

@@ -7,6 +7,7 @@ import io.refloat.protocol.RowTransport;
 import io.refloat.protocol.data.Change;
 import io.refloat.protocol.data.Get;
 import io.refloat.protocol.data.Outcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +31,17 @@ public final class Table {
   private final String name;
   private final RowTransport router;
   private final Consumer<Row> pieceListener;
-  private final @Nullable CompletableFuture<?> abandoned;
+  private final @Nullable Caller caller;
+
+  private record Caller(CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft) {}
 
   Table(String name, RowTransport router) {
     this(name, router, piece -> {}, null);
   }
 
   private Table(
-      String name,
-      RowTransport router,
-      Consumer<Row> pieceListener,
-      @Nullable CompletableFuture<?> abandoned) {
-    this.abandoned = abandoned;
+      String name, RowTransport router, Consumer<Row> pieceListener, @Nullable Caller caller) {
+    this.caller = caller;
     this.pieceListener = pieceListener;
     this.name = name;
     this.router = router;
@@ -56,7 +57,7 @@ public final class Table {
    * ends the read if it throws.
    */
   public Table withPieceListener(Consumer<Row> listener) {
-    return new Table(name, router, listener, abandoned);
+    return new Table(name, router, listener, caller);
   }
 
   /**
@@ -65,7 +66,16 @@ public final class Table {
    * as soon as no call holds them. A copy that is already on its way may still be applied.
    */
   public Table abandoningWritesWhen(CompletableFuture<?> left) {
-    return new Table(name, router, pieceListener, left);
+    return abandoningWritesWhen(left, Optional::empty);
+  }
+
+  /**
+   * The same for a caller that may have a deadline. Servers are told how long it will still wait,
+   * and begin no write that has waited there for longer.
+   */
+  public Table abandoningWritesWhen(
+      CompletableFuture<?> left, Supplier<Optional<Duration>> timeLeft) {
+    return new Table(name, router, pieceListener, new Caller(left, timeLeft));
   }
 
   public WriteResult write(RowChange change) {
@@ -182,7 +192,16 @@ public final class Table {
   }
 
   private List<CompletableFuture<Outcome>> sendAll(List<Change> changes) {
-    return abandoned == null ? router.write(name, changes) : router.write(name, changes, abandoned);
+    if (caller == null) {
+      return router.write(name, changes);
+    }
+    List<Change> timed = caller.timeLeft.get().map(time -> within(time, changes)).orElse(changes);
+    return router.write(name, timed, caller.left);
+  }
+
+  private static List<Change> within(Duration time, List<Change> changes) {
+    int millis = (int) Math.min(Math.max(time.toMillis(), 1), Integer.MAX_VALUE);
+    return changes.stream().map(it -> it.toBuilder().setTimeoutMillis(millis).build()).toList();
   }
 
   private CompletableFuture<WriteResult> sendAfter(

@@ -11,6 +11,7 @@ import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
@@ -92,6 +93,24 @@ class AbandonedAttemptTest {
           simulation.driver().sleep(ofSeconds(80));
 
           assertThat(store.applied).containsExactly("operation", "newer");
+        });
+  }
+
+  /** A server begins no change that has waited there for longer than it was told. */
+  @Test
+  void theStoreIsToldOnlyTheTimeThatTheCallerHasLeft() {
+    run(
+        (simulation, store, gateway) -> {
+          var headers = new Metadata();
+          headers.put(Metadata.Key.of("grpc-timeout", Metadata.ASCII_STRING_MARSHALLER), "10S");
+          store.refuses = _ -> true;
+          HeldStream<?> call = begin(gateway, DELETE, "client", headers);
+          simulation.driver().sleep(ofSeconds(2));
+
+          call.arrive().status.get();
+
+          assertThat(store.timeoutsMillis.getFirst()).isBetween(7_000, 8_000);
+          assertThat(store.timeoutsMillis.getLast()).isLessThan(2_000);
         });
   }
 

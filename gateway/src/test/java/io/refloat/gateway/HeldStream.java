@@ -30,9 +30,10 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
       CallDispatcher gateway,
       ServerMethodDefinition<Q, Object> method,
       MessageLite request,
-      String machine) {
+      String machine,
+      Metadata headers) {
     this.machine = machine;
-    tracer = gateway.tracers().newServerStreamTracer("", new Metadata());
+    tracer = gateway.tracers().newServerStreamTracer("", headers);
     context = tracer.filterContext(Context.ROOT);
     Context before = context.attach();
     listener = method.getServerCallHandler().startCall(this, new Metadata());
@@ -47,16 +48,21 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
   }
 
   /** Everything arrives but the last frame. */
-  @SuppressWarnings("unchecked") // only its handler sends on a call
   static HeldStream<?> begin(
       CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request, String machine) {
+    return begin(gateway, method, request, machine, new Metadata());
+  }
+
+  @SuppressWarnings("unchecked") // only its handler sends on a call
+  static HeldStream<?> begin(
+      CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request, String machine, Metadata headers) {
     var served =
         gateway.services().stream()
             .filter(it -> it.getServiceDescriptor().getName().equals(method.getServiceName()))
             .findAny()
             .orElseThrow()
             .getMethod(method.getFullMethodName());
-    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, request, machine);
+    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, request, machine, headers);
   }
 
   HeldStream<Q> arrive() {

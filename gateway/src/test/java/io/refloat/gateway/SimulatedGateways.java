@@ -7,6 +7,7 @@ import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.gateway.admin.TableAdminHandlers;
@@ -49,6 +50,9 @@ final class SimulatedGateways {
 
   /** The changes that the store refuses, as one does whose log has failed. */
   Predicate<String> refuses = _ -> false;
+
+  /** For each change that has arrived, how long the store was told that it might take. */
+  final List<Integer> timeoutsMillis = new ArrayList<>();
 
   private final Simulation simulation;
 
@@ -96,12 +100,18 @@ final class SimulatedGateways {
   }
 
   static HeldStream<?> begin(CallDispatcher gateway, Mutation mutation, String machine) {
+    return begin(gateway, mutation, machine, new Metadata());
+  }
+
+  static HeldStream<?> begin(
+      CallDispatcher gateway, Mutation mutation, String machine, Metadata headers) {
     var request =
         MutateRowRequest.newBuilder()
             .setTableName(GatewayCluster.resource("t"))
             .setRowKey(ByteString.copyFromUtf8("row"))
             .addMutations(mutation);
-    return HeldStream.begin(gateway, BigtableGrpc.getMutateRowMethod(), request.build(), machine);
+    return HeldStream.begin(
+        gateway, BigtableGrpc.getMutateRowMethod(), request.build(), machine, headers);
   }
 
   private SubmitReply submit() {
@@ -112,6 +122,7 @@ final class SimulatedGateways {
   private WriteReply write(List<Change> changes) {
     var reply = WriteReply.newBuilder();
     for (Change change : changes) {
+      timeoutsMillis.add(change.getTimeoutMillis());
       var first = change.getMutations(0);
       String what = first.hasPut() ? first.getPut().getValue().toStringUtf8() : "delete";
       Outcome.Builder outcome = reply.addOutcomesBuilder();

@@ -18,6 +18,7 @@ import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -49,17 +50,23 @@ enum Kind {
   /**
    * Attempts that travel together, and what the client says of itself with them.
    *
-   * @param admittedByNanos a request whose timeout began at this time has no time left
+   * @param timeout of each request, from when it began
    */
   record Batch(
       Address server,
       long clientId,
       long finishedBelow,
       int outstanding,
-      long admittedByNanos,
+      long nowNanos,
+      Duration timeout,
       List<Attempt> attempts) {
+    /** A change may have come with a shorter timeout of its own. */
     int timeoutMillis(Attempt attempt) {
-      long left = TimeUnit.NANOSECONDS.toMillis(attempt.request.beganNanos - admittedByNanos);
+      long nanos = timeout.toNanos();
+      if (attempt.request.body instanceof Change change && change.getTimeoutMillis() > 0) {
+        nanos = Math.min(nanos, TimeUnit.MILLISECONDS.toNanos(change.getTimeoutMillis()));
+      }
+      long left = TimeUnit.NANOSECONDS.toMillis(nanos - (nowNanos - attempt.request.beganNanos));
       return (int) Math.min(Math.max(left, 1), Integer.MAX_VALUE);
     }
   }

@@ -91,8 +91,8 @@ final class Outstanding {
   }
 
   Kind.Batch batchFor(Address server, List<Attempt> attempts, Duration timeout) {
-    long admittedBy = environment.nanos() - timeout.toNanos();
-    return new Kind.Batch(server, clientId, finishedBelow(), count, admittedBy, attempts);
+    return new Kind.Batch(
+        server, clientId, finishedBelow(), count, environment.nanos(), timeout, attempts);
   }
 
   private long finishedBelow() {

@@ -48,6 +48,7 @@ public final class GatewayCall {
   private volatile Context.@Nullable CancellableContext context;
   private volatile Optional<String> caller = Optional.empty();
   private volatile Optional<Duration> timeout = Optional.empty();
+  private final long beganNanos;
   private volatile @Nullable Status ended;
 
   // Guarded by this, since gRPC's calls are not safe to share.
@@ -61,6 +62,7 @@ public final class GatewayCall {
     onStream = account.reserve();
     this.environment = environment;
     writable = new Signal(environment);
+    beganNanos = environment.nanos();
   }
 
   /** The call for which gRPC has called on this thread. */
@@ -110,6 +112,11 @@ public final class GatewayCall {
   /** Completes when the call has ended, in whatever way. */
   public CompletableFuture<?> end() {
     return end;
+  }
+
+  /** Until its caller's deadline, if it has one. */
+  public Optional<Duration> timeLeft() {
+    return timeout.map(whole -> whole.minus(environment.since(beganNanos)));
   }
 
   /**

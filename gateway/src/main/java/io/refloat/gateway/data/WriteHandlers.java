@@ -137,6 +137,8 @@ public final class WriteHandlers {
 
   /** A caller who has left tries again, and this attempt must not then land after that one. */
   private Table table(String resource, String appProfile, GatewayCall call) {
-    return client.table(names.table(resource, appProfile)).abandoningWritesWhen(call.end());
+    return client
+        .table(names.table(resource, appProfile))
+        .abandoningWritesWhen(call.end(), call::timeLeft);
   }
 }
