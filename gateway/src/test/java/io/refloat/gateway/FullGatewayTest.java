@@ -5,6 +5,8 @@ import static io.refloat.gateway.SimulatedGateways.set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.v2.BigtableGrpc;
+import io.grpc.Metadata;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.CallMemory;
 import io.refloat.simulation.Simulation;
@@ -97,6 +99,29 @@ class FullGatewayTest {
           }
 
           assertThat(slow.arrive().status.get().isOk()).isTrue();
+        });
+  }
+
+  /** A port closes connections once its buffers hold three quarters of what calls may have. */
+  @Test
+  void requestsAreRefusedBeforeTheirUnfinishedBytesFillThePortsBuffers() {
+    run(
+        (_, _, gateway) -> {
+          int buffered = 0;
+          for (int machine = 0; machine < 8; machine++) {
+            HeldStream<?> call =
+                HeldStream.open(
+                        gateway, BigtableGrpc.getMutateRowMethod(), "m" + machine, new Metadata())
+                    .receiveBytes(MEMORY_BYTES / 5);
+            if (call.status.isDone()) {
+              assertThat(call.status.get().getDescription()).isEqualTo(CallMemory.NOT_BEGUN);
+              call.hangUp();
+            } else {
+              buffered += MEMORY_BYTES / 5;
+            }
+          }
+
+          assertThat(buffered).isBetween(1, MEMORY_BYTES / 2);
         });
   }
 

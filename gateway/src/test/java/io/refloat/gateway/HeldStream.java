@@ -24,21 +24,20 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
   private final ServerStreamTracer tracer;
   private final Context context;
   private final String machine;
+  private final MethodDescriptor<Q, Object> method;
   private final Listener<Q> listener;
 
   private HeldStream(
       CallDispatcher gateway,
       ServerMethodDefinition<Q, Object> method,
-      MessageLite request,
       String machine,
       Metadata headers) {
     this.machine = machine;
+    this.method = method.getMethodDescriptor();
     tracer = gateway.tracers().newServerStreamTracer("", headers);
     context = tracer.filterContext(Context.ROOT);
     Context before = context.attach();
     listener = method.getServerCallHandler().startCall(this, new Metadata());
-    tracer.inboundWireSize(request.getSerializedSize());
-    listener.onMessage(method.getMethodDescriptor().parseRequest(new Wire(request.toByteArray())));
     context.detach(before);
   }
 
@@ -53,16 +52,38 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
     return begin(gateway, method, request, machine, new Metadata());
   }
 
-  @SuppressWarnings("unchecked") // only its handler sends on a call
   static HeldStream<?> begin(
-      CallDispatcher gateway, MethodDescriptor<?, ?> method, MessageLite request, String machine, Metadata headers) {
+      CallDispatcher gateway,
+      MethodDescriptor<?, ?> method,
+      MessageLite request,
+      String machine,
+      Metadata headers) {
+    return open(gateway, method, machine, headers).receive(request);
+  }
+
+  /** Only the headers arrive. */
+  @SuppressWarnings("unchecked") // only its handler sends on a call
+  static HeldStream<?> open(
+      CallDispatcher gateway, MethodDescriptor<?, ?> method, String machine, Metadata headers) {
     var served =
         gateway.services().stream()
             .filter(it -> it.getServiceDescriptor().getName().equals(method.getServiceName()))
             .findAny()
             .orElseThrow()
             .getMethod(method.getFullMethodName());
-    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, request, machine, headers);
+    return new HeldStream<>(gateway, (ServerMethodDefinition<?, Object>) served, machine, headers);
+  }
+
+  /** A part of the request, which stays in the network's buffers. */
+  HeldStream<Q> receiveBytes(int count) {
+    tracer.inboundWireSize(count);
+    return this;
+  }
+
+  private HeldStream<Q> receive(MessageLite request) {
+    receiveBytes(request.getSerializedSize());
+    context.run(() -> listener.onMessage(method.parseRequest(new Wire(request.toByteArray()))));
+    return this;
   }
 
   HeldStream<Q> arrive() {

@@ -41,6 +41,13 @@ public final class GatewayCall {
 
   private final CallMemory.Account account;
   private final Reservation onStream;
+
+  /**
+   * For the request's copy on the heap. Paying for that as the bytes arrive keeps the network's
+   * buffers to half of the calls' memory, below where the port closes whole connections.
+   */
+  private final Reservation forCopy;
+
   private final Environment environment;
   private final Signal writable;
   private final AtomicLong steps = new AtomicLong();
@@ -60,6 +67,7 @@ public final class GatewayCall {
   GatewayCall(CallMemory memory, Environment environment) {
     account = memory.open(this::evict);
     onStream = account.reserve();
+    forCopy = account.reserve();
     this.environment = environment;
     writable = new Signal(environment);
     beganNanos = environment.nanos();
@@ -173,6 +181,11 @@ public final class GatewayCall {
     writable.raise();
   }
 
+  /** The copy of a request that has arrived is about to be made, and paid for by its maker. */
+  void noteCopying() {
+    forCopy.setTo(0);
+  }
+
   /** The request is whole, so it is no longer the caller that the call waits for. */
   void noteArrived() {
     onStream.setTo(BYTES_OF_ANY_CALL);
@@ -257,7 +270,11 @@ public final class GatewayCall {
 
       @Override
       public void inboundWireSize(long bytes) {
-        holdArriving(() -> onStream.add(bytes));
+        holdArriving(
+            () -> {
+              onStream.add(bytes);
+              forCopy.add(bytes);
+            });
       }
 
       @Override
@@ -266,6 +283,7 @@ public final class GatewayCall {
           ended = Status.CANCELLED;
         }
         onStream.close();
+        forCopy.close();
         end.complete(true);
         writable.raise();
       }

@@ -26,6 +26,7 @@ record ReceivedRequest(byte[] bytes, Reservation held) implements AutoCloseable 
         @Override
         public ReceivedRequest parse(InputStream wire) {
           GatewayCall call = GatewayCall.current();
+          call.noteCopying();
           Reservation held = call.reserve();
           try {
             return new ReceivedRequest(read(wire, held), held);
