@@ -137,6 +137,22 @@ class HostileCallerTest extends BigtableTestCase {
     assertThat(data.readRows(Query.create(table).prefix("r"))).hasSize(6);
   }
 
+  /** Each page is then a few rows, and is asked for anew from the last key. */
+  @Test
+  void aScanIsWholeWhileMemoryIsShort() {
+    fill(120, 20 << 10);
+    var keys = IntStream.range(0, 120).mapToObj(row -> "r" + row).sorted().toList();
+    flood(WRITE, field(1, bytes("a".repeat(16 << 20))), 1, false);
+    await().atMost(PATIENCE).until(() -> metric("refloat_gateway_memory_bytes") > 32 << 20);
+
+    assertThat(data.readRows(Query.create(table)))
+        .map(row -> row.getKey().toStringUtf8())
+        .isEqualTo(keys);
+    assertThat(data.readRows(Query.create(table).range("r1", "r2").range("r3", "r5").limit(40)))
+        .map(row -> row.getKey().toStringUtf8())
+        .isEqualTo(keys.stream().filter(key -> key.matches("r[134].*")).limit(40).toList());
+  }
+
   @Test
   void requestsThatAreNeverFinishedMakeWayForOthers() throws IOException {
     double before = metric("refloat_gateway_shed_total");

@@ -37,6 +37,12 @@ public final class CallMemory {
    */
   private static final long BYTES_WITH_FULL_PATIENCE = 32 << 10;
 
+  /**
+   * A caller that has taken this much is forgiven its stalls. So to stay, it must in about five
+   * seconds take as much as its call holds.
+   */
+  private static final long BYTES_THAT_SHOW_PROGRESS = 64 << 10;
+
   private final long limitBytes;
   private final Environment environment;
   private final Metrics.Counter evictions;
@@ -91,8 +97,10 @@ public final class CallMemory {
     private boolean hasFullPatience;
     private String caller = "";
 
-    /** All its stalls together, or a caller could stay by reading a byte now and then. */
+    /** Its stalls together, or a caller could stay by reading a byte now and then. */
     private long waitedNanos;
+
+    private long takenBytes;
 
     // Of the present stall, whose number is 0 if there is none.
     private long stallNumber;
@@ -153,7 +161,23 @@ public final class CallMemory {
       synchronized (CallMemory.this) {
         setStalled(false);
         waitedNanos = 0;
+        takenBytes = 0;
       }
+    }
+
+    /** So many more bytes of its answer have left. */
+    void noteTaken(long more) {
+      synchronized (CallMemory.this) {
+        takenBytes += more;
+        if (takenBytes >= BYTES_THAT_SHOW_PROGRESS) {
+          startAfresh();
+        }
+      }
+    }
+
+    /** Whether a call that can choose how much it holds should hold little. */
+    boolean isMemoryShort() {
+      return usedBytes > limitBytes / 3;
     }
 
     /** For a call whose eviction would leave its caller in doubt. */

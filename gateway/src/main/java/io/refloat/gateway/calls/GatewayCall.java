@@ -61,6 +61,7 @@ public final class GatewayCall {
   // Guarded by this, since gRPC's calls are not safe to share.
   private @Nullable ServerCall<?, MessageLite> stream;
   private long sentBytes;
+  private int lastResponseBytes;
   private boolean sentHeaders;
   private boolean beganChange;
 
@@ -99,6 +100,11 @@ public final class GatewayCall {
   /** An empty reservation, which its user closes. */
   public Reservation reserve() {
     return account.reserve();
+  }
+
+  /** Whether a call that can choose how much it holds should hold little. */
+  public boolean isMemoryShort() {
+    return account.isMemoryShort();
   }
 
   public void checkAlive() {
@@ -170,7 +176,9 @@ public final class GatewayCall {
     } else if (!open.isReady()) {
       return false;
     }
+    account.noteTaken(lastResponseBytes);
     int bytes = response.getSerializedSize();
+    lastResponseBytes = bytes;
     onStream.setTo(BYTES_OF_ANY_CALL + Math.min(sentBytes, QUEUED_WHILE_READY) + bytes);
     sentBytes += bytes;
     open.sendMessage(response);

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Answers one ReadRows, in rounds. A round fetches the first page of each of the next few spans
  * side by side, and sends those spans to their ends. No further page is fetched until the caller
- * has taken the last.
+ * has taken the last, and while memory is short the pages are small.
  */
 final class RowStream {
   private static final int FIRST_SPANS_PER_ROUND = 16;
@@ -79,7 +79,7 @@ final class RowStream {
     try {
       for (RowSpan span : Iterables.limit(spans, (int) Math.min(spansPerRound, wanted))) {
         var reader = new SpanReader(table, span, selection, wanted);
-        round.add(new FirstPage(reader, reader.nextPage(held)));
+        round.add(new FirstPage(reader, reader.nextPage(held, call.isMemoryShort())));
       }
       round.forEach(page -> SpanReader.await(page.rows));
       return round;
@@ -103,7 +103,7 @@ final class RowStream {
     for (boolean more = !span.isOneRow(); more && rowsLeft > 0; ) {
       call.checkAlive();
       try (Reservation held = call.reserve()) {
-        CompletableFuture<List<Row>> next = first.reader.nextPage(held);
+        CompletableFuture<List<Row>> next = first.reader.nextPage(held, call.isMemoryShort());
         if (!next.isDone()) {
           out.flush();
         }

@@ -87,7 +87,7 @@ final class RowTransactions {
   private static Optional<Row> read(Table table, RowSpan span, Pushdown reading, Reservation held) {
     try {
       var reader = new SpanReader(table, span, reading.cells(), 1);
-      List<Row> rows = SpanReader.await(reader.nextPage(held));
+      List<Row> rows = SpanReader.await(reader.nextPage(held, false));
       return Optional.of(rows.isEmpty() ? new Row(span.start(), List.of()) : rows.getFirst());
     } catch (RuntimeException e) {
       if (reading.columns().isEmpty() || !SpanReader.mayBeUnknownFamily(e)) {

@@ -29,6 +29,9 @@ final class SpanReader {
   /** This reader, and its request and futures in the client library. */
   private static final long HEAP_PER_READ = 2 << 10;
 
+  /** What a small page aims at, which is about one response. */
+  private static final long SMALL_PAGE_BYTES = 64 << 10;
+
   private final Table table;
   private final RowSpan span;
   private final Cells cells;
@@ -37,6 +40,7 @@ final class SpanReader {
   private @Nullable Scanner scanner;
   private long scannerLimit;
   private long scannerRows;
+  private long rowsOfSmallPage = 1;
   private ByteString lastKey = ByteString.EMPTY;
   private @Nullable Reservation held;
   private long paidBytes;
@@ -51,7 +55,7 @@ final class SpanReader {
   }
 
   /** No rows means the end. A span of one row has one page, and must not be asked for another. */
-  CompletableFuture<List<Row>> nextPage(Reservation payer) {
+  CompletableFuture<List<Row>> nextPage(Reservation payer, boolean small) {
     payer.add(HEAP_PER_READ);
     held = payer;
     paidBytes = 0;
@@ -61,12 +65,17 @@ final class SpanReader {
           .thenApply(row -> row.map(List::of).orElse(List.of()))
           .handle(this::arrived);
     }
-    if (scanner == null) {
-      scanner = scannerOf(span);
-    } else if (scannerRows == scannerLimit) {
+    if (scannerRows == scannerLimit) {
       scannerLimit = LongMath.saturatedMultiply(scannerLimit, 4);
+      scanner = null;
+    }
+    if (small) {
+      scannerLimit = Math.min(scannerLimit, rowsOfSmallPage);
+      scanner = null;
+    }
+    if (scanner == null) {
       scannerRows = 0;
-      scanner = scannerOf(span.after(lastKey));
+      scanner = scannerOf(lastKey.isEmpty() ? span : span.after(lastKey));
     }
     return scanner.nextPageAsync().handle(this::arrived);
   }
@@ -100,6 +109,7 @@ final class SpanReader {
       lastKey = row.key();
     }
     scannerRows += rows.size();
+    rowsOfSmallPage = Math.max(rows.size() * SMALL_PAGE_BYTES / Math.max(bytes, 1), 1);
     pay(Math.max(bytes - paidBytes, 0));
     return rows;
   }
