@@ -202,6 +202,31 @@ class MutualTlsTest {
   }
 
   @Test
+  void aClientEndsTheConnectionThatItHasToANodeThatIsRevokedLater() throws IOException {
+    var handled = new AtomicInteger();
+    var routes =
+        new Routes()
+            .add(
+                AdminGrpc.getGetStatusMethod(),
+                _ -> {
+                  handled.incrementAndGet();
+                  return new CompletableFuture<>();
+                });
+    try (var node = network(authority.folderOf(NODE));
+        var port = node.listen(ANY_PORT, routes);
+        var client = network(authority.folderOf(ADMIN))) {
+      var held =
+          CompletableFuture.supplyAsync(
+              () -> call(client, port.address(), AdminGrpc.getGetStatusMethod()));
+      await().until(() -> handled.get() == 1);
+
+      Files.writeString(authority.folderOf(ADMIN).resolve(TlsFiles.REVOKED), "node\n");
+
+      assertThat(held.join()).isEqualTo(Status.Code.UNAVAILABLE);
+    }
+  }
+
+  @Test
   void aNodeRefusesAListThatWouldShutOutItsOwnName() throws IOException {
     TlsCredentials ofNode = read(authority.folderOf(NODE));
 

@@ -1,17 +1,23 @@
 package io.refloat.protocol.security;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.grpc.netty.GrpcSslContexts;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A certificate, its key and the authorities to trust, ready for connections. All connections share
@@ -25,6 +31,10 @@ public final class TlsCredentials {
    */
   public static final String NODE_HOST_NAME = "refloat-node";
 
+  /** Half of the 5 s that are promised, since a look is lost when its connection closes. */
+  private static final Duration LOOK_EVERY = Duration.ofMillis(2_500);
+
+  private final AtomicReference<@Nullable Channel> looker = new AtomicReference<>();
   private final Path folder;
   private volatile Contexts latest;
   private volatile boolean watched;
@@ -102,17 +112,37 @@ public final class TlsCredentials {
 
   /**
    * Prepares the pipeline of a connection to a node, before TLS is added to it. Only nodes watch
-   * their files, so this is where a client takes up a renewed certificate or a new authority.
+   * their files, so this is how a client takes up a renewed certificate, a new authority, or a new
+   * list of the revoked.
    */
   public void guardCall(ChannelPipeline pipeline) {
     if (!watched) {
-      try {
-        renew();
-      } catch (IllegalArgumentException e) {
-        // They are being replaced, or have expired. The next connection looks again.
-      }
+      look();
+      keepLookingWhileOpen(pipeline.channel());
     }
     pipeline.addFirst(new CertificateExpiry(expiry(), false, revocation));
+  }
+
+  private void look() {
+    try {
+      renew();
+    } catch (IllegalArgumentException e) {
+      // They are being replaced, or have expired. The next look may find them whole.
+    }
+  }
+
+  /** A node that is revoked must lose the connections that it has. One of them looks for all. */
+  private void keepLookingWhileOpen(Channel channel) {
+    Runnable turn =
+        () -> {
+          if (channel.equals(
+              looker.updateAndGet(it -> it == null || !it.isOpen() ? channel : it))) {
+            look();
+          }
+        };
+    long millis = LOOK_EVERY.toMillis();
+    var turns = channel.eventLoop().scheduleWithFixedDelay(turn, millis, millis, MILLISECONDS);
+    channel.closeFuture().addListener(closed -> turns.cancel(false));
   }
 
   /**
