@@ -1,21 +1,18 @@
-# Many slow scans through a gateway evict each other
+# Many slow scans through a gateway evicted each other
 
-Id: G8. Status: open.
+Id: G8. Status: fixed.
 
 Found by: a tester of the gateway's fixes, with real processes.
 
-## What a user sees
+**How it showed.** With more slow scans than a gateway had memory for, nearly none got anywhere. 450 from one machine got about 50 rows a second together, where 250 got 1,900. No answer was wrong or short.
 
-With more slow scans than a gateway has memory for, nearly none gets anywhere. By default that is over some 250 from one machine. 450 got about 50 rows a second together, where 250 got 1,900.
-No answer is wrong or short. Run fewer scans at once, or more gateways.
+**Cause.** A scan held a page of about 1 MB however slowly it was read, and counted as stalled once it had waited for its caller for 0.3 s in all. A new call then ended it, rather than be refused. It came back, and ended the next.
 
-## What is known
+**Fix.** There are two parts.
+- A call whose caller has taken 64 KB is forgiven its waits so far. So a call stays if in about five seconds its caller takes as much as the call holds, and a byte now and then is not enough.
+- While over a third of the memory is in use, a scan's pages aim at 64 KB, beginning with one row. Otherwise the scans that now stay would fill the memory, and their machine's writes would be refused.
 
-By reading: a scan holds a page of about 1 MB, so it counts as stalled once it has waited for its caller for 0.3 s in all. A new call then ends it, rather than be refused. It comes back, and ends the next.
+**Tests.** `CallMemoryTest.aNewCallIsRefusedRatherThanEndScansThatAreBeingRead` fails without the first part. `HostileCallerTest.aScanIsWholeWhileMemoryIsShort` checks that small pages leave no gap, but no test shows that they are small.
+In one run of the program that first showed the bug, all 450 scans were whole after 49 s, which is some 2,700 rows a second.
 
-Before [G1](bug-node-scans-ended-early-with-no-error.md) was fixed, such scans ended short with no error. [The share for one caller](bug-full-gateway-drops-answers.md) has brought the limit down from about 350 scans.
-We kept both fixes, since a wrong answer, and one caller who keeps all others out, are worse.
-
-No fix has been tried. A new call should be refused rather than end one that has lately taken data, but a hostile caller must not be able to stay by reading a byte now and then. Smaller pages, when memory is short, would help too.
-
-`CallMemoryTest.aNewCallIsRefusedRatherThanEndScansThatAreBeingRead` is expected to fail.
+**Cost.** While memory is short, fast scans make more calls to servers. A caller that keeps reading can keep its share of the memory for as long as its scans last.
