@@ -1,17 +1,44 @@
-# A file that is damaged in one place is given up whole
+# A file that was damaged in one place was given up whole
 
-Id: S14. Status: open.
+Id: S14. Status: fixed.
 
 Found by: the developer, by reading, during the work on [lost parts of logs](bug-some-losses-cost-more-than-was-lost.md).
 
-## What a user sees
+## How it showed
 
-If one block of a sorted file, or of a dead server's file of runs, is damaged in every copy that is left, `refloat lost abandon` gives up the whole file, though live disks still have its other blocks.
-Until then an open shard still answers reads that do not touch the damage. So copy out what can be read before giving the file up, and first try every dead file node's disk.
+If one block of a sorted file, or of a dead server's file of runs, was damaged in every copy that was left, `refloat lost abandon` gave up the whole file, though live disks still had its other blocks.
+It takes three bad disks, which is past the fault model.
 
-## Why it is open
+## The cause
 
-It takes three bad disks, which is past the fault model, and it is never silent. No fix was tried.
-A log's entries stand alone, but a file's blocks are found through its index, which may be the damaged part. A cure would have a server copy the blocks that it can reach into a new file, before the old one is given up.
+The operation only took the file's name out of each shard's record. Nothing could read a file that has a gap.
 
-`AbandonDamagedLogTest.givingUpADamagedFileKeepsItsSoundBlocks` shows it, and is expected to fail.
+## The fix
+
+The operation now marks the file in the record as given up, and has the shard opened anew. The server that opens it asks storage which bytes live disks still have (`SharedStorage.salvageFile`), and copies the cells in them into a new file (`Salvage`).
+Once the shard serves, that is reported as a compaction is, and only then is the old file deleted. So a crash at any point just begins the copy again, and a disk that returns before the copy saves everything.
+An heir does the same with files of runs that were given up, for the cells of its own epoch that no flush has taken.
+
+The index, the footer or the manifest may be the damaged part, so none is used. `SoundCells` follows each block's compressed bytes to their end, and knows a block by its checksum. It must then tell blocks of cells from the others:
+
+- An index has only values that point to earlier blocks, in order.
+- The chunks of large values lie just before the block that names them. A value with a lost chunk is left out, and never cut short.
+- A value may itself hold a sorted file. So blocks count only if they follow one another up to a gap or to the end.
+
+What was in the lost blocks is still gone, deletes included, so **cells that those had deleted or overwritten may show again**, and a row may lack some columns. No design can avoid that, since nothing else says what the block held. The command says so when it asks for `--yes`, and `lost list` names the keys.
+
+## The tests
+
+`AbandonDamagedLogTest.givingUpADamagedFileKeepsItsSoundBlocks` damages the start, the middle and the footer of a sorted file, and `givingUpADamagedFileOfRunsKeepsItsSoundBlocks` the start and the manifest of a file of runs. Both run the whole store, and were seen to fail when nothing is salvaged.
+`SoundCellsTest` moves a gap through a whole file.
+
+## What it cost
+
+- Such a shard opens only after it has read the file twice and written it once, and not while storage is too full for that. Each shard that shares a file reads all of it. The copy waits for every live file node that has a copy, as that of a log does.
+- Formats: the coordinator's snapshot has version 10, and its log one more kind of record. Versions 8 and 9 are still read. Protocols: two more fields in the command to open. Upgrade all servers before giving anything up.
+
+## What is not covered
+
+- A block is lost whole, about 16 KB, if any 4 KB of it is. So is a sound block all of whose values look like the entries of an index, which takes binary values of 3 to 24 bytes that begin with a byte below 4 and describe ascending places in the file.
+- A writer who crafts a value as a chain of blocks could have those taken for cells, if the damage falls on the start of that very value's block.
+- HDFS does not tell us of damage, so `lost abandon` refuses a file that is still there. An operator who deletes it loses all of it.

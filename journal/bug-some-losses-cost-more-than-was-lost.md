@@ -39,6 +39,6 @@ With real processes, 100 rows were written, one entry and the next one's header 
 
 ## What is not covered
 
-A sorted file, or a file of runs, is [given up whole even if only a part of it is damaged](bug-damaged-file-is-given-up-whole.md).
+Damage within a sorted file, or a file of runs, [was dealt with later](bug-damaged-file-is-given-up-whole.md).
 A node whose disk fails reads, rather than returning wrong bytes, makes the operation wait. Copy its folder to a sound disk, or stop it.
 If all three copies of a part of the coordinators' own log or snapshot are lost, `lost abandon` gives up nothing, and [no command goes on without it](storage-lost-files.md#what-is-still-weak).

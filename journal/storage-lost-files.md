@@ -21,6 +21,7 @@ For a log, storage also says which entries. Most of a dead log lies before the t
 - **Storage is asked again at submission,** and whatever is not lost then is left out. A typing error or an old list cannot delete good data.
 - **It locks no table or shard.** A split or move of a shard that cannot open waits for ever, with its locks. So this works as a recovery does: it changes no goal, and the shard's assignment opens it anew under a later epoch.
 - **A log gets holes, and is not dropped.** Heirs get [every run and entry that is left](bug-some-losses-cost-more-than-was-lost.md). A log that cannot be fenced is [ended where its live copies end](bug-abandoning-threw-away-a-readable-log.md).
+- **A file keeps its sound blocks.** The next owner [copies them into a new file](bug-damaged-file-is-given-up-whole.md).
 - **One check had to be waived.** An heir refuses a log that follows on flushed edits which are in no file, and that is just what giving up a shard's newest file brings about. The shard's record now has the last epoch for which this is no error. Later epochs are checked as before.
 
 We thought of doing it in the file service, by putting an empty file in the lost one's place. But that would make storage return wrong bytes, leave no record of who decided, and not work on HDFS.
@@ -28,5 +29,4 @@ We thought of doing it in the file service, by putting an empty file in the lost
 ## What is still weak
 
 - The coordinators' own log and snapshot are a few segments on copysets like any other. If those are lost, so is the map of all the files, and no command rebuilds it. It takes one of about ten particular copysets of 2,000.
-- A file that is damaged in one place [is given up whole](bug-damaged-file-is-given-up-whole.md).
 - A shard that is open on lost runs cannot flush in order to close. It comes back only when its server has been evicted for that.

@@ -43,12 +43,23 @@ final class FileMaker {
   private final ShardContext context;
   private final ShardHost host;
   private final KeyRange range;
-  private final Queue<StoragePath> abandoned = new ConcurrentLinkedQueue<>();
+  private final Queue<StoragePath> abandoned;
 
   FileMaker(ShardContext context, ShardHost host, KeyRange range) {
+    this(context, host, range, new ConcurrentLinkedQueue<>());
+  }
+
+  private FileMaker(
+      ShardContext context, ShardHost host, KeyRange range, Queue<StoragePath> abandoned) {
+    this.abandoned = abandoned;
     this.context = context;
     this.host = host;
     this.range = range;
+  }
+
+  /** For files that speak only for some of the shard's rows. */
+  FileMaker within(KeyRange part) {
+    return new FileMaker(context, host, range.intersect(part), abandoned);
   }
 
   static void check(BooleanSupplier cancelled) {

@@ -15,10 +15,15 @@ import java.util.stream.Stream;
  * @param tables replayed edits
  * @param spilled files of replayed edits, which wait to be reported
  * @param isEmpty the earlier epochs left no edit at all, so a flush needs no file for them
+ * @param salvaged some of the spilled files have what was left of lost runs
  */
 record Inherited(
-    List<SortedFile> runs, List<MemoryTable> tables, List<SortedFile> spilled, boolean isEmpty) {
-  static final Inherited NOTHING = new Inherited(List.of(), List.of(), List.of(), true);
+    List<SortedFile> runs,
+    List<MemoryTable> tables,
+    List<SortedFile> spilled,
+    boolean isEmpty,
+    boolean salvaged) {
+  static final Inherited NOTHING = new Inherited(List.of(), List.of(), List.of(), true, false);
 
   /** The runs that are read from dead logs, in the order of their edits. */
   List<SortedFile> leftInLog() {
@@ -28,7 +33,7 @@ record Inherited(
   /** {@code file} has the edits of {@code some} of the runs. */
   Inherited withSpilled(List<SortedFile> some, SortedFile file) {
     List<SortedFile> others = runs.stream().filter(run -> !some.contains(run)).toList();
-    return new Inherited(others, tables, Sources.plus(spilled, List.of(file)), isEmpty);
+    return new Inherited(others, tables, Sources.plus(spilled, List.of(file)), isEmpty, salvaged);
   }
 
   /** Cursors for reading once all that a flush must write. */
@@ -41,7 +46,7 @@ record Inherited(
 
   /** Spilled edits are left out of a flush, and may be later than those of a run. */
   Reach reachOfFlush() {
-    return runs.isEmpty() || spilled.isEmpty() ? Reach.UNBROKEN : Reach.SCATTERED;
+    return !salvaged && (runs.isEmpty() || spilled.isEmpty()) ? Reach.UNBROKEN : Reach.SCATTERED;
   }
 
   long heapBytes() {

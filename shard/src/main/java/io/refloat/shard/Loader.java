@@ -33,18 +33,23 @@ final class Loader {
             .toList();
   }
 
-  /** Fills the history, and returns the shard's sources. */
-  Sources load(FileMaker files, BooleanSupplier cancelled) {
+  /** Fills the history, and returns the shard's sources, with {@code salvaged} among its files. */
+  Sources load(Salvage salvage, List<SortedFile> salvaged) {
     try (var dedup = new DedupLoader(context, history)) {
-      return load(dedup, files, cancelled);
+      return load(dedup, salvage, salvaged);
     }
   }
 
-  private Sources load(DedupLoader dedup, FileMaker files, BooleanSupplier cancelled) {
+  private Sources load(DedupLoader dedup, Salvage salvage, List<SortedFile> salvaged) {
+    FileMaker files = salvage.files();
+    BooleanSupplier cancelled = salvage.cancelled();
     List<SortedFile> recorded =
-        Fetches.of(context.environment(), opening.files(), this::open).all();
+        Sources.plus(
+            Fetches.of(context.environment(), opening.files(), this::open).all(), salvaged);
     dedup.restore(recorded);
     List<SortedFile> runs = openRuns(dedup);
+    var ofLostRuns = new ArrayList<SortedFile>();
+    inheritances.forEach(it -> ofLostRuns.addAll(salvage.ofRuns(it, rangeOf(it), dedup)));
     long memoryBytes =
         opening.replayMemoryBytes() - runs.stream().mapToLong(SortedFile::heapBytes).sum();
     dedup.reserveBuffers(inheritances.stream().mapToLong(Inheritance::bufferBytes).max().orElse(0));
@@ -54,7 +59,7 @@ final class Loader {
             .inPlaceOfSpills()
             .map(rebuilt -> new LeftInLog(rebuilt, opening, files.sievesAsOfNow(Reach.SCATTERED)))
             .orElse(null);
-    var replay = new Replay(dedup, spills, left, runs, memoryBytes, cancelled);
+    var replay = new Replay(dedup, spills, left, runs, ofLostRuns, memoryBytes, cancelled);
     Sequence filed =
         recorded.stream().map(SortedFile::checkpointAsOf).reduce(Sequence.FIRST, Sequence::max);
     for (Inheritance inheritance : inheritances) {

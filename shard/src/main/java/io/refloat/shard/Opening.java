@@ -17,6 +17,7 @@ import java.util.Optional;
  *     reported with the first flush
  * @param filesLostThroughEpoch flushed edits of this epoch and earlier ones may be in no file,
  *     since an operator has given up some; 0 if none
+ * @param givenUp further files, which are lost. What is left of them is copied into new ones
  * @param inPlaceOfSpills set if storage is too full for spills. Those edits then stay in the log
  */
 public record Opening(
@@ -26,6 +27,7 @@ public record Opening(
     List<Inheritance> inheritances,
     long replayMemoryBytes,
     long filesLostThroughEpoch,
+    List<FileRef> givenUp,
     Optional<RebuiltFiles> inPlaceOfSpills) {
   /** Of a shard that has lost nothing. */
   public Opening(
@@ -34,6 +36,6 @@ public record Opening(
       List<FileRef> files,
       List<Inheritance> inheritances,
       long replayMemoryBytes) {
-    this(epoch, range, files, inheritances, replayMemoryBytes, 0, Optional.empty());
+    this(epoch, range, files, inheritances, replayMemoryBytes, 0, List.of(), Optional.empty());
   }
 }

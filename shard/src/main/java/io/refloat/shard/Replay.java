@@ -45,6 +45,7 @@ final class Replay {
   private final Spills spills;
   private final @Nullable LeftInLog left;
   private final List<SortedFile> runs;
+  private final List<SortedFile> salvaged;
   private final long memoryBytes;
   private final long tableBytes;
   private final BooleanSupplier cancelled;
@@ -56,20 +57,22 @@ final class Replay {
   private boolean sawEdit;
 
   /**
-   * {@code runs} hold the inherited edits that need no replay. With {@code left}, nothing is
-   * spilled.
+   * {@code runs} and {@code salvaged} hold the inherited edits that need no replay. With {@code
+   * left}, nothing is spilled.
    */
   Replay(
       DedupLoader history,
       Spills spills,
       @Nullable LeftInLog left,
       List<SortedFile> runs,
+      List<SortedFile> salvaged,
       long memoryBytes,
       BooleanSupplier cancelled) {
     this.history = history;
     this.spills = spills;
     this.left = left;
     this.runs = runs;
+    this.salvaged = salvaged;
     this.memoryBytes = memoryBytes;
     this.tableBytes = Math.max(memoryBytes / TABLES_IN_MEMORY, SMALLEST_TABLE_BYTES);
     this.cancelled = cancelled;
@@ -183,7 +186,7 @@ final class Replay {
 
   /** The runs of one epoch lie between its replayed edits and those of the epoch before. */
   private Reach reachOfSpills() {
-    return runs.isEmpty() ? Reach.UNBROKEN : Reach.SCATTERED;
+    return runs.isEmpty() && salvaged.isEmpty() ? Reach.UNBROKEN : Reach.SCATTERED;
   }
 
   Inherited finish() {
@@ -192,6 +195,11 @@ final class Replay {
       keep(building.build());
     }
     List<SortedFile> unflushed = left == null ? runs : Sources.plus(runs, left.files());
-    return new Inherited(unflushed, List.copyOf(kept), spills.finish(), runs.isEmpty() && !sawEdit);
+    return new Inherited(
+        unflushed,
+        List.copyOf(kept),
+        Sources.plus(salvaged, spills.finish()),
+        runs.isEmpty() && salvaged.isEmpty() && !sawEdit,
+        !salvaged.isEmpty());
   }
 }

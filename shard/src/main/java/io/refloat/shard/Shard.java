@@ -20,6 +20,7 @@ import io.refloat.shard.read.ReadPlan;
 import io.refloat.shard.read.Reads;
 import io.refloat.shard.run.Run;
 import io.refloat.storage.Locator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +55,15 @@ public final class Shard {
     this.range = opening.range();
     History history = context.newHistory();
     var files = new FileMaker(context, host, range);
-    Sources sources = new Loader(context, opening, history).load(files, cancelled);
+    var salvage = new Salvage(context.storage(), host, files, cancelled);
+    var salvaged = new ArrayList<SortedFile>();
+    opening.givenUp().forEach(ref -> salvaged.addAll(salvage.ofSortedFile(ref)));
+    Sources sources = new Loader(context, opening, history).load(salvage, salvaged);
     contents = new Contents(context, sources, inFlight::isAbandoned);
     writes = new WritePath(host, opening, contents, inFlight, history);
     runs = new RunMaker(context, opening, contents, files);
     upkeep = new Upkeep(host, contents, writes, files, !opening.inheritances().isEmpty());
+    upkeep.replaced(opening.givenUp(), salvaged);
   }
 
   /**

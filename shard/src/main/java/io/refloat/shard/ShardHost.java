@@ -31,6 +31,9 @@ public interface ShardHost {
   /** A name that no file has ever had. Called from any thread. */
   StoragePath newFilePath();
 
+  /** The opening has read so many more bytes of files that were given up. */
+  default void salvaged(long bytes) {}
+
   /**
    * Queues an edit for the log. Called under the shard's write lock, in order of counter. The host
    * must append every edit, in this order, and then {@linkplain Edit#apply apply} it; if it cannot,

@@ -5,6 +5,7 @@ import io.refloat.shard.compaction.CompactionPlan;
 import io.refloat.shard.compaction.Reach;
 import io.refloat.shard.file.Checkpoint;
 import io.refloat.shard.file.SortedFile;
+import io.refloat.shard.model.FileRef;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,7 @@ final class Upkeep {
 
   /** A compaction whose inputs can be deleted once they are {@code unread}. */
   private record Unreported(
-      SortedFile output, List<SortedFile> inputs, CompletableFuture<Void> unread) {}
+      List<SortedFile> outputs, List<FileRef> inputs, CompletableFuture<Void> unread) {}
 
   private final ShardHost host;
   private final Contents contents;
@@ -51,6 +52,16 @@ final class Upkeep {
     this.writes = writes;
     this.files = files;
     this.flushed = new Flushed(0, !inherits);
+  }
+
+  /**
+   * The opening has put {@code salvaged} in the place of lost files. That is reported as a
+   * compaction is, and so only once the shard serves: an opening may be tried again.
+   */
+  void replaced(List<FileRef> lost, List<SortedFile> salvaged) {
+    if (!lost.isEmpty()) {
+      unreported.add(new Unreported(salvaged, lost, CompletableFuture.allOf()));
+    }
   }
 
   void flush(BooleanSupplier cancelled) throws InterruptedException {
@@ -169,7 +180,8 @@ final class Upkeep {
     // The inputs' checkpoints go with them, and the present one knows all that they did.
     SortedFile output = files.compact(plan, writes.checkpoint().awaitDurable(), cancelled, pace);
     Sources before = contents.replace(sources -> sources.withCompacted(plan.inputs(), output));
-    unreported.add(new Unreported(output, plan.inputs(), before.readers().retire()));
+    List<FileRef> inputs = plan.inputs().stream().map(SortedFile::ref).toList();
+    unreported.add(new Unreported(List.of(output), inputs, before.readers().retire()));
     // A row that is read in pieces may take minutes, and must not hold up further compactions.
     if (!contents.keepsReplacedFiles()) {
       awaitReadersAndReport();
@@ -197,20 +209,20 @@ final class Upkeep {
           next != null && next.unread().isDone();
           next = unreported.peek()) {
         unreported.remove();
-        report(List.of(next.output()), next.inputs());
+        report(next.outputs(), next.inputs());
       }
     } finally {
       reporting.unlock();
     }
   }
 
-  private void report(List<SortedFile> added, List<SortedFile> removed) {
+  private void report(List<SortedFile> added, List<FileRef> removed) {
     reporting.lock();
     try {
       host.filesChanged(
           new FileChange(
               added.stream().map(SortedFile::ref).toList(),
-              removed.stream().map(SortedFile::ref).toList(),
+              removed,
               flushed.through(),
               flushed.inheritance(),
               files.takeAbandoned()));

@@ -111,6 +111,15 @@ public interface SharedStorage extends AutoCloseable {
   }
 
   /**
+   * All that live disks still have of a {@linkplain #listLost lost} file, in order, with a gap
+   * between each two stretches. A file that is not lost is given whole, and a missing one not at
+   * all.
+   */
+  default List<FileRemains> salvageFile(StoragePath path) {
+    return list(path.name(), "", 1).contains(path) ? FileRemains.allOf(openFile(path)) : List.of();
+  }
+
+  /**
    * Deletes a file or log, if it is there. A live log is fenced first, so its writer is never
    * acknowledged again, even if the name is used again. Of a {@linkplain #listLost lost} log, only
    * the parts that can be reached are fenced.

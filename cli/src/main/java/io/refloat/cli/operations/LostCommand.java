@@ -34,7 +34,8 @@ public final class LostCommand {
   @Command(
       name = "abandon",
       description = {
-        "Give up lost files and logs for good, so that their shards can serve what is left.",
+        "Give up lost files and logs for good, so that their shards can serve what live"
+            + " disks still have.",
         "Acknowledged writes are lost, and rows that they had changed or deleted may show as they were"
             + " before. First try every dead file node's disk, and keep the output of 'lost list'."
       },
@@ -55,7 +56,9 @@ public final class LostCommand {
         throw new CommandFailure("name what is to be given up, or else give --all");
       }
       if (!confirmed) {
-        throw new CommandFailure("this gives up acknowledged writes for good; confirm with --yes");
+        throw new CommandFailure(
+            "this gives up acknowledged writes for good, and cells that they had deleted or"
+                + " overwritten may show again; confirm with --yes");
       }
       List<String> lost =
           all ? admin.losses(true).getFirstList().stream().map(LostFile::getPath).toList() : paths;

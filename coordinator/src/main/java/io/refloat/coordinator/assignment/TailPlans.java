@@ -49,7 +49,7 @@ public final class TailPlans {
         .of(dead)
         .map(last -> Wire.place(last.place()))
         .ifPresent(message::setManifest);
-    message.setHasHoles(log.hasHoles());
+    message.setHasHoles(log.hasHoles()).addAllLostRuns(log.lostRuns());
     if (!log.lostRuns().isEmpty()) {
       message
           .getSurvivingRunsBuilder()

@@ -121,6 +121,7 @@ public final class Wire {
       open.addFilesBuilder()
           .setPath(file.path())
           .setBytes(file.bytes())
+          .setGivenUp(file.givenUp())
           .setLocator(UnsafeByteOperations.unsafeWrap(file.locator().toBytes()))
           .setRange(file.range().equals(shard.range()) ? whole : range(file.range()));
     }

@@ -76,6 +76,7 @@ final class ChangeCodec implements Codec<Change> {
       case 120 -> new Change.TailCut(in.server(), in.number());
       case 121 ->
           new Change.ContentsLost(in.shardId(), in.list(Decoder::text), in.list(Decoder::server));
+      case 123 -> new Change.FilesGivenUp(in.shardId(), in.list(Decoder::text));
       case 122 ->
           new Change.LogSalvaged(
               in.server(),
@@ -145,6 +146,8 @@ final class ChangeCodec implements Codec<Change> {
           out.number(64).shardId(lower).shardId(upper);
       case Change.FileMoved(var shard, var path, var locator) ->
           out.number(67).shardId(shard).text(path).locator(locator);
+      case Change.FilesGivenUp(var shard, var files) ->
+          out.number(123).shardId(shard).list(files, Encoder::text);
       case Change.ContentsLost(var shard, var files, var servers) ->
           out.number(121).shardId(shard).list(files, Encoder::text).list(servers, Encoder::server);
       case Change.FilesChanged files ->

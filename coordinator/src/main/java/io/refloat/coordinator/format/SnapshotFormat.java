@@ -29,9 +29,12 @@ import java.util.stream.Collectors;
 
 /** The stored form of an {@link Image}. The same state always gives the same bytes. */
 final class SnapshotFormat {
-  private static final int VERSION = 9;
+  private static final int VERSION = 10;
 
-  /** The version before. Its dead logs have no holes. */
+  /** The version before. It has no files that are given up. */
+  private static final int WITHOUT_GIVEN_UP = 9;
+
+  /** The one before that. Its dead logs have no holes. */
   private static final int WITHOUT_HOLES = 8;
 
   private static final List<Phase> PHASES =
@@ -69,7 +72,7 @@ final class SnapshotFormat {
 
   static Image read(Decoder in) {
     long version = in.number();
-    if (version != VERSION && version != WITHOUT_HOLES) {
+    if (version > VERSION || version < WITHOUT_HOLES) {
       throw Decoder.unknown("snapshot format", version);
     }
 
@@ -79,7 +82,7 @@ final class SnapshotFormat {
         in.list(SnapshotFormat::readServer),
         in.list(SnapshotFormat::readRecovery),
         in.list(SnapshotFormat::readTable),
-        in.list(SnapshotFormat::readShard),
+        in.list(_ -> readShard(in, version)),
         in.list(_ -> Map.entry(in.text(), in.integer())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
         in.list(Decoder::text),
@@ -188,7 +191,7 @@ final class SnapshotFormat {
         shard.contents().files(),
         (_, file) -> {
           writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard);
-          out.locator(file.locator());
+          out.locator(file.locator()).flag(file.givenUp());
         });
     out.list(
         shard.contents().bequests(),
@@ -212,12 +215,19 @@ final class SnapshotFormat {
         .number(shard.version());
   }
 
-  private static Shard readShard(Decoder in) {
+  private static Shard readShard(Decoder in, long version) {
     ShardId id = in.shardId();
     TableId table = in.table();
     KeyRange range = in.range();
     List<SortedFile> files =
-        in.list(_ -> new SortedFile(in.text(), in.number(), readRange(in, range), in.locator()));
+        in.list(
+            _ ->
+                new SortedFile(
+                    in.text(),
+                    in.number(),
+                    readRange(in, range),
+                    in.locator(),
+                    version > WITHOUT_GIVEN_UP && in.flag()));
     List<Bequest> bequests = in.list(_ -> readBequest(in, range));
     var contents = new Contents(files, bequests, in.epoch());
     var assignment =

@@ -80,7 +80,7 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
         .toList();
   }
 
-  /** A server that has a shard knows its old contents, so the shard is closed and opened anew. */
+  /** What is left of a file is copied as a shard opens, so the shard is closed and opened anew. */
   private Next relieveShards(Step<ClusterState, Change, Effect> step) {
     var index = new LossIndex(losses);
     List<Shard> hit =
@@ -91,7 +91,7 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
     for (Shard shard : hit) {
       List<Loss> own = index.hitsOn(shard).stream().map(LossIndex.Hit::loss).toList();
       List<String> files = ofKind(own, Loss.Kind.SORTED_FILE).map(Loss::path).toList();
-      step.change(new Change.ContentsLost(shard.id(), files, List.of()));
+      step.change(new Change.FilesGivenUp(shard.id(), files));
       if (shard.phase() == Phase.OPENING || shard.phase() == Phase.OPEN) {
         step.change(new Change.ShardsAdvanced(Change.Advance.CLOSING, List.of(shard.id())));
       }
@@ -104,11 +104,21 @@ public record AbandonLost(List<Loss> losses, List<ShardId> shards) implements Re
   }
 
   private Next awaitShards(Step<ClusterState, Change, Effect> step) {
-    return shards.stream()
-        .filter(id -> step.state().findShard(id).filter(Shard::isMissed).isPresent())
+    ClusterState state = step.state();
+    // The others may be their children by now.
+    return Stream.concat(
+            shards.stream().map(state::findShard).filter(Optional::isPresent).map(Optional::get),
+            state.shards().stream().filter(shard -> shard.contents().hasGivenUpFiles()))
+        .filter(AbandonLost::isAwaited)
         .findFirst()
+        .map(Shard::id)
         .map(step::waitFor)
         .orElseGet(step::done);
+  }
+
+  /** A server reports what it has made of the files only once it serves. */
+  private static boolean isAwaited(Shard shard) {
+    return shard.isMissed() || (shard.phase() == Phase.OPEN && shard.contents().hasGivenUpFiles());
   }
 
   @Override

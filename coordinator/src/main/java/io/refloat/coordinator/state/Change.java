@@ -121,10 +121,10 @@ public sealed interface Change {
   /** Storage has moved the copies of a file that the shard has. */
   record FileMoved(ShardId shard, String path, Locator locator) implements OfShards {}
 
-  /**
-   * An operator has given up these files of the shard. Only earlier releases also gave up its
-   * bequests from some servers.
-   */
+  /** An operator has given up these files. The shard's next owner replaces them by what is left. */
+  record FilesGivenUp(ShardId shard, List<String> files) implements OfShards {}
+
+  /** Only earlier releases gave up files, and the bequests of some servers, whole. */
   record ContentsLost(ShardId shard, List<String> files, List<Incarnation> servers)
       implements OfShards {}
 

@@ -64,6 +64,18 @@ public record Contents(List<SortedFile> files, List<Bequest> bequests, Epoch fil
         paths.isEmpty() ? filesLostThrough : latest);
   }
 
+  /** With some files marked, which hold no edit after the epoch {@code latest}. */
+  Contents givingUp(List<String> paths, Epoch latest) {
+    return new Contents(
+        files.stream().map(it -> paths.contains(it.path()) ? it.asGivenUp() : it).toList(),
+        bequests,
+        paths.isEmpty() ? filesLostThrough : latest);
+  }
+
+  public boolean hasGivenUpFiles() {
+    return files.stream().anyMatch(SortedFile::givenUp);
+  }
+
   Contents withLocator(String path, Locator locator) {
     return withFiles(
         files.stream().map(it -> it.path().equals(path) ? it.withLocator(locator) : it).toList());

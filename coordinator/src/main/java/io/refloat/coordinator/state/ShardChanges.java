@@ -26,6 +26,11 @@ record ShardChanges(ClusterState state) {
         Shard shard = state.shard(id);
         state.update(shard.with(shard.contents().withLocator(path, locator)));
       }
+      case Change.FilesGivenUp(var id, var paths) -> {
+        Shard shard = state.shard(id);
+        var latest = new Epoch(state.counters().epoch());
+        state.update(shard.with(shard.contents().givingUp(paths, latest)));
+      }
       case Change.ContentsLost lost -> giveUp(state.shard(lost.shard()), lost);
       case FilesChanged changed -> changeFiles(state.shard(changed.shard()), changed);
     }

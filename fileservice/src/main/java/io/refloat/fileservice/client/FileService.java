@@ -15,6 +15,7 @@ import io.refloat.protocol.files.Segment;
 import io.refloat.storage.ClockReading;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.FileReader;
+import io.refloat.storage.FileRemains;
 import io.refloat.storage.FileWriter;
 import io.refloat.storage.Locator;
 import io.refloat.storage.LogReader;
@@ -188,6 +189,16 @@ public final class FileService implements SharedStorage {
   @Override
   public FencedLog salvageLog(StoragePath path) {
     return retries.call(() -> salvageOnce(path));
+  }
+
+  @Override
+  public List<FileRemains> salvageFile(StoragePath path) {
+    List<Segment> lost = lostSegmentsOf(path);
+    if (lost.isEmpty()) {
+      return SharedStorage.super.salvageFile(path);
+    }
+    var file = new ReplicatedFileReader(nodes, lookups, retries, path, lost.getFirst());
+    return retries.call(() -> Remains.of(lost.getFirst(), nodes)).stretchesOf(file);
   }
 
   @Override

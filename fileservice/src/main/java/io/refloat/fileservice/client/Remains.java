@@ -8,8 +8,11 @@ import io.refloat.protocol.files.RemainsReply;
 import io.refloat.protocol.files.RemainsReply.Piece;
 import io.refloat.protocol.files.RemainsRequest;
 import io.refloat.protocol.files.Segment;
+import io.refloat.storage.FileReader;
+import io.refloat.storage.FileRemains;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,9 +24,17 @@ import java.util.List;
  * @param holders the nodes that have any
  */
 record Remains(List<Piece> pieces, List<Node> holders) {
+  /** A node reads the whole of its copy before it answers, and a file may have gigabytes. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 10 << 20;
+
   /** Every live node that is listed for it must answer. */
   static Remains of(Segment segment, NodeDirectory nodes) {
     long limit = segment.hasSealed() ? segment.getSealed().getLength() : Long.MAX_VALUE;
+    Duration timeout =
+        nodes
+            .timeouts()
+            .diskCall()
+            .plusSeconds(segment.getSealed().getLength() / SLOWEST_BYTES_PER_SECOND);
     var answers = new Answers<Node, RemainsReply>(nodes.environment());
     for (Node node : nodes.holding(segment.getCopiesList())) {
       if (node.alive()) {
@@ -33,9 +44,7 @@ record Remains(List<Piece> pieces, List<Node> holders) {
                 .setSegment(segment.getId())
                 .setLimit(limit)
                 .build();
-        answers.expect(
-            node,
-            nodes.call(node, CopiesGrpc.getRemainsMethod(), request, nodes.timeouts().diskCall()));
+        answers.expect(node, nodes.call(node, CopiesGrpc.getRemainsMethod(), request, timeout));
       }
     }
     var pieces = new ArrayList<Piece>();
@@ -63,6 +72,22 @@ record Remains(List<Piece> pieces, List<Node> holders) {
 
   List<FrameRange> frames() {
     return pieces.stream().map(piece -> FrameRange.of(piece.getFrames())).toList();
+  }
+
+  /** Of the file that the segment is. Pieces that meet or overlap are joined. */
+  List<FileRemains> stretchesOf(FileReader file) {
+    var stretches = new ArrayList<FileRemains>();
+    for (FrameRange frames : frames()) {
+      long start = frames.first() * ReplicatedFileWriter.BLOCK_BYTES;
+      long end = Math.min(frames.end() * ReplicatedFileWriter.BLOCK_BYTES, file.length());
+      if (!stretches.isEmpty() && stretches.getLast().end() >= start) {
+        FileRemains before = stretches.removeLast();
+        start = before.start();
+        end = Math.max(end, before.end());
+      }
+      stretches.add(new FileRemains(file, start, end));
+    }
+    return stretches;
   }
 
   /** From the segment's start to its last frame. Damage at the start counts as one frame. */

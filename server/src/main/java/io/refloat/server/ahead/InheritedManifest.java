@@ -11,11 +11,13 @@ import io.refloat.shard.model.CorruptDataException;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InheritedRun;
 import io.refloat.storage.FileReader;
+import io.refloat.storage.FileRemains;
 import io.refloat.storage.Locator;
 import io.refloat.storage.SharedStorage;
 import io.refloat.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +37,7 @@ public final class InheritedManifest {
   // The lock guards the rest. A file that has a locator is opened without a call to anyone.
   private final Lock lock = new ReentrantLock();
   private final Map<Long, FileReader> opened = new HashMap<>();
+  private final Map<StoragePath, List<FileRemains>> remains = new LinkedHashMap<>();
   private @Nullable Manifest manifest;
 
   public InheritedManifest(SharedStorage storage, long deadIncarnation, ManifestPlace place) {
@@ -71,6 +74,17 @@ public final class InheritedManifest {
           .filter(run -> run.outline().through() > flushedThrough)
           .map(run -> inherit(run, read))
           .toList();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** What is left of some files that were given up. Blocks as {@link #runsOf} does. */
+  public Map<StoragePath, List<FileRemains>> remainsOf(List<Long> files) {
+    lock.lock();
+    try {
+      files.forEach(file -> remains.computeIfAbsent(pathOf(file), storage::salvageFile));
+      return new LinkedHashMap<>(remains);
     } finally {
       lock.unlock();
     }

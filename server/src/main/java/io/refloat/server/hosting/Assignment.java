@@ -19,4 +19,5 @@ record Assignment(
     List<FileRef> files,
     List<Bequest> bequests,
     long filesLostThroughEpoch,
+    List<FileRef> givenUp,
     long serveFromNanos) {}

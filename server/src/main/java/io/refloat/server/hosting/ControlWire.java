@@ -46,9 +46,10 @@ public final class ControlWire {
         open.getTableId(),
         new Epoch(command.getEpoch()),
         range,
-        open.getFilesList().stream().map(ControlWire::decodeFile).toList(),
+        decodeFiles(open, false),
         open.getBequestsList().stream().map(it -> decodeBequest(it, deadLogs, range)).toList(),
         open.getFilesLostThroughEpoch(),
+        decodeFiles(open, true),
         arrivedNanos + wait.toNanos());
   }
 
@@ -97,6 +98,13 @@ public final class ControlWire {
         .setStart(ByteString.copyFrom(file.range().start()))
         .setEnd(ByteString.copyFrom(file.range().end()));
     return encoded.build();
+  }
+
+  private static List<FileRef> decodeFiles(Open open, boolean givenUp) {
+    return open.getFilesList().stream()
+        .filter(file -> file.getGivenUp() == givenUp)
+        .map(ControlWire::decodeFile)
+        .toList();
   }
 
   private static FileRef decodeFile(SortedFile file) {

@@ -206,8 +206,8 @@ public final class HostedShard {
     return hasServed;
   }
 
-  ShardHost newShardHost() {
-    return new Link();
+  ShardHost newShardHost(LongConsumer progress) {
+    return new Link(progress);
   }
 
   synchronized void load(Shard shard) {
@@ -325,6 +325,16 @@ public final class HostedShard {
   /** Ties the shard to the server's log and to the coordinator's record. */
   private final class Link implements ShardHost {
     private final AtomicLong changes = new AtomicLong();
+    private final LongConsumer progress;
+
+    Link(LongConsumer progress) {
+      this.progress = progress;
+    }
+
+    @Override
+    public void salvaged(long bytes) {
+      progress.accept(bytes);
+    }
 
     @Override
     public Schema schema() {

@@ -78,7 +78,11 @@ public final class Opener {
       return;
     }
     shard.ledger().inherited(share.bytes(), share.edits(), share.runBytes());
-    Semaphore turns = shard.ledger().replayBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
+    boolean salvages =
+        !shard.assignment().givenUp().isEmpty()
+            || share.inheritances().stream().anyMatch(it -> !it.lostRuns().isEmpty());
+    Semaphore turns =
+        salvages || shard.ledger().replayBytes() > LONG_REPLAY_BYTES ? longOpens : shortOpens;
     memory.replayQueued();
     turns.acquire();
     Lifetime.Work load =
@@ -92,7 +96,7 @@ public final class Opener {
             turns.release();
           }
         };
-    if (shard.ledger().replayBytes() > BRIEF_REPLAY_BYTES) {
+    if (salvages || shard.ledger().replayBytes() > BRIEF_REPLAY_BYTES) {
       lifetime.startDedicated("open-shard", load);
     } else {
       load.run();
@@ -145,9 +149,15 @@ public final class Opener {
             inheritances,
             replayMemoryBytes,
             given.filesLostThroughEpoch(),
+            given.givenUp(),
             storageIsFull ? Optional.of(rebuilt) : Optional.empty());
     try {
-      shard.load(Shard.open(context, opening, shard.newShardHost(), shard::isLeaving));
+      shard.load(
+          Shard.open(
+              context,
+              opening,
+              shard.newShardHost(counters.recoveryBytes()::add),
+              shard::isLeaving));
     } catch (RuntimeException e) {
       fail(shard, e);
       return;

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param manifest lists the runs that come before the tail, if any were split ahead
  * @param hasHoles an operator has given up some of the log or of the runs, so edits may be missing
  * @param survivingRuns if files of runs were given up, the numbers of the others
+ * @param lostRuns the numbers of those that were
  */
 public record DeadLog(
     long incarnation,
@@ -23,7 +24,8 @@ public record DeadLog(
     List<Splitter> splitters,
     Optional<ManifestPlace> manifest,
     boolean hasHoles,
-    Optional<List<Long>> survivingRuns) {
+    Optional<List<Long>> survivingRuns,
+    List<Long> lostRuns) {
   public DeadLog {
     for (int i = 1; i < tail.size(); i++) {
       long gap = tail.get(i).first() - tail.get(i - 1).end();

@@ -7,11 +7,14 @@ import io.refloat.server.life.Lifetime;
 import io.refloat.shard.file.HotBlocks;
 import io.refloat.shard.model.Epoch;
 import io.refloat.shard.model.InheritedRun;
+import io.refloat.storage.FileRemains;
+import io.refloat.storage.StoragePath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -108,6 +111,10 @@ final class Gathering {
     }
     tailOf(bequest.epoch().value()).alsoHold(granted);
     return runs.stream().map(InheritedRun::prefetched).toList();
+  }
+
+  Map<StoragePath, List<FileRemains>> lostRuns() {
+    return manifest.map(it -> it.remainsOf(log.lostRuns())).orElse(Map.of());
   }
 
   /** Waits until the epoch's replay can begin, and throws if a stretch could not be read. */

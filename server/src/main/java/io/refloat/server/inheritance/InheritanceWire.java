@@ -41,7 +41,8 @@ public final class InheritanceWire {
         log.getHasHoles(),
         log.hasSurvivingRuns()
             ? Optional.of(log.getSurvivingRuns().getNumbersList())
-            : Optional.empty());
+            : Optional.empty(),
+        log.getLostRunsList());
   }
 
   /** For each epoch, the last counter that is not wanted. */

@@ -67,7 +67,8 @@ public final class Inheritances {
               contents,
               tail.bufferBytes(),
               contents::again,
-              bequest.log().hasHoles()));
+              bequest.log().hasHoles(),
+              gatheringOf(bequest).lostRuns()));
       bytes += tail.bytes();
       edits += tail.edits();
     }

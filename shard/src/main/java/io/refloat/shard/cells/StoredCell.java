@@ -264,7 +264,7 @@ public final class StoredCell implements Comparable<StoredCell> {
     return chunks != null;
   }
 
-  /** Only of a cell that is not chunked. */
+  /** Of a cell that is chunked, this is only the places of the chunks. */
   public ByteReader value() {
     return new ByteReader(bytes, valueFrom, valueTo);
   }

@@ -9,7 +9,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /** A block as stored: a CRC32C of the rest, its own length, and its bytes in LZ4. */
 final class BlockCodec {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   /** No bytes compress better than this in LZ4. */
   private static final int GREATEST_RATIO = 255;

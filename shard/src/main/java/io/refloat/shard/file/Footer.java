@@ -4,6 +4,7 @@ import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.Sequence;
 import io.refloat.shard.model.CorruptDataException;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -41,6 +42,11 @@ record Footer(
     out.writeInt(FORMAT);
     out.writeLong(MARK);
     return out.toArray();
+  }
+
+  /** Whether these {@link #BYTES} bytes end as a footer does. */
+  static boolean isMarked(ByteBuffer stored) {
+    return stored.getLong(BYTES - Long.BYTES) == MARK;
   }
 
   static Footer decode(ByteReader stored) {

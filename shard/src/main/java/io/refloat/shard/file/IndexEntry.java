@@ -4,6 +4,7 @@ import io.refloat.shard.cells.ByteReader;
 import io.refloat.shard.cells.ByteWriter;
 import io.refloat.shard.cells.StoredCell;
 import io.refloat.shard.model.CorruptDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an entry of an index points to. Its key is not before any cell in there, and is before all
@@ -45,6 +46,21 @@ sealed interface IndexEntry {
       case 3 -> new Subtree(extent);
       default -> throw new CorruptDataException("an index entry has the unknown tag " + tag);
     };
+  }
+
+  /** What the cell would point to were it an entry, or null if its value is not that of one. */
+  static @Nullable Extent extentIn(StoredCell cell) {
+    try {
+      IndexEntry entry = of(cell);
+      int bytes = cell.valueBytes();
+      boolean fits =
+          cell.value().readByte() == 0
+              ? bytes == (entry instanceof Block ? 1 : 2) * (Long.BYTES + Integer.BYTES)
+              : bytes == entry.encode().remaining();
+      return fits && entry.extent().length() > BlockCodec.HEADER_BYTES ? entry.extent() : null;
+    } catch (CorruptDataException _) {
+      return null;
+    }
   }
 
   /** It had no tag, and began with an offset of eight bytes. */

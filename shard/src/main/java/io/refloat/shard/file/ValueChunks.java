@@ -37,14 +37,22 @@ record ValueChunks(BlockReader blocks) implements ChunkedValues {
     return places.reader();
   }
 
-  @Override
-  public void read(ByteReader places, int bytes, Consumer<ByteReader> chunks) {
+  static List<Extent> extents(ByteReader places) {
     List<Extent> extents = new ArrayList<>();
     for (long offset = places.readVarLong(); places.remaining() > 0; ) {
       extents.add(new Extent(offset, places.readVarInt()));
       offset = extents.getLast().end();
     }
-    if (extents.isEmpty() || bytes / BlockReader.ORDINARY_BYTES > extents.size()) {
+    if (extents.isEmpty()) {
+      throw new CorruptDataException("a value has no chunks");
+    }
+    return extents;
+  }
+
+  @Override
+  public void read(ByteReader places, int bytes, Consumer<ByteReader> chunks) {
+    List<Extent> extents = extents(places);
+    if (bytes / BlockReader.ORDINARY_BYTES > extents.size()) {
       throw new CorruptDataException("a value has too few chunks");
     }
     blocks.expectUpTo(extents.getLast().end());

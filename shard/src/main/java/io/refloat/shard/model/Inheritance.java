@@ -1,8 +1,11 @@
 package io.refloat.shard.model;
 
+import io.refloat.storage.FileRemains;
+import io.refloat.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
@@ -19,6 +22,7 @@ import java.util.function.IntFunction;
  *     or throw a {@code StorageException}
  * @param hasHoles an operator has given up some of its edits, so gaps are no error. The tail may
  *     then have edits that come before a run
+ * @param lostRuns what is left of the files of runs that were given up, which many epochs share
  */
 public record Inheritance(
     Epoch epoch,
@@ -28,7 +32,8 @@ public record Inheritance(
     Iterator<ByteBuffer> tail,
     long bufferBytes,
     IntFunction<ByteBuffer> tailAgain,
-    boolean hasHoles) {
+    boolean hasHoles,
+    Map<StoragePath, List<FileRemains>> lostRuns) {
   /** One that has lost nothing, and whose tail can be read only once. */
   public Inheritance(
       Epoch epoch,
@@ -47,6 +52,7 @@ public record Inheritance(
         _ -> {
           throw new UnsupportedOperationException();
         },
-        false);
+        false,
+        Map.of());
   }
 }

@@ -12,11 +12,12 @@ import io.refloat.client.Family;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.RefloatException;
+import io.refloat.client.Row;
 import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
@@ -24,6 +25,7 @@ import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.LookupRequest;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -31,12 +33,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A whole store, in which one entry of a dead server's log has rotted in every copy. */
+/** A whole store, in which a part of a file or of a dead server's log has rotted in every copy. */
 class AbandonDamagedLogTest {
   private static final List<String> ROWS = List.of("before", "rotten", "next", "after");
 
@@ -78,9 +84,10 @@ class AbandonDamagedLogTest {
         });
   }
 
-  @Test
-  @KnownBug("S14")
-  void givingUpADamagedFileKeepsItsSoundBlocks() {
+  /** The end of a file has its index and its footer. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 100_000, -1})
+  void givingUpADamagedFileKeepsItsSoundBlocks(int damagedByte) {
     Simulation.run(
         1,
         simulation -> {
@@ -90,42 +97,114 @@ class AbandonDamagedLogTest {
             Admin admin = client.admin();
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");
-            var random = new Random(1);
-            var value = new byte[2_000];
-            for (int row = 100; row < 200; row++) {
-              random.nextBytes(value);
-              table.write(
-                  RowChange.of("r" + row).put("f", ByteString.EMPTY, ByteString.copyFrom(value)));
-            }
+            table.write(RowChange.of("r130-deleted").put("f", "q", "x"));
             admin.run(OperationRequest.flushTable("t"));
-            StoragePath file = store.storage().list(StorageLayout.SORTED_FILES, "", 1).getFirst();
-            var lookup = LookupRequest.newBuilder().setPath(file.name()).build();
-            var id =
-                store
-                    .files()
-                    .catalog
-                    .call(CatalogGrpc.getLookupMethod(), lookup, WAIT)
-                    .getFile()
-                    .getId();
-            for (FileNodeHost node : store.files().fileNodes) {
-              Path copy = node.pathOf(SegmentId.of(id));
-              if (Files.exists(copy)) {
-                byte[] bytes = Files.readAllBytes(copy);
-                bytes[100] ^= 1;
-                Files.write(copy, bytes);
-              }
-            }
-            store
-                .host(Objects.requireNonNull(admin.shards("t").getFirst().server()).getName())
-                .kill();
-            assertThatThrownBy(() -> table.get("r100")).isInstanceOf(RefloatException.class);
+            table.write(RowChange.of("r130-deleted").deleteRow());
+            Map<String, ByteString> rows = write(table);
+            admin.run(OperationRequest.flushTable("t"));
+            StoragePath file = store.storage().list(StorageLayout.SORTED_FILES, "", 9).getLast();
+            damage(file, damagedByte, store.files());
+            store.host(ownerOf(admin).getName()).kill();
+            assertThatThrownBy(() -> rows.keySet().forEach(table::get))
+                .isInstanceOf(RefloatException.class);
             simulation.driver().sleep(WAIT);
 
             admin.run(OperationRequest.abandonLost(List.of(file.name())));
 
-            assertThat(table.get("r199")).isPresent();
+            assertThat(admin.losses(true).getFirstList()).isEmpty();
+            Map<String, ByteString> left = read(table);
+            assertThat(rows).containsAllEntriesOf(left);
+            assertThat(left).hasSizeBetween(82, 99); // a gap touches two blocks at most
+            store.host(ownerOf(admin).getName()).kill();
+            assertThat(read(table)).isEqualTo(left);
+            simulation.driver().sleep(WAIT);
+            assertThat(store.storage().listLost("", 1)).isEmpty();
           }
         });
+  }
+
+  /** The end of a file of runs has its manifest. The log no longer has the edits. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, -1})
+  void givingUpADamagedFileOfRunsKeepsItsSoundBlocks(int damagedByte) {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            Admin admin = client.admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            Table table = client.table("t");
+            ServerLocation owner = ownerOf(admin);
+            Map<String, ByteString> rows = write(table);
+            // The writer leaves the segment, which is deleted once the run has its edits.
+            String log = StorageLayout.serverLog(owner.getIncarnation());
+            FileNodeHost holder = rot("r100", log, store.files()).getFirst();
+            holder.kill();
+            holder.start();
+            simulation.driver().sleep(SECOND.multipliedBy(65));
+            SharedStorage storage = store.storage();
+            StoragePath runs =
+                storage.list(StorageLayout.aheadFolder(owner.getIncarnation()), "", 9).getFirst();
+            damage(runs, damagedByte, store.files());
+            store.host(owner.getName()).kill();
+            simulation.driver().sleep(WAIT);
+            assertThatThrownBy(
+                    () -> storage.openFile(runs).read(0, (int) storage.openFile(runs).length()))
+                .isInstanceOf(StorageException.class);
+            simulation.driver().sleep(WAIT);
+
+            admin.run(OperationRequest.abandonLost(List.of(runs.name())));
+
+            Map<String, ByteString> left = read(table);
+            assertThat(rows).containsAllEntriesOf(left);
+            assertThat(left).hasSizeBetween(82, 99);
+            admin.run(OperationRequest.flushTable("t"));
+            store.host(ownerOf(admin).getName()).kill();
+            assertThat(read(table)).isEqualTo(left);
+          }
+        });
+  }
+
+  private static ServerLocation ownerOf(Admin admin) {
+    return Objects.requireNonNull(admin.shards("t").getFirst().server());
+  }
+
+  private static Map<String, ByteString> write(Table table) {
+    var rows = new TreeMap<String, ByteString>();
+    var random = new Random(1);
+    var bytes = new byte[2_000];
+    for (int row = 100; row < 200; row++) {
+      random.nextBytes(bytes);
+      ByteString value = ByteString.copyFrom(bytes);
+      table.write(RowChange.of("r" + row).put("f", ByteString.EMPTY, value));
+      rows.put("r" + row, value);
+    }
+    return rows;
+  }
+
+  private static Map<String, ByteString> read(Table table) {
+    var rows = new TreeMap<String, ByteString>();
+    for (Row row : table.scan(Scan.prefix(""))) {
+      rows.put(row.key().toStringUtf8(), row.cells().getFirst().value());
+    }
+    return rows;
+  }
+
+  /** In every copy. A negative offset counts from the end. */
+  private static void damage(StoragePath file, int offset, SimulatedFileService files)
+      throws IOException {
+    var lookup = LookupRequest.newBuilder().setPath(file.name()).build();
+    var segment = files.catalog.call(CatalogGrpc.getLookupMethod(), lookup, WAIT).getFile();
+    for (FileNodeHost node : files.fileNodes) {
+      Path copy = node.pathOf(SegmentId.of(segment.getId()));
+      if (Files.exists(copy)) {
+        byte[] bytes = Files.readAllBytes(copy);
+        bytes[Math.floorMod(offset, (int) segment.getSealed().getLength())] ^= 1;
+        Files.write(copy, bytes);
+      }
+    }
   }
 
   private List<String> survivors() {
