@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.junit.jupiter.api.Test;
@@ -26,8 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HdfsDefaultsTest {
   private static final int NOBODY_LISTENS = 1;
 
-  /** Its client waits 18 s for a pipeline, and by default a DataNode waits over a minute. */
-  private static final Duration BEFORE_HADOOP_GIVES_UP = Duration.ofSeconds(15);
+  /** Its client waits 18 s for a pipeline, and a DataNode at least 8 s. */
+  private static final Duration BEFORE_HADOOP_GIVES_UP = Duration.ofSeconds(5);
 
   /** The second keeps HDFS's own repairs away from the silent DataNode's port. */
   private static final Map<String, String> OFFERS_SILENT_NODES =
@@ -53,6 +54,10 @@ class HdfsDefaultsTest {
     }
   }
 
+  /**
+   * Each disk hangs in turn, so that no lucky pipeline lets it pass. One writer is new each time.
+   * For the other, each disk hangs just as the one that it avoids has healed.
+   */
   @Test
   void aLogLeavesAHungDiskThoughThereAreOnlyThreeDataNodes(@TempDir Path disks) throws Exception {
     List<String> names = List.of("a1", "b1", "c1");
@@ -60,8 +65,14 @@ class HdfsDefaultsTest {
     try (var hdfs = new TestHdfs(disks, names, OFFERS_SILENT_NODES, hadoopsDefault);
         SharedStorage storage = hdfs.connect()) {
       TestLog log = new TestLog(hdfs, "log").write(1);
-      try (var _ = hdfs.hangDiskOf("c1")) {
-        assertThat(log.append()).succeedsWithin(BEFORE_HADOOP_GIVES_UP);
+      for (String name : names) {
+        TestLog fresh = new TestLog(hdfs, "log-" + name).write(1);
+        try (var _ = hdfs.hangDiskOf(name)) {
+          assertThat(CompletableFuture.allOf(fresh.append(), log.append()))
+              .succeedsWithin(BEFORE_HADOOP_GIVES_UP);
+        } finally {
+          fresh.crash();
+        }
       }
       await()
           .atMost(TestHdfs.PATIENCE)
@@ -69,6 +80,23 @@ class HdfsDefaultsTest {
           .until(() -> log.write(1).lastBlock().getLocations().length == names.size());
       log.crash();
       log.assertWholeOnceFenced(storage);
+    }
+  }
+
+  /** A sync ends before the disk is found out, and so does each later probe of it. */
+  @Test
+  void aLogLeavesASlowDiskAndStaysAway(@TempDir Path disks) throws Exception {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES)) {
+      TestLog log = new TestLog(hdfs, "log").write(1);
+      try (var _ = hdfs.slowDiskOf("c1", Duration.ofSeconds(2))) {
+        await()
+            .atMost(Duration.ofSeconds(20))
+            .ignoreExceptions()
+            .during(Duration.ofSeconds(5))
+            .until(() -> log.write(1).lastBlock().getLocations().length == 2);
+      } finally {
+        log.crash();
+      }
     }
   }
 

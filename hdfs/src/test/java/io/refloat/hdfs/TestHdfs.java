@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
@@ -121,6 +122,11 @@ final class TestHdfs implements AutoCloseable {
 
   /** Its writes to disk wait until the result is closed. It still answers calls, and beats. */
   Closeable hangDiskOf(String name) throws ReflectiveOperationException {
+    return slowDiskOf(name, Duration.ofDays(1));
+  }
+
+  /** Each of its writes to disk takes so much longer, until the result is closed. */
+  Closeable slowDiskOf(String name, Duration delay) throws ReflectiveOperationException {
     Object itsThreads = fieldOf(Objects.requireNonNull(dataNodes.get(name)), "threadGroup");
     var healed = new CompletableFuture<Void>();
     DataNodeFaultInjector.set(
@@ -128,7 +134,7 @@ final class TestHdfs implements AutoCloseable {
           @Override
           public void delayWriteToDisk() {
             if (itsThreads.equals(Thread.currentThread().getThreadGroup())) {
-              healed.join();
+              healed.copy().completeOnTimeout(null, delay.toNanos(), TimeUnit.NANOSECONDS).join();
             }
           }
         });

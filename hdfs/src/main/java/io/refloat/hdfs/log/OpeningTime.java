@@ -9,9 +9,12 @@ final class OpeningTime {
 
   private final AtomicLong nanos = new AtomicLong(LEAST_NANOS);
 
-  /** It at most doubles, since one that was slow may have met a bad DataNode. */
-  void record(Duration taken) {
-    nanos.updateAndGet(usual -> Math.clamp(taken.toNanos(), LEAST_NANOS, 2 * usual));
+  /**
+   * It at most doubles from what was usual when that one began. It may have met a bad DataNode, and
+   * so may all that were open at the same time.
+   */
+  void record(Duration taken, Duration usualAtItsStart) {
+    nanos.set(Math.clamp(taken.toNanos(), LEAST_NANOS, 2 * usualAtItsStart.toNanos()));
   }
 
   Duration usual() {

@@ -5,6 +5,7 @@ import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Signal;
 import io.refloat.hdfs.names.HdfsCall;
+import io.refloat.hdfs.names.HungDisks;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
 import java.io.IOException;
@@ -204,12 +205,22 @@ final class SegmentChain {
     long sent = environment.nanos();
     CompletableFuture<Void> sync = pipeline.sync(batch, threads);
     sync.whenComplete((_, _) -> news.raise());
+    boolean suspected = false;
     while (!sync.isDone() || sync.isCompletedExceptionally()) {
-      if (sync.isCompletedExceptionally() || environment.nanos() - sent > slowNanos) {
+      boolean overdue = sync.isCompletedExceptionally() || environment.nanos() - sent > slowNanos;
+      if (overdue || pipeline.hasHungDisk()) {
         Optional<SegmentPipeline> spare = spares.poll();
-        if (spare.isPresent()) {
+        if (spare.isPresent() && (overdue || spare.get().isBetterThan(pipeline))) {
           return spare;
         }
+        spare.ifPresent(it -> threads.execute(it::discard));
+      }
+      // However long syncs usually take here, since a disk can grow slow in small steps.
+      if (!suspected
+          && !sync.isDone()
+          && environment.since(sent).compareTo(HungDisks.PATIENCE) > 0) {
+        suspected = true;
+        pipeline.suspectDisks();
       }
       awaitNews(start);
     }

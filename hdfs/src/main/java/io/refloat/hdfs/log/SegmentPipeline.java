@@ -101,11 +101,21 @@ final class SegmentPipeline {
   }
 
   boolean couldBeBetter() {
-    return root.redundancy().couldBeBetter(nodes);
+    return hasHungDisk() || root.redundancy().couldBeBetter(nodes);
+  }
+
+  boolean hasHungDisk() {
+    return root.tree().disks().anyHangs(nodes);
+  }
+
+  void suspectDisks() {
+    root.tree().disks().suspect(nodes, root);
   }
 
   boolean isBetterThan(SegmentPipeline other) {
-    return Redundancy.isBetter(nodes, other.nodes);
+    return hasHungDisk() == other.hasHungDisk()
+        ? Redundancy.isBetter(nodes, other.nodes)
+        : other.hasHungDisk();
   }
 
   boolean isFull() {

@@ -30,6 +30,7 @@ final class SparePipelines {
   private int rounds;
 
   private long roundBeganNanos;
+  private long hungDisksFound;
   private int opening;
   private @Nullable SegmentPipeline ready;
   private @Nullable Exception lastFailure;
@@ -54,6 +55,7 @@ final class SparePipelines {
       ready = null;
       rounds = 0;
     } else if (rounds == 0 || isRoundOver()) {
+      hungDisksFound = root.tree().disks().found();
       rounds++;
       roundBeganNanos = environment.nanos();
       for (int i = 0; i < Math.min(rounds, MOST_PER_ROUND) && opening < MOST_OPENING; i++) {
@@ -66,6 +68,9 @@ final class SparePipelines {
 
   /** Where every spare is slow to open, more of them would only make all slower still. */
   private boolean isRoundOver() {
+    if (root.tree().disks().found() != hungDisksFound) {
+      return true; // the next spares will avoid it
+    }
     Duration age = environment.since(roundBeganNanos);
     return age.compareTo(BETWEEN_ROUNDS.after(rounds)) >= 0
         && (opening == 0 || age.compareTo(openingTime.usual()) >= 0);
@@ -89,8 +94,9 @@ final class SparePipelines {
   private void open() {
     try {
       long start = environment.nanos();
+      Duration usual = openingTime.usual();
       SegmentPipeline spare = SegmentPipeline.open(root);
-      openingTime.record(environment.since(start));
+      openingTime.record(environment.since(start), usual);
       if (offer(spare)) {
         whenReady.run();
       } else {

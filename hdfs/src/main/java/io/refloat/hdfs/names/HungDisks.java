@@ -12,6 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
@@ -20,14 +22,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the DataNode whose disk holds up a pipeline, by syncing a byte on each alone. Such a
- * DataNode answers calls and sends heartbeats, so nothing else gives it away. Thread-safe.
+ * Finds the DataNode whose hung or slow disk holds up a pipeline, by syncing a byte on each alone.
+ * Such a DataNode answers calls and sends heartbeats, so nothing else gives it away. Thread-safe.
  */
 public final class HungDisks {
   private static final Logger log = LoggerFactory.getLogger(HungDisks.class);
 
   /** For a pipeline, and then for each disk beyond the time that the quickest takes. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  public static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private static final Duration WAIT_FOR_QUICKEST = Duration.ofSeconds(5);
   private static final long BLOCK_BYTES = 1 << 20;
@@ -37,8 +39,14 @@ public final class HungDisks {
   private final AtomicBoolean comparing = new AtomicBoolean();
   private final Map<DatanodeInfo, CompletableFuture<Void>> probes = new ConcurrentHashMap<>();
 
-  /** Each with the store in which it is probed. */
-  private final Map<DatanodeInfo, StoreRoot> hung = new ConcurrentHashMap<>();
+  private final Map<DatanodeInfo, Mark> hung = new ConcurrentHashMap<>();
+  private final AtomicLong found = new AtomicLong();
+
+  /**
+   * @param root the store in which the disk is probed
+   * @param quick well below what it failed to sync in, or a slow disk would come and go
+   */
+  private record Mark(StoreRoot root, Duration quick) {}
 
   HungDisks(DFSClient client, Environment environment) {
     this.client = client;
@@ -48,20 +56,42 @@ public final class HungDisks {
   /** Compares the disks of {@code out}, unless the result is cancelled soon. */
   public Environment.Alarm watch(DFSOutputStream out, StoreRoot root) {
     return environment.after(
-        PATIENCE, () -> environment.startDedicated("hdfs-disks", () -> compare(out, root)));
+        PATIENCE,
+        () ->
+            environment.startDedicated(
+                "hdfs-disks", () -> compare(HdfsTree.pipelineOf(out), root)));
+  }
+
+  /** Compares the disks of a pipeline that has waited long for a sync. Never blocks. */
+  public void suspect(List<DatanodeInfo> pipeline, StoreRoot root) {
+    environment.startDedicated("hdfs-disks", () -> compare(pipeline, root));
+  }
+
+  /** Grows whenever a disk is found to hang. */
+  public long found() {
+    return found.get();
+  }
+
+  /** Asks nobody. */
+  public boolean anyHangs(List<DatanodeInfo> nodes) {
+    return nodes.stream().anyMatch(hung::containsKey);
   }
 
   /** One that is gets another chance, for the sake of later files. */
   boolean isHung(DatanodeInfo node) {
-    StoreRoot root = hung.get(node);
-    if (root != null) {
-      var _ = probe(node, root);
+    Mark mark = hung.get(node);
+    if (mark != null) {
+      var _ = probe(node, mark.root());
     }
-    return root != null;
+    return mark != null;
   }
 
-  private void compare(DFSOutputStream out, StoreRoot root) {
-    List<DatanodeInfo> nodes = HdfsTree.pipelineOf(out);
+  private void compare(List<DatanodeInfo> pipeline, StoreRoot root) {
+    // A pipeline may be short because it avoids a disk, which may be the better one by now.
+    List<DatanodeInfo> nodes =
+        pipeline.size() >= 3
+            ? pipeline
+            : Stream.concat(pipeline.stream(), hung.keySet().stream()).distinct().toList();
     if (nodes.size() < 3 || !comparing.compareAndSet(false, true)) {
       return;
     }
@@ -69,10 +99,14 @@ public final class HungDisks {
       long start = environment.nanos();
       var syncs = nodes.stream().map(node -> probe(node, root)).toArray(CompletableFuture[]::new);
       environment.await(CompletableFuture.anyOf(syncs), WAIT_FOR_QUICKEST);
-      environment.sleep(PATIENCE.plus(environment.since(start).multipliedBy(2)));
+      Duration allowed = PATIENCE.plus(environment.since(start).multipliedBy(2));
+      environment.sleep(allowed);
       List<DatanodeInfo> late =
           nodes.stream().filter(node -> !syncs[nodes.indexOf(node)].isDone()).toList();
-      if (late.size() == 1 && hung.put(late.getFirst(), root) == null) {
+      if (late.size() == 1
+          && hung.putIfAbsent(late.getFirst(), new Mark(root, allowed.dividedBy(2))) == null) {
+        nodes.stream().filter(node -> !late.contains(node)).forEach(hung::remove);
+        found.incrementAndGet();
         log.warn("The disk of {} hangs, so new files avoid it", late.getFirst().getHostName());
       }
     } catch (ExecutionException | TimeoutException e) {
@@ -107,6 +141,7 @@ public final class HungDisks {
 
   private void syncOn(DatanodeInfo node, StoreRoot root, CompletableFuture<Void> synced)
       throws IOException {
+    long start = environment.nanos();
     String path = root.stagingPath();
     var flags = EnumSet.of(CreateFlag.CREATE, CreateFlag.SHOULD_REPLICATE);
     InetSocketAddress[] only = {
@@ -117,9 +152,10 @@ public final class HungDisks {
       out.write(0);
       out.hsync();
       synced.complete(null);
+      Duration taken = environment.since(start);
       // The NameNode may have chosen another.
       if (HdfsTree.pipelineOf(out).contains(node)) {
-        hung.remove(node);
+        hung.computeIfPresent(node, (_, mark) -> taken.compareTo(mark.quick()) < 0 ? null : mark);
       }
     } finally {
       client.delete(path, false);

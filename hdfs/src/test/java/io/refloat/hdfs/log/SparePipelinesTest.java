@@ -24,14 +24,23 @@ class SparePipelinesTest {
   @Test
   void whereEverySpareIsSlowToOpenASearchDoesNotPileMoreOnTop() throws IOException {
     for (int i = 0; i < 8; i++) {
-      openingTime.record(SEARCH);
+      openingTime.record(SEARCH, openingTime.usual());
     }
     assertThat(sparesBegunInASearch()).isEqualTo(1);
   }
 
   @Test
   void oneSlowSpareDoesNotHoldUpTheNextSearch() throws IOException {
-    openingTime.record(Duration.ofSeconds(18));
+    openingTime.record(Duration.ofSeconds(18), openingTime.usual());
+    assertThat(sparesBegunInASearch()).isGreaterThan(10);
+  }
+
+  @Test
+  void norDoManyThatWereHeldUpTogether() throws IOException {
+    Duration usual = openingTime.usual();
+    for (int i = 0; i < 15; i++) {
+      openingTime.record(Duration.ofSeconds(14), usual);
+    }
     assertThat(sparesBegunInASearch()).isGreaterThan(10);
   }
 
