@@ -1,17 +1,32 @@
 package io.refloat.hdfs;
 
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT;
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY;
+
 import io.refloat.environment.Environment;
 import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeStorageReport;
+import org.apache.hadoop.hdfs.server.protocol.StorageReport;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps asking the NameNode how much room its DataNodes have in all. A DataNode takes a new block
+ * Keeps asking the NameNode how much room its DataNodes have for us. A DataNode takes a new block
  * only if all of it would fit, so even a small HDFS needs a reserve of gigabytes.
  */
 final class HdfsSpace implements AutoCloseable {
@@ -22,12 +37,37 @@ final class HdfsSpace implements AutoCloseable {
   /** Nobody knows here how many servers will flush, so near the reserve each keeps little. */
   private static final long UNFLUSHED_WHEN_TIGHT = 32 << 20;
 
+  /** The list of all volumes is long. It is fetched this often, or when the sum has moved. */
+  private static final Duration LIST_EVERY = Duration.ofSeconds(30);
+
   private final DFSClient client;
+  private final long keptByEachVolume;
   private final Environment environment;
   private final Thread thread;
   private volatile StorageSpace space = StorageSpace.AMPLE;
 
-  HdfsSpace(DFSClient client, Environment environment) {
+  // Only for that thread.
+  private Optional<Room> listed = Optional.empty();
+  private long listedNanos;
+  private long remainingWhenListed;
+
+  /** Both count every copy. */
+  record Room(long remaining, long capacity) {
+    long reserve() {
+      return Math.max(capacity / 256, LEAST_RESERVE_BYTES);
+    }
+
+    Room plus(Room other) {
+      return new Room(remaining + other.remaining, capacity + other.capacity);
+    }
+  }
+
+  HdfsSpace(DFSClient client, Configuration configuration, Environment environment) {
+    this.keptByEachVolume =
+        configuration.getLongBytes(
+            DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY,
+            DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT);
+    this.listedNanos = environment.nanos() - LIST_EVERY.toNanos();
     this.client = client;
     this.environment = environment;
     this.thread = environment.start("hdfs-space", this::askUntilInterrupted);
@@ -39,7 +79,7 @@ final class HdfsSpace implements AutoCloseable {
 
   /** Both count every copy. A NameNode that has heard from no DataNode yet has no capacity. */
   static StorageSpace of(long remaining, long capacity) {
-    long reserve = Math.max(capacity / 256, LEAST_RESERVE_BYTES);
+    long reserve = new Room(remaining, capacity).reserve();
     if (capacity == 0 || remaining >= 2 * reserve) {
       return StorageSpace.AMPLE;
     }
@@ -49,7 +89,47 @@ final class HdfsSpace implements AutoCloseable {
     return new StorageSpace(
         remaining >= reserve / 2 ? Level.FULL : Level.EXHAUSTED,
         UNFLUSHED_WHEN_TIGHT,
-        "HDFS has less than its reserve of %,d MiB free".formatted(reserve >> 20));
+        "HDFS has less than its reserve of %,d MiB free where blocks can go"
+            .formatted(reserve >> 20));
+  }
+
+  /**
+   * The room that new blocks can use. The NameNode's sum also counts what each volume keeps back,
+   * and room in one rack alone, though nothing is acknowledged from one.
+   */
+  static Room usable(List<DatanodeStorageReport> reports, long keptByEachVolume) {
+    List<DatanodeStorageReport> serving =
+        reports.stream()
+            .filter(
+                it -> it.getDatanodeInfo().isInService() && it.getDatanodeInfo().getCapacity() > 0)
+            .toList();
+    boolean byRack =
+        serving.stream().map(it -> it.getDatanodeInfo().getNetworkLocation()).distinct().count()
+            >= 3;
+    var places = new HashMap<String, Room>();
+    for (DatanodeStorageReport report : serving) {
+      DatanodeInfo node = report.getDatanodeInfo();
+      for (StorageReport volume : report.getStorageReports()) {
+        long free = volume.isFailed() ? 0 : Math.max(volume.getRemaining() - keptByEachVolume, 0);
+        places.merge(
+            byRack ? node.getNetworkLocation() : node.getXferAddr(),
+            new Room(free, volume.getCapacity()),
+            Room::plus);
+      }
+    }
+    Room all = places.values().stream().reduce(new Room(0, 0), Room::plus);
+    if (places.size() < 2) {
+      return all;
+    }
+    // The others take up to two copies of three.
+    Room roomiest = Collections.max(places.values(), Comparator.comparingLong(Room::remaining));
+    var others =
+        new Room(
+            (all.remaining - roomiest.remaining) / 2 * 3,
+            (all.capacity - roomiest.capacity) / 2 * 3);
+    return Collections.min(
+        List.of(all, others),
+        Comparator.comparingDouble(it -> (double) it.remaining / it.reserve()));
   }
 
   @Override
@@ -68,10 +148,37 @@ final class HdfsSpace implements AutoCloseable {
     }
   }
 
+  private void listIfDue(Room sum) throws IOException {
+    Room last = listed.orElse(sum);
+    long step = Math.max(last.remaining, last.reserve()) / 8;
+    if (environment.since(listedNanos).compareTo(LIST_EVERY) >= 0
+        || Math.abs(sum.remaining - remainingWhenListed) > step) {
+      listed = list().filter(room -> room.capacity > 0);
+      listedNanos = environment.nanos();
+      remainingWhenListed = sum.remaining;
+    }
+  }
+
+  /** Nothing unless this user may list the DataNodes, which takes HDFS's superuser. */
+  private Optional<Room> list() throws IOException {
+    try {
+      var reports = client.getDatanodeStorageReport(DatanodeReportType.LIVE);
+      return Optional.of(usable(List.of(reports), keptByEachVolume));
+    } catch (RemoteException e) {
+      if (AccessControlException.class.getName().equals(e.getClassName())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
   private void ask() {
     try {
       FsStatus status = client.getDiskStatus();
-      StorageSpace now = of(status.getRemaining(), status.getCapacity());
+      var sum = new Room(status.getRemaining(), status.getCapacity());
+      listIfDue(sum);
+      Room room = listed.orElse(sum);
+      StorageSpace now = of(room.remaining, room.capacity);
       if (now.level() != space.level()) {
         log.warn("Shared storage is now {}", now.level());
       }

@@ -78,7 +78,7 @@ public final class HdfsStorage implements SharedStorage {
             () -> HdfsTree.of(new DFSClient(address, configuration), configuration, environment));
     this.root = new StoreRoot(tree, environment, address, folder);
     this.counters = new GenerationCounters(root);
-    this.space = new HdfsSpace(tree.client(), environment);
+    this.space = new HdfsSpace(tree.client(), configuration, environment);
     this.recovery = new SegmentRecovery(root, environment, THREADS);
     this.tidier = environment.start("hdfs-tidier", this::tidyUntilInterrupted);
     this.rackWatcher = environment.start("hdfs-racks", this::watchRacksUntilInterrupted);

@@ -2,12 +2,21 @@ package io.refloat.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeStorage;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeStorageReport;
+import org.apache.hadoop.hdfs.server.protocol.StorageReport;
 import org.junit.jupiter.api.Test;
 
 class HdfsSpaceTest {
   private static final long GIB = 1 << 30;
+
+  private int nodes;
 
   @Test
   void serversKeepLessLogAndThenRefusePutsAndThenFiles() {
@@ -17,6 +26,54 @@ class HdfsSpaceTest {
     assertThat(tight.unflushedBytes()).isLessThan(GIB);
     assertThat(HdfsSpace.of(3 * GIB, 1024 * GIB).level()).isEqualTo(Level.FULL);
     assertThat(HdfsSpace.of(GIB, 1024 * GIB).level()).isEqualTo(Level.EXHAUSTED);
+  }
+
+  @Test
+  void whatEachVolumeKeepsBackIsNoRoom() {
+    assertThat(levelOf(node("a", 1, 1), node("b", 1, 1), node("c", 1, 1)))
+        .isEqualTo(Level.EXHAUSTED);
+    assertThat(levelOf(node("a", 2, 1), node("b", 2, 1), node("c", 2, 1)))
+        .isEqualTo(Level.AVAILABLE);
+  }
+
+  @Test
+  void norIsRoomInOneRackAlone() {
+    assertThat(levelOf(node("a", 90), node("a", 90), node("b", 1), node("c", 1)))
+        .isEqualTo(Level.EXHAUSTED);
+    assertThat(levelOf(node("a", 90), node("b", 90), node("c", 0))).isEqualTo(Level.AVAILABLE);
+  }
+
+  /** Three volumes that each have only what they keep back. */
+  @Test
+  @KnownBug("E19")
+  void aUserWhoIsToldOnlyTheSumFindsOutInTimeToo() {
+    assertThat(HdfsSpace.of(3 * GIB, 300 * GIB).isFull()).isTrue();
+  }
+
+  @Test
+  void aDataNodeThatIsTheFirstToBeBackIsNotFull() {
+    assertThat(levelOf(node("a", 90))).isEqualTo(Level.AVAILABLE);
+  }
+
+  private static Level levelOf(DatanodeStorageReport... reports) {
+    HdfsSpace.Room room = HdfsSpace.usable(List.of(reports), GIB);
+    return HdfsSpace.of(room.remaining(), room.capacity()).level();
+  }
+
+  /** Each of its volumes has 100 GiB, of which so many are free. */
+  private DatanodeStorageReport node(String rack, long... free) {
+    DatanodeInfo node =
+        new DatanodeInfo.DatanodeInfoBuilder()
+            .setIpAddr("10.0.0." + ++nodes)
+            .setNetworkLocation("/" + rack)
+            .setCapacity(100 * GIB * free.length)
+            .build();
+    var storage = new DatanodeStorage("volume");
+    return new DatanodeStorageReport(
+        node,
+        LongStream.of(free)
+            .mapToObj(it -> new StorageReport(storage, false, 100 * GIB, 0, it * GIB, 0, 0))
+            .toArray(StorageReport[]::new));
   }
 
   @Test
