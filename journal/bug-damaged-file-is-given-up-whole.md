@@ -35,7 +35,7 @@ What was in the lost blocks is still gone, deletes included, so **cells that tho
 ## What it cost
 
 - Such a shard opens only after it has read the file twice and written it once, and not while storage is too full for that. Each shard that shares a file reads all of it. The copy waits for every live file node that has a copy, as that of a log does.
-- Formats: the coordinator's snapshot has version 10, and its log one more kind of record. Versions 8 and 9 are still read. Protocols: two more fields in the command to open. Upgrade all servers before giving anything up.
+- Formats: the coordinator's log has one more kind of record, and a snapshot that is taken while a file is marked has version 10. Nothing else that is stored changes. Protocols: two more fields in the command to open. Upgrade all servers before giving anything up.
 
 ## What is not covered
 

@@ -50,7 +50,10 @@ final class SnapshotFormat {
 
   static void write(Encoder out, Image image) {
     Counters last = image.counters();
-    out.number(VERSION)
+    // So that an earlier release can still take over, except while a file is being given up.
+    boolean givenUp = image.shards().stream().anyMatch(it -> it.contents().hasGivenUpFiles());
+    long version = givenUp ? VERSION : WITHOUT_GIVEN_UP;
+    out.number(version)
         .number(last.table())
         .number(last.shard())
         .number(last.epoch())
@@ -59,7 +62,7 @@ final class SnapshotFormat {
         .list(image.servers(), SnapshotFormat::writeServer)
         .list(image.recoveries(), SnapshotFormat::writeRecovery)
         .list(image.tables(), SnapshotFormat::writeTable)
-        .list(image.shardsByKey(), SnapshotFormat::writeShard)
+        .list(image.shardsByKey(), (_, shard) -> writeShard(out, shard, version))
         .list(
             new TreeMap<>(image.sharedFiles()).entrySet(),
             (_, file) -> out.text(file.getKey()).number(file.getValue()))
@@ -185,13 +188,16 @@ final class SnapshotFormat {
     return new Table.Head(schema, in.number(), in.choice(TABLE_STAGES), in.number(), in.integer());
   }
 
-  private static void writeShard(Encoder out, Shard shard) {
+  private static void writeShard(Encoder out, Shard shard, long version) {
     out.shardId(shard.id()).table(shard.table()).range(shard.range());
     out.list(
         shard.contents().files(),
         (_, file) -> {
           writeRange(out.text(file.path()).number(file.bytes()), file.range(), shard);
-          out.locator(file.locator()).flag(file.givenUp());
+          out.locator(file.locator());
+          if (version > WITHOUT_GIVEN_UP) {
+            out.flag(file.givenUp());
+          }
         });
     out.list(
         shard.contents().bequests(),
