@@ -30,7 +30,7 @@ The rule of two copies in two racks is unchanged.
 
 `HdfsDefaultsTest.aLogLeavesASlowDiskAndStaysAway` has E16. `aLogLeavesAHungDiskThoughThereAreOnlyThreeDataNodes` has E17: it again hangs each disk in turn and allows 5 s, as E15's test first did, and one of its writers lives through all three. `SparePipelinesTest.norDoManyThatWereHeldUpTogether` has the doubling.
 
-RUNS
+The tester's two scripts were run once each with the fix: four hangs in a row, and 30 s each of syncs of 1.2 and 2.2 s. No request took over 4 s, nobody was evicted, and no write was lost.
 
 ## What it cost
 
