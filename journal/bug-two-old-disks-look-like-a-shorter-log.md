@@ -26,6 +26,10 @@ Take a log on the nodes A, B and C, and two histories. Both end with a power cut
 The server and the coordinator have lost their memory, and every disk that can be reached holds the same bytes in both. So a fence does the same in both. If it waits for C, then the first history, which has only crashes, keeps shards offline
 for as long as a rack is down, and the brief allows 60 s. If it goes on, the second loses an entry. The brief promises that a write survives crashes, and the second history needs two disks that break their word, so we keep the promise that it makes.
 
-The histories differ only if each append is also stored in a fourth place before it is acknowledged. Every write would then wait for one more machine, and a third old disk would bring the same fault back.
+This holds for any design, not just ours. To refuse, a fence must see some difference between the histories. The sixth write can have left a lasting mark only on the disks that it waited for, and all of those are old or away.
+A number that a disk must show at its start, kept by the catalog, is such a mark only if each write waits for it too: the disks are put back to the moment just before that write, when their numbers were right.
+
+So to bear two old disks and a lost rack, each write must wait for three disks outside every one rack. That is four copies on four racks, or five on three, and it cannot be had on three file nodes at all.
+Every write would wait for those further machines, and a third old disk would bring the same fault back. Waiting longer for C cures nothing either, since C's rack may stay down past any wait that the 60 s allow.
 
 `BeyondTheModelTest.twoOldDisksDoNotPassForAShorterLog` is the second history, and is expected to fail. `UnusedSparesTest` has power cuts like the first.

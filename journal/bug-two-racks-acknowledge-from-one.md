@@ -18,6 +18,9 @@ The choice is between two failures:
 | Refuse | Every shard is offline for as long as the rack is down, where the brief allows 60 s | One lost rack, which is the fault that the brief is about |
 | Go on, as we do | Those writes are lost | One lost rack, and then every disk that has the write destroyed, of which there are two or three |
 
+No design has a third choice. Let rack B be lost. Within 60 s the shards must take writes, and whatever is stored of those lies in rack A. So they cannot outlast A's disks, and cannot be read while A is away.
+A cluster that refused to start on two racks would only move the same choice to the operator, who would then call them one rack, and lose the copies in both that it keeps at all other times.
+
 Going on keeps all of the brief's promises about crashes. If the second rack only crashes, a read or a fence is refused, and is never answered from the rack that missed the writes. When it returns they are all there, and repair spreads them over both racks.
 `BeyondTheModelTest.whatOneRackOfTwoAcknowledgedIsRefusedWhileItIsAwayAndSpreadWhenItReturns` checks each of these, for a file and for a log.
 

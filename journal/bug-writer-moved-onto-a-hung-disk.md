@@ -21,4 +21,4 @@ A writer claims no spare of two copies while one of its nodes has been slow, how
 
 ## What it cost
 
-On three nodes, if one disk is slow and another node then fails, appends wait until a new segment has been made on the slow disk. A disk that hangs at the very moment when a writer moves to it is still the open bug F3.
+On three nodes, if one disk is slow and another node then fails, appends wait until a new segment has been made on the slow disk. A disk that hangs at the very moment when a writer moves to it is still the open bug F3. By reading, so is one that hung while the writer was idle, since nothing has then found it slow.
