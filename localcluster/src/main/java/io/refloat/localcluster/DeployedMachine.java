@@ -61,6 +61,10 @@ public final class DeployedMachine {
     return processes.living(node);
   }
 
+  public Path data(Node node) {
+    return folder.data(node);
+  }
+
   public Path log(Node node) {
     return folder.log(node);
   }

@@ -4,6 +4,7 @@ import io.refloat.cli.catalog.CatalogLayout;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.PassedOptions;
 import io.refloat.cli.frame.StorageOption;
+import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.localcluster.DeployedMachine;
 import io.refloat.localcluster.MachinePlan;
 import io.refloat.localcluster.MachinePlan.Crew;
@@ -140,6 +141,8 @@ final class MachineUpCommand extends MachineSubcommand {
     }
     CatalogLayout.weakness(shared.catalog().stream().map(Address::host).toList())
         .ifPresent(warning -> output().note(warning + "."));
+    // Or the nodes that have no folder would start, and stay on among those of the other build.
+    machine.nodes().forEach(node -> FolderFormat.requireNoOtherRecord(machine.data(node)));
     output().progress("starting " + machine.nodes().size() + " nodes");
     machine.up();
     printNodes(machine);

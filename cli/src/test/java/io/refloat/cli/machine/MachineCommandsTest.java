@@ -11,6 +11,7 @@ import io.refloat.localcluster.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,6 +66,18 @@ class MachineCommandsTest {
     succeed("machine up" + dirOf(CONTROL));
     succeed("machine up" + dirOf(STORE));
     assertThat(succeed("get t row --cluster " + CONTROL + ":7300").out()).contains("kept");
+  }
+
+  @Test
+  void noNodeStartsOnAMachineThatHoldsDataOfAnotherFormat() throws Exception {
+    Path data =
+        Files.createDirectories(folder.resolve(STORE + "/nodes/" + STORE + "-file-node-1/data"));
+    Files.write(data.resolve("format"), ByteBuffer.allocate(8).putInt(1).putInt(~1).array());
+
+    Invocation start = refloat(up(STORE, "--servers 1 --file-nodes 1"));
+
+    assertThat(start.err()).contains("holds data of format 1");
+    assertThat(status(STORE).findValuesAsText("state")).containsOnly("dead");
   }
 
   @Test

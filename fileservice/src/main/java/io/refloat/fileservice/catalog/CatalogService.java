@@ -9,6 +9,7 @@ import io.refloat.fileservice.catalog.group.Leadership;
 import io.refloat.fileservice.catalog.group.Member.Duties;
 import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.Wire;
+import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.Routes;
@@ -201,6 +202,7 @@ public final class CatalogService {
     Leader leader = ready();
     return LocateReply.newBuilder()
         .setTerm(member.term())
+        .setFormat(FolderFormat.CURRENT)
         .setLeading(leader != null)
         .setCatalog(leader == null ? member.catalogId() : leader.catalogId())
         .setLeader(member.leader().map(Address::toString).orElse(""))

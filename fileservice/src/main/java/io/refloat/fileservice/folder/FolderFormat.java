@@ -45,10 +45,21 @@ public final class FolderFormat {
     int found = read(folder, used).orElse(CURRENT);
     if (found != CURRENT) {
       throw new IllegalStateException(
-          ("%s holds data of format %d, and this build reads only format %d. Nothing was changed;"
-                  + " start the build that wrote it%s")
-              .formatted(folder, found, CURRENT, found == UNNUMBERED ? IF_LOST : ""));
+          refusalOf(folder, found) + (found == UNNUMBERED ? IF_LOST : ""));
     }
+  }
+
+  /** The same for a folder that says what it holds. One that has lost its record passes. */
+  public static void requireNoOtherRecord(Path folder) {
+    if (Files.exists(fileIn(folder))) {
+      require(folder, "*");
+    }
+  }
+
+  public static String refusalOf(Object holder, int found) {
+    return ("%s holds data of format %d, and this build reads only format %d. Nothing was changed;"
+            + " start the build that wrote it")
+        .formatted(holder, found, CURRENT);
   }
 
   /** Durable once the folder has been synced. */

@@ -1,14 +1,18 @@
 package io.refloat.fileservice.catalog;
 
 import static io.refloat.fileservice.catalog.LocalCatalog.PATIENCE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.environment.Environment;
 import io.refloat.fileservice.catalog.client.CatalogClient;
+import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.CatalogAdminGrpc;
+import io.refloat.protocol.files.LocateReply;
 import io.refloat.storage.StorageException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,6 +69,23 @@ class LeaderSearchTest {
       var client = new CatalogClient(network, Environment.system(), List.of(follower));
 
       assertThat(client.status(PATIENCE).getMembersCount()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aLeaderOfAnotherFormatIsNotUsed() {
+    var reply =
+        LocateReply.newBuilder()
+            .setLeading(true)
+            .setCatalog(1)
+            .setFormat(FolderFormat.CURRENT + 1)
+            .build();
+    var routes = new Routes().add(CatalogAdminGrpc.getLocateMethod(), _ -> completedFuture(reply));
+    try (var network = new GrpcNetwork();
+        var leader = network.listen(new Address("127.0.0.1", 0), routes)) {
+      var client = new CatalogClient(network, Environment.system(), List.of(leader.address()));
+
+      assertThatThrownBy(() -> client.status(TROUBLE)).hasMessageContaining("holds data of format");
     }
   }
 

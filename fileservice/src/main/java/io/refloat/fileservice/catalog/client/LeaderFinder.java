@@ -3,6 +3,7 @@ package io.refloat.fileservice.catalog.client;
 import io.grpc.Status;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Signal;
+import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.WrongClusterException;
@@ -158,6 +159,12 @@ final class LeaderFinder {
       if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
         cannotJoin.put(member, String.valueOf(status.getDescription()));
       }
+      return;
+    }
+    if (reply.getFormat() != 0 && reply.getFormat() != FolderFormat.CURRENT) {
+      // Servers and coordinators have no folder that would stop them from writing ours into it.
+      cannotJoin.put(member, FolderFormat.refusalOf("the catalog at " + member, reply.getFormat()));
+      doubt(member);
       return;
     }
     boolean serves = reply.getLeading() || isNeededAsRelay(reply);
