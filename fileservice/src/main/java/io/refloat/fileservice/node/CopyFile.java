@@ -16,7 +16,6 @@ final class CopyFile implements AutoCloseable {
   private static final int TRANSFER_BYTES = 256 << 10;
 
   private static final int SEEK_WINDOW_BYTES = 32 << 10;
-  private static final long MOST_GUESSED_BYTES = 128 << 20;
   private static final int SECTOR_BYTES = 512;
 
   private final Disk disk;
@@ -107,8 +106,7 @@ final class CopyFile implements AutoCloseable {
   /**
    * Where the first valid frame from {@code offset} on begins, or -1. No payload can pose as a
    * frame, since its writer does not know the segment's id. But an array of small numbers looks
-   * like a header at every step, and to verify them all would take hours. So after a while only
-   * those are verified that a neighbour bears out.
+   * like a header at every step, and to read all that each claims would take hours.
    */
   private long nextValid(long offset, long limit) throws IOException {
     long end = Math.min(limit, size());
@@ -119,7 +117,8 @@ final class CopyFile implements AutoCloseable {
         && beginsFrame(afterFirst, end)) {
       return afterFirst; // only a payload is damaged, as is usual
     }
-    long guessedBytes = 0;
+    var checksums = new PrefixChecksums(this::bytesAt, offset);
+    int seed = Frames.checksumOf(segment);
     for (long from = offset; from < end; from += SEEK_WINDOW_BYTES) {
       ByteBuffer window = bytesAt(from, SEEK_WINDOW_BYTES + Frames.HEADER_BYTES - 1);
       for (int at = 0; at < SEEK_WINDOW_BYTES && from + at < end; at++) {
@@ -127,13 +126,9 @@ final class CopyFile implements AutoCloseable {
         if (!Frames.mayBeginAt(window, at) || after > end) {
           continue;
         }
-        guessedBytes += Frames.sizeAt(window, at);
-        boolean worthIt =
-            guessedBytes <= MOST_GUESSED_BYTES
-                || from + at == afterFirst
-                || after == end
-                || numberAt(after) == Frames.numberAt(window, at) + 1;
-        if (worthIt && beginsFrame(from + at, end)) {
+        int checked = Frames.sizeAt(window, at) - Frames.CHECKSUM_BYTES;
+        if (checksums.of(seed, after - checked, checked) == window.getInt(at)
+            && beginsFrame(from + at, end)) {
           return from + at;
         }
       }

@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
  */
 public final class Frames {
   public static final int HEADER_BYTES = 16;
+  public static final int CHECKSUM_BYTES = 4;
 
   /** For the first frame of a log's segment, whose number only its writer knows. */
   public static final long ANY_NUMBER = -1;
@@ -94,6 +95,11 @@ public final class Frames {
     return sizeAt(untrusted, at) > 0
         && numberAt(untrusted, at) >>> LIKELY_NUMBER_BITS == 0
         && untrusted.getLong(at) != 0;
+  }
+
+  /** Of the segment's id alone, with which the checksum of each of its frames begins. */
+  public static int checksumOf(SegmentId segment) {
+    return new Checksum(segment).of(ByteBuffer.allocate(CHECKSUM_BYTES), 0, CHECKSUM_BYTES);
   }
 
   /** The number that the frame at {@code at} claims. Its header must be there. */

@@ -35,7 +35,14 @@ class CopyFileTest {
 
   /** The damage is in a length, in a number, or in a payload. */
   @ParameterizedTest
-  @CsvSource({"5, 0, 1000000", "15, 0, 1000000", "1000, 0, 1000000", "1000, 1000000, 1000004"})
+  @CsvSource({
+    "5, 0, 1000000",
+    "15, 0, 1000000",
+    "1000, 0, 1000000",
+    "1000, 1000000, 1000004",
+    "5, 1000000, 1000004",
+    "15, 1000000, 1000004"
+  })
   void theSearchPastADamagedArrayOfSmallNumbersEnds(
       int damaged, long least, long bound, @TempDir Path folder) throws IOException {
     var numbers = ByteBuffer.allocate(2 << 20);
