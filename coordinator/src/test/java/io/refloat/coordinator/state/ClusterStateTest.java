@@ -3,9 +3,12 @@ package io.refloat.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.coordinator.format.ClusterDomain;
 import io.refloat.coordinator.state.Change.Advance;
 import io.refloat.protocol.Address;
 import io.refloat.storage.FencedLog.Span;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,20 @@ class ClusterStateTest {
               child, List.of(), state.shard(child).contents().files(), 0, false));
     }
     assertThat(state.files().garbage()).containsExactly(FILE.path());
+  }
+
+  @Test
+  void aFileThatIsGivenUpStaysSoThroughASplitAndASnapshot() {
+    apply(new Change.FilesGivenUp(FIRST, List.of(FILE.path())));
+    splitAtM();
+    var snapshot = new ByteArrayOutputStream();
+    new ClusterDomain().writeSnapshot(state, snapshot);
+
+    ClusterState read =
+        new ClusterDomain().readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+
+    assertThat(read.shards()).hasSize(2).allMatch(shard -> shard.contents().hasGivenUpFiles());
+    assertThat(read.files().garbage()).isEmpty();
   }
 
   @Test
