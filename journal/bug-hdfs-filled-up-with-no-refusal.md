@@ -19,8 +19,6 @@ And room in one rack kept the sum high, though nothing is acknowledged from one 
 
 `HdfsSpaceTest.whatEachVolumeKeepsBackIsNoRoom` and `norIsRoomInOneRackAlone` have the two cases.
 
-RUNS
-
 ## What it cost
 
 Puts are refused earlier, by a gigabyte for each volume. Each process fetches the list every 30 s, and whenever the sum has moved by an eighth of the room that is left. We have not measured that with hundreds of DataNodes.

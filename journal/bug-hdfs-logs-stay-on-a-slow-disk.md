@@ -34,7 +34,7 @@ The tester's two scripts were run once each with the fix: four hangs in a row, a
 
 ## What it cost
 
-A log now has two copies, not three, for as long as one of only three DataNodes is over a second slower than the others. While every disk is that slow, each process writes three files of one byte every few seconds.
+A log now has two copies, not three, for as long as one of only three DataNodes is over a second slower than the others. While every disk is that slow, each process writes up to six files of one byte every few seconds.
 
 ## What is left
 

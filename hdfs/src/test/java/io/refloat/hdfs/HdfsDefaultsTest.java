@@ -83,6 +83,21 @@ class HdfsDefaultsTest {
     }
   }
 
+  /** The writer reaches it, and its disk is quick. */
+  @Test
+  void aLogLeavesADataNodeThatTheOthersCannotReach(@TempDir Path disks) throws Exception {
+    var hadoopsDefault = Map.of("dfs.client.socket-timeout", "60000");
+    try (var hdfs =
+        new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES, hadoopsDefault)) {
+      TestLog log = new TestLog(hdfs, "log").write(1);
+      try (var _ = hdfs.cutLinksOf("c1")) {
+        assertThat(log.append()).succeedsWithin(Duration.ofSeconds(10));
+      } finally {
+        log.crash();
+      }
+    }
+  }
+
   /** A sync ends before the disk is found out, and so does each later probe of it. */
   @Test
   void aLogLeavesASlowDiskAndStaysAway(@TempDir Path disks) throws Exception {

@@ -36,6 +36,7 @@ import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.jspecify.annotations.Nullable;
 
 /** Hadoop's NameNode and DataNodes in this process, on real sockets and disks. */
 final class TestHdfs implements AutoCloseable {
@@ -135,6 +136,28 @@ final class TestHdfs implements AutoCloseable {
           public void delayWriteToDisk() {
             if (itsThreads.equals(Thread.currentThread().getThreadGroup())) {
               healed.copy().completeOnTimeout(null, delay.toNanos(), TimeUnit.NANOSECONDS).join();
+            }
+          }
+        });
+    return () -> {
+      DataNodeFaultInjector.set(new DataNodeFaultInjector());
+      healed.complete(null);
+    };
+  }
+
+  /** Packets between it and any other DataNode wait until the result is closed. */
+  Closeable cutLinksOf(String name) throws ReflectiveOperationException {
+    DataNode node = Objects.requireNonNull(dataNodes.get(name));
+    Object itsThreads = fieldOf(node, "threadGroup");
+    var healed = new CompletableFuture<Void>();
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void stopSendingPacketDownstream(@Nullable String next) {
+            if (next != null
+                && (next.endsWith(":" + node.getXferPort())
+                    || itsThreads.equals(Thread.currentThread().getThreadGroup()))) {
+              healed.join();
             }
           }
         });

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the DataNode whose hung or slow disk holds up a pipeline, by syncing a byte on each alone.
- * Such a DataNode answers calls and sends heartbeats, so nothing else gives it away. Thread-safe.
+ * If all are quick, it tries each pair, for a link between two that is cut. Such a DataNode answers
+ * calls and sends heartbeats, so nothing else gives it away. Thread-safe.
  */
 public final class HungDisks {
   private static final Logger log = LoggerFactory.getLogger(HungDisks.class);
@@ -37,16 +38,19 @@ public final class HungDisks {
   private final DFSClient client;
   private final Environment environment;
   private final AtomicBoolean comparing = new AtomicBoolean();
-  private final Map<DatanodeInfo, CompletableFuture<Void>> probes = new ConcurrentHashMap<>();
+  private final Map<List<DatanodeInfo>, CompletableFuture<Void>> probes = new ConcurrentHashMap<>();
 
   private final Map<DatanodeInfo, Mark> hung = new ConcurrentHashMap<>();
   private final AtomicLong found = new AtomicLong();
 
   /**
    * @param root the store in which the disk is probed
+   * @param route the DataNode alone, or with one to which its link is at fault
    * @param quick well below what it failed to sync in, or a slow disk would come and go
    */
-  private record Mark(StoreRoot root, Duration quick) {}
+  private record Mark(StoreRoot root, List<DatanodeInfo> route, Duration quick) {}
+
+  private record Trial(List<List<DatanodeInfo>> late, Duration allowed) {}
 
   HungDisks(DFSClient client, Environment environment) {
     this.client = client;
@@ -81,7 +85,7 @@ public final class HungDisks {
   boolean isHung(DatanodeInfo node) {
     Mark mark = hung.get(node);
     if (mark != null) {
-      var _ = probe(node, mark.root());
+      var _ = probe(mark.route(), mark.root());
     }
     return mark != null;
   }
@@ -96,18 +100,11 @@ public final class HungDisks {
       return;
     }
     try {
-      long start = environment.nanos();
-      var syncs = nodes.stream().map(node -> probe(node, root)).toArray(CompletableFuture[]::new);
-      environment.await(CompletableFuture.anyOf(syncs), WAIT_FOR_QUICKEST);
-      Duration allowed = PATIENCE.plus(environment.since(start).multipliedBy(2));
-      environment.sleep(allowed);
-      List<DatanodeInfo> late =
-          nodes.stream().filter(node -> !syncs[nodes.indexOf(node)].isDone()).toList();
-      if (late.size() == 1
-          && hung.putIfAbsent(late.getFirst(), new Mark(root, allowed.dividedBy(2))) == null) {
-        nodes.stream().filter(node -> !late.contains(node)).forEach(hung::remove);
-        found.incrementAndGet();
-        log.warn("The disk of {} hangs, so new files avoid it", late.getFirst().getHostName());
+      Trial disks = tryEach(nodes.stream().map(List::of).toList(), root);
+      if (disks.late().size() == 1) {
+        mark(disks.late().getFirst().getFirst(), nodes, disks, root);
+      } else if (disks.late().isEmpty() && nodes.size() == 3) {
+        compareLinks(nodes, root);
       }
     } catch (ExecutionException | TimeoutException e) {
       log.debug("No disk of {} is quick", nodes, e);
@@ -118,44 +115,91 @@ public final class HungDisks {
     }
   }
 
+  /** Keeps the first pair that syncs and is enough. A writer's own DataNode comes first. */
+  private void compareLinks(List<DatanodeInfo> nodes, StoreRoot root)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    List<List<DatanodeInfo>> pairs =
+        List.of(
+            nodes.subList(0, 2), List.of(nodes.getFirst(), nodes.getLast()), nodes.subList(1, 3));
+    Trial links = tryEach(pairs, root);
+    if (!links.late().isEmpty()) {
+      pairs.stream()
+          .filter(pair -> !links.late().contains(pair) && root.redundancy().isEnough(pair))
+          .flatMap(pair -> nodes.stream().filter(node -> !pair.contains(node)))
+          .findFirst()
+          .ifPresent(third -> mark(third, nodes, links, root));
+    }
+  }
+
+  /** The others have just done better, so any marks of theirs go. */
+  private void mark(DatanodeInfo node, List<DatanodeInfo> compared, Trial trial, StoreRoot root) {
+    List<DatanodeInfo> route =
+        trial.late().stream().filter(it -> it.contains(node)).findFirst().orElseThrow();
+    if (hung.putIfAbsent(node, new Mark(root, route, trial.allowed().dividedBy(2))) == null) {
+      compared.stream().filter(other -> !other.equals(node)).forEach(hung::remove);
+      found.incrementAndGet();
+      log.warn(
+          "A sync on {} hangs, so new files avoid {}",
+          route.stream().map(DatanodeInfo::getHostName).toList(),
+          node.getHostName());
+    }
+  }
+
+  private Trial tryEach(List<List<DatanodeInfo>> routes, StoreRoot root)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    long start = environment.nanos();
+    var syncs = routes.stream().map(route -> probe(route, root)).toArray(CompletableFuture[]::new);
+    environment.await(CompletableFuture.anyOf(syncs), WAIT_FOR_QUICKEST);
+    Duration allowed = PATIENCE.plus(environment.since(start).multipliedBy(2));
+    try {
+      environment.await(CompletableFuture.allOf(syncs), allowed);
+    } catch (TimeoutException _) {
+      // Some are late.
+    }
+    return new Trial(
+        routes.stream().filter(it -> !syncs[routes.indexOf(it)].isDone()).toList(), allowed);
+  }
+
   /** Ends only if a sync succeeds. */
-  private CompletableFuture<Void> probe(DatanodeInfo node, StoreRoot root) {
+  private CompletableFuture<Void> probe(List<DatanodeInfo> route, StoreRoot root) {
     var synced = new CompletableFuture<Void>();
-    CompletableFuture<Void> earlier = probes.putIfAbsent(node, synced);
+    CompletableFuture<Void> earlier = probes.putIfAbsent(route, synced);
     if (earlier != null) {
       return earlier;
     }
     environment.startDedicated(
-        "hdfs-probe " + node,
+        "hdfs-probe " + route,
         () -> {
           try {
-            syncOn(node, root, synced);
+            syncOn(route, root, synced);
           } catch (IOException | RuntimeException e) {
-            log.debug("Cannot sync a byte on {}", node, e);
+            log.debug("Cannot sync a byte on {}", route, e);
           } finally {
-            probes.remove(node);
+            probes.remove(route);
           }
         });
     return synced;
   }
 
-  private void syncOn(DatanodeInfo node, StoreRoot root, CompletableFuture<Void> synced)
+  private void syncOn(List<DatanodeInfo> route, StoreRoot root, CompletableFuture<Void> synced)
       throws IOException {
     long start = environment.nanos();
     String path = root.stagingPath();
     var flags = EnumSet.of(CreateFlag.CREATE, CreateFlag.SHOULD_REPLICATE);
-    InetSocketAddress[] only = {
-      InetSocketAddress.createUnresolved(node.getIpAddr(), node.getXferPort())
-    };
+    InetSocketAddress[] only =
+        route.stream()
+            .map(node -> InetSocketAddress.createUnresolved(node.getIpAddr(), node.getXferPort()))
+            .toArray(InetSocketAddress[]::new);
+    short copies = (short) route.size();
     try (DFSOutputStream out =
-        client.create(path, null, flags, false, (short) 1, BLOCK_BYTES, null, 512, null, only)) {
+        client.create(path, null, flags, false, copies, BLOCK_BYTES, null, 512, null, only)) {
       out.write(0);
       out.hsync();
       synced.complete(null);
       Duration taken = environment.since(start);
-      // The NameNode may have chosen another.
-      if (HdfsTree.pipelineOf(out).contains(node)) {
-        hung.computeIfPresent(node, (_, mark) -> taken.compareTo(mark.quick()) < 0 ? null : mark);
+      // The NameNode may have chosen others.
+      if (HdfsTree.pipelineOf(out).containsAll(route)) {
+        hung.values().removeIf(it -> it.route().equals(route) && taken.compareTo(it.quick()) < 0);
       }
     } finally {
       client.delete(path, false);
