@@ -12,4 +12,4 @@ Every process was paused for 20 s, and one machine woke 4 s before the others. A
 
 **Test.** `RunningTimeTest.theFirstMachineToWakeStampsNothingInThePastInATableWithNoLimitOnAge` failed without the fix, with a stamp 20 s behind. The tester's case was not run again with real processes, and nobody else has attacked the fix.
 
-**Cost.** By reading: if both clocks of a machine leap while nobody answers its server, its timestamps in such tables are ahead, as [with any lone wrong clock](bug-timestamps-without-right-clocks.md). It cannot tell that from a pause.
+**Cost.** By reading: if both clocks of a machine leap while nobody answers its server, its timestamps in such tables are ahead, as [with any lone wrong clock](bug-timestamps-without-right-clocks.md). It cannot tell that from a pause. That was [C43](bug-cut-off-server-stamps-by-a-leapt-clock.md), since whose fix such a server refuses writes instead.

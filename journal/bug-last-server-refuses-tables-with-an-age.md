@@ -6,12 +6,12 @@ Found by: a tester of the cluster's time, with real processes. It is what is lef
 
 ## What a user sees
 
-Requests to tables with a limit on age fail with "the time could not be confirmed or recorded" while all of this holds:
+Requests to tables with a limit on age fail with "the request needs the cluster's time, which could not be confirmed or recorded" while all of this holds:
 - No coordinator answers.
 - None of the server's witnesses answers with the cluster's time.
 - No restarted witness, and no file node of another machine, has a wall clock within 250 ms of the server's time. HDFS shows no clock. If the server was suspended, no right clock agrees with it.
 
-Other tables are served, and nothing is lost. Start a coordinator.
+Other tables are served, but for writes if the server has also been paused for over 2 s. Nothing is lost. Start a coordinator.
 
 ## Why it stays
 

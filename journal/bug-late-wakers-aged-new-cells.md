@@ -17,4 +17,4 @@ Every server and coordinator was paused for 35 s, and one machine woke 2 s befor
 
 **Cost.** Such a pause counts as time off, so expiry is late by it. If both clocks of the only machine of servers leap while no coordinator answers, its timestamps are ahead, as [with any lone wrong clock](bug-timestamps-without-right-clocks.md). It cannot tell that from a pause, and a stamp that is behind would lose the cell.
 
-**Limits.** This fix missed [tables with no limit on age](bug-first-waker-stamped-plain-tables-in-the-past.md) (C28) and [a second pause of the coordinator](bug-second-pause-left-the-marks-unread.md) (C27). A suspended machine knows of no gap, and [can still stamp by a time that is caught up with later](bug-paused-servers-age-what-a-suspended-one-stamped.md) (C29, open).
+**Limits.** This fix missed [tables with no limit on age](bug-first-waker-stamped-plain-tables-in-the-past.md) (C28) and [a second pause of the coordinator](bug-second-pause-left-the-marks-unread.md) (C27). A suspended machine knows of no gap, and [could still stamp by a time that is caught up with later](bug-paused-servers-age-what-a-suspended-one-stamped.md) (C29).

@@ -1,27 +1,28 @@
 # Paused servers age what a suspended machine stamped on waking
 
-Id: C29. Status: open.
+Id: C29. Status: fixed.
 
 Found by: a tester, with real processes, who attacked the fixes of [C24](bug-late-wakers-aged-new-cells.md) and [C26](bug-woken-coordinator-did-not-read-the-marks.md).
 
-## What a user sees
+## How it showed
 
 The machine with the only coordinator and a server is suspended, so that its clocks stand still. A moment later the other servers are paused. The machine wakes first, 22 s later, and acknowledges puts with timestamps that are 23 s behind.
 When the others are resumed, those cells can age by the whole pause at once: one that was to live for 20 s was gone after 12 s. That happened in two of six runs. In others the cell survived, but timestamps stayed behind, also in tables with no limit on age.
-
-Resume paused servers before a suspended coordinator's machine. That advice follows from the cause.
 
 ## Cause
 
 Paused servers leave no [marks](cluster-time.md#monotonic-clocks-that-stop-or-leap) in storage, so nothing moves the woken coordinator's time. It confirms its own server's old time, although most wall clocks are ahead.
 The other servers then bear out each other's pause, and `ClusterClock.follow` catches up with them, past what was stamped meanwhile.
 
-## Test
+## Fix
 
-`RunningTimeTest.serversThatWerePausedAgeNothingThatASuspendedMachineStampedOnWaking`, marked as a known bug. The cell is there before the others wake, and gone 5 s later.
+The first of [the invariants](cluster-time.md#four-invariants): a time is confirmed or copied only while two machines show it. The woken coordinator hears no other machine, so it gives no word. If that lasts it makes a cold start, after which the sleepers' pause no longer counts.
+The same rule closes three neighbours: a restarted server or a new coordinator that copies the woken machine's time and then confirms it, and one sleeper that gives up its gap on that machine's word alone.
 
-## Left to try
+## Tests
 
-No cure has been attempted, for it was found too late to test one.
-- A catch-up past a time that cells were stamped by keeps the old line for them, as a step does.
-- Or the coordinator confirms nothing while most wall clocks are ahead and most servers are silent, and makes a cold start then.
+In `RunningTimeTest`: `serversThatWerePausedAgeNothing…`, `norDoTheyIfAFreshProcessHasCopied…` and `norIfOneOfThemWakesEarly…`. `StoppedClocksRun` draws such faults at random.
+
+[What it cost](cluster-time.md#what-the-invariants-cost) is told with the design. Until another server wakes, the woken machine's [timestamps are still behind](bug-woken-machine-stamps-in-the-past.md) (C44).
+
+**Weighed and not built.** Keeping the old line when the time catches up. What the sleepers had hidden by then would come back.

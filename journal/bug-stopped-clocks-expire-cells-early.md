@@ -22,7 +22,7 @@ Now no witness is on a server's own machine. Such servers ask the coordinator, a
 As a second defence, a coordinator does not follow one server far ahead if that server's own wall clock shows the coordinator's time.
 `RunningTimeTest.aLeapOfTheMachineThatHasEveryServer…` and `ClusterClockTest.aServerWhoseMonotonicClockHasLeapt…` failed without this. The same tester found [C24](bug-late-wakers-aged-new-cells.md).
 
-[What it cost](cluster-time.md#what-it-cost) is told with the design. [Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) are still believed.
+[What it cost](cluster-time.md#what-it-cost) is told with the design. [Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) were fixed later.
 
 | weighed earlier | why not |
 |---|---|
@@ -30,4 +30,4 @@ As a second defence, a coordinator does not follow one server far ahead if that 
 | Keep that line on the one server | It would have to be stored with each shard, through moves, splits and merges. |
 | Notice that the wall clock has been put right | That happens some time after waking, and a wrong wall clock looks the same. |
 
-Still open: [C42](bug-leap-of-the-only-machine-of-servers.md), a leap of the only machine of servers when the active coordinator is there too.
+So was [C42](bug-leap-of-the-only-machine-of-servers.md), a leap of the only machine of servers when the active coordinator is there too.

@@ -15,7 +15,7 @@ It confirms no time while it reads them, nor for 3 s after they have moved its t
 
 **Cost.** One listing of a small folder for each silence or eviction. The only server also refuses those tables while a new coordinator has no time yet, which is usually until the next heartbeat.
 
-**Limits.** If the other servers were paused, they have left no marks, and the put can still be lost: [C29](bug-paused-servers-age-what-a-suspended-one-stamped.md), which is open.
+**Limits.** If the other servers were paused, they have left no marks, and the put could still be lost: [C29](bug-paused-servers-age-what-a-suspended-one-stamped.md), which was fixed later.
 The only server left waits just 100 ms for the coordinator's word, and then serves without it. We know this by reading only.
 
 **A failed attempt.** Reading the marks only after a silence. A dead process refuses connections, and is evicted sooner than that.

@@ -72,16 +72,41 @@ If that is before it took a shard over, or before it caught up, it refuses inste
   one thread made about 420 gets a second of such a table and 620 of another. 64 threads made 9,000 to 10,000, against 10,000 to 17,000.
 - A server that reaches no witness, no coordinator and no wall clock that agrees [refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md). If it reaches only the coordinator, each request to them takes a second or two. The servers of a cluster that has them all on one machine wait 100 ms for each while no coordinator runs.
 - While neither a coordinator nor the catalog can record the time, expiry stands still. A server that is paused or suspended then refuses those tables until one of them is back.
-- Other tables wait for one round after their server was paused for over 2 s, and are served whatever comes of it.
+- Other tables wait for one round after their server was paused for over 2 s.
 - If the only processes that know the time are paused, and no witness bears their gap out, it counts as time off: expiry is late by that much.
 - The protocol has a new call, `Witness`, on servers and coordinators, and three more fields. Nothing that is stored has changed.
+
+### Four invariants
+
+Fixes for single cases kept leaving a neighbour open. These are what the three rules above must add up to. A *holder* is a machine with a server that has been told the running time since the last cold start, evicted or not.
+
+**1. Nothing is stamped by a time that somebody may yet catch up past.** A machine that was suspended is behind and cannot tell, so one machine's time is never confirmed or copied on its own word.
+- The coordinator's time is *backed* while two machines show it, or while it hears every holder (`Holders`). Otherwise it confirms nothing, and gives the time to no process that has none. A new coordinator does not count itself.
+- If that lasts, it makes a cold start through which its time simply runs on, and the other holders lose their say. It waits 3 s for that, or 20 s while a silent server has not been evicted.
+- A witness with an open gap confirms nothing. A server gives up its own gap only on the word of two machines, of a backed coordinator, or of another machine's wall clock. If no coordinator answers, all of its witnesses will do, however few.
+- The time steps forwards only when no holder can add the same amount by catching up. It need not wait the usual minute if a server's monotonic clock shows what most wall clocks do.
+
+**2. Nothing is hidden by a time that a cold start falls behind.** The coordinator first leaves a name under `cold-starts/`, and then reads the marks. A server first marks, and then looks for that name. One of them sees the other.
+
+**3. No one machine's clock makes the time run fast.**
+- A gap is borne out only by another machine, if the cluster has one.
+- The coordinator moves a server's copy by at most one part in 600. A larger difference, up to 2 s, is decided by two witnesses, in either direction. The coordinator goes back when most machines refuse its time.
+
+**4. Nothing is stamped while a gap is open**, in any table. The exception is a cluster of one machine while no coordinator answers, which goes by its wall clock.
+
+### What the invariants cost
+
+- While a table has a limit on age, a server that starts waits a second for the time. When the last server outside the coordinator's machine is lost, or the last of all, such tables are refused for about 3 s more, and new servers wait as long. That becomes 20 s if silent servers are not evicted.
+- A server that was paused for over 2 s refuses writes until the gap is settled. That is one round trip if a witness answers, and otherwise takes a coordinator or a file node's clock.
+- Each cold start writes one name to storage, so it needs the catalog to take changes. Each mark needs a listing.
+- The protocol has six more fields, and storage has the folder `cold-starts/`. A server of the version before does not look there, so the invariants hold once every node is new.
 
 ### What is assumed
 
 One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
 No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster cannot tell that it was suspended while no coordinator answers.
 If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
-[Leaps of under 2 s on the coordinator's machine](bug-small-leaps-add-up.md) are still believed.
+A fast clock is outvoted [only if servers are on three machines](bug-fast-clock-among-two-machines.md), and a machine that wakes alone [gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md).
 
 ## A majority of whom?
 
@@ -121,4 +146,5 @@ For the same reason [timestamps can be wrong](bug-timestamps-without-right-clock
 
 `RunningTimeTest`, `WrongClockTest` and `ColdStartRun` run the whole store in virtual time with wrong clocks, and `ClusterClockTest` checks the voting.
 The wide simulation stops the clocks of servers and coordinators, and makes them leap (`ClockFaults`).
+`StoppedClocksRun`, in every plain seed, suspends a whole machine or makes it leap or run fast, while any number of the others are paused, killed or cut off.
 With real processes, a server was suspended for 20 s with every coordinator dead. On waking it hid a cell that had expired meanwhile, and its first timestamp was within 10 ms of the true time.

@@ -190,7 +190,7 @@ public final class Coordinator implements AutoCloseable {
     add(routes, AdminGrpc.getCheckMethod(), (to, _) -> to.checks.check());
     add(routes, MembershipGrpc.getJoinMethod(), (to, ask) -> to.membership.join(ask));
     add(routes, MembershipGrpc.getHeartbeatMethod(), this::heartbeat);
-    add(routes, MembershipGrpc.getWitnessMethod(), (to, _) -> to.membership.witness());
+    add(routes, MembershipGrpc.getWitnessMethod(), (to, it) -> to.membership.witness(it));
     add(routes, MembershipGrpc.getRecordFilesMethod(), (to, ask) -> to.membership.recordFiles(ask));
     add(
         routes,

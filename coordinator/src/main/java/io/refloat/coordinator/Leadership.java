@@ -31,6 +31,7 @@ import io.refloat.coordinator.time.Timekeeping;
 import io.refloat.procedure.Leader;
 import io.refloat.procedure.ProcedureStatus;
 import io.refloat.procedure.Transaction;
+import io.refloat.protocol.TimeWire;
 import io.refloat.storage.ClockReading;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,7 +71,8 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
     this.onEnd = onEnd;
     metrics = new ClusterMetrics(term.metrics(), term.storage(), loads);
     operationLog = new OperationLog(term.environment().metrics());
-    time = new Timekeeping(term, coordinatorsClocks, settings.trustClocks());
+    String machine = TimeWire.machine(settings.advertised().host(), settings.rack());
+    time = new Timekeeping(term, coordinatorsClocks, machine, settings.trustClocks());
     var detector = new FailureDetector(term.timeouts(), term.nanos());
     var evictions = new Evictions(term.environment().metrics());
     var muster = new Muster(detector, term.timeouts());

@@ -108,7 +108,7 @@ class ExcessTest {
             detector,
             new Evictions(Metrics.NONE),
             new Loads(),
-            new Timekeeping(term, List::of, false));
+            new Timekeeping(term, List::of, "", false));
 
     assertThat(
             IntStream.range(0, 100_000)

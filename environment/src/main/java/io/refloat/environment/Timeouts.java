@@ -82,6 +82,11 @@ public record Timeouts(
     return silence.multipliedBy(30);
   }
 
+  /** For how long a heartbeat shows that its machine has the cluster's time. */
+  public Duration clockBacking() {
+    return heartbeat().multipliedBy(3);
+  }
+
   /** How often the coordinator records the running time. */
   public Duration clockRecording() {
     return late();

@@ -11,10 +11,11 @@ public final class StorageLayout {
   public static final String SORTED_FILES = "sorted/";
   public static final String AHEAD_FILES = "ahead/";
   public static final String TIME_MARKS = "time/";
+  public static final String COLD_STARTS = "cold-starts/";
 
   /** Every folder above. */
   public static final List<String> FOLDERS =
-      List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES, TIME_MARKS);
+      List.of(SERVER_LOGS, SORTED_FILES, AHEAD_FILES, TIME_MARKS, COLD_STARTS);
 
   private StorageLayout() {}
 
@@ -40,6 +41,17 @@ public final class StorageLayout {
   /** An empty log, whose name says that the cluster's running time has come this far. */
   public static String timeMark(long coldStarts, long runningMicros) {
     return timeMarkFolder(coldStarts) + runningMicros;
+  }
+
+  /** An empty log, made before that cold start. No mark that is made after it counts. */
+  public static String coldStart(long coldStarts) {
+    return COLD_STARTS + coldStarts;
+  }
+
+  /** Whether that {@link #coldStart} came after so many. */
+  public static boolean isOfALaterColdStart(String path, long coldStarts) {
+    String number = path.substring(COLD_STARTS.length());
+    return number.matches("[0-9]{1,18}") && Long.parseLong(number) > coldStarts;
   }
 
   public static String timeMarkFolder(long coldStarts) {

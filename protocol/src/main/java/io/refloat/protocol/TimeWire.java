@@ -7,6 +7,14 @@ import io.refloat.protocol.control.StepsOfTime;
 public final class TimeWire {
   private TimeWire() {}
 
+  /**
+   * The name of a machine, whose nodes share their clocks. Nodes of one host that claim different
+   * racks stand for different machines, as those of a local cluster do.
+   */
+  public static String machine(String host, String rack) {
+    return host + " in " + rack;
+  }
+
   public static StepsOfTime encode(TimeSteps steps) {
     var message =
         StepsOfTime.newBuilder().setCount(steps.count()).setShiftMicros(steps.shiftMicros());

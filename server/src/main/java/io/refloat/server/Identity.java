@@ -2,6 +2,7 @@ package io.refloat.server;
 
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Limits;
+import io.refloat.protocol.TimeWire;
 
 /**
  * Who and where a server is.
@@ -17,6 +18,10 @@ public record Identity(String name, String rack, Address listen, Address adverti
   /** A server that others reach where it listens. */
   public Identity(String name, String rack, Address address) {
     this(name, rack, address, address);
+  }
+
+  String machine() {
+    return TimeWire.machine(advertised.host(), rack);
   }
 
   Address advertisedWhenBoundTo(Address bound) {

@@ -34,6 +34,7 @@ public final class StorageServer implements AutoCloseable {
     witnesses =
         new Witnesses(
             process.clock(),
+            settings.identity().machine(),
             process.network(),
             process.coordinator(),
             each -> readClocksOfOtherMachines(process, each),

@@ -30,6 +30,7 @@ import io.refloat.protocol.control.RecordFilesRequest;
 import io.refloat.protocol.control.RecordManifestReply;
 import io.refloat.protocol.control.RecordManifestRequest;
 import io.refloat.protocol.control.ShardLoad;
+import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.storage.Locator;
 import java.time.Duration;
 import java.util.HashMap;
@@ -171,7 +172,7 @@ public final class MembershipService {
   }
 
   /** Like a heartbeat's answer, this need not wait for the log. */
-  public CompletableFuture<ClockReport> witness() {
+  public CompletableFuture<ClockReport> witness(WitnessRequest request) {
     if (!roomForHeartbeats.tryAcquire()) {
       return CompletableFuture.failedFuture(new OverloadedException("too many calls are waiting"));
     }
@@ -179,7 +180,7 @@ public final class MembershipService {
     engine.post(
         transaction -> {
           roomForHeartbeats.release();
-          report.complete(time.report(transaction));
+          report.complete(time.report(transaction, request.getMachine()));
         });
     return report;
   }

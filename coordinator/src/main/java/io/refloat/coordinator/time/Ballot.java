@@ -1,5 +1,6 @@
 package io.refloat.coordinator.time;
 
+import io.refloat.protocol.TimeWire;
 import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,22 +11,21 @@ import java.util.Optional;
 
 /**
  * The wall clocks that were heard lately, as offsets from this process's monotonic clock. Each
- * machine has one vote, however many nodes it runs. Nodes of one host that claim different racks
- * stand for different machines, as those of a local cluster do.
+ * {@linkplain TimeWire#machine machine} has one vote, however many nodes it runs.
  */
 final class Ballot {
-  private record Machine(String host, String rack) {}
+  private record Vote(long offsetMicros, long readMicros, long untilNanos) {}
 
-  private record Vote(long offsetMicros, long untilNanos) {}
-
-  private final Map<Machine, Map<String, Vote>> votes = new HashMap<>();
+  private final Map<String, Map<String, Vote>> votes = new HashMap<>();
 
   /** Replaces the node's earlier vote. */
   void cast(ClockReading clock, Duration validFor) {
-    long offset = clock.wallMicros() - Math.floorDiv(clock.nanos(), 1_000);
+    long read = Math.floorDiv(clock.nanos(), 1_000);
     votes
-        .computeIfAbsent(new Machine(clock.host(), clock.rack()), _ -> new HashMap<>())
-        .put(clock.node(), new Vote(offset, clock.nanos() + validFor.toNanos()));
+        .computeIfAbsent(TimeWire.machine(clock.host(), clock.rack()), _ -> new HashMap<>())
+        .put(
+            clock.node(),
+            new Vote(clock.wallMicros() - read, read, clock.nanos() + validFor.toNanos()));
   }
 
   void forgetStale(long nowNanos) {
@@ -46,6 +46,15 @@ final class Ballot {
           .ifPresent(it -> ofMachines.add(it.offsetMicros()));
     }
     return Consensus.among(ofMachines, presentMicros, toleranceMicros);
+  }
+
+  /** Whether a machine other than this one has shown about that offset since a moment. */
+  boolean isSeconded(String machine, long offsetMicros, long withinMicros, long sinceMicros) {
+    return votes.entrySet().stream()
+        .filter(it -> !it.getKey().equals(machine))
+        .flatMap(it -> it.getValue().values().stream())
+        .filter(it -> it.readMicros() >= sinceMicros)
+        .anyMatch(it -> Math.abs(it.offsetMicros() - offsetMicros) <= withinMicros);
   }
 
   /** There must be a vote. */

@@ -9,7 +9,11 @@ import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.storage.ClockReading;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +25,10 @@ import org.slf4j.LoggerFactory;
  * record. No process counts time that it did not see pass, so a copy can be behind but not far
  * ahead, and the latest is the right one. After a gap in its own clock this one is in the place of
  * a new coordinator: it needs the time from a server, or makes a cold start.
+ *
+ * <p>A time that is not {@linkplain Holders backed} is confirmed to nobody, and given to nobody who
+ * has none. If that lasts, there is a cold start too, though the time runs on through it. Each cold
+ * start first closes the marks, so that a server which sleeps through it can hide nothing later.
  *
  * <p>Wall clocks only decide when the time {@linkplain TimeSteps steps}, so a wrong decision here
  * costs true timestamps, but expires nothing. A step needs most of the recorded machines, not of
@@ -39,13 +47,28 @@ final class ClusterClock {
   private static final long USUAL_LEAD_MICROS = 20_000;
 
   /** A machine whose running time was a little ahead, as an offset. */
-  private record Lead(String host, String rack, long offsetMicros) {}
+  private record Lead(String machine, long offsetMicros) {}
+
+  /** A later time that a server has shown, with its gap or from before a cold start. */
+  private record Claim(long offsetMicros, long coldStarts, long heardMicros) {}
+
+  /** How far it is to the next cold start. */
+  private enum Marks {
+    OPEN,
+    TO_BE_CLOSED,
+    CLOSED
+  }
 
   private final Environment environment;
   private final Timeouts timeouts;
   private final long toleranceMicros;
   private final boolean trustsAnyMachines;
   private final Ballot ballot = new Ballot();
+  private final String machine;
+  private final Holders holders;
+
+  /** When each server was first heard without the time. */
+  private final Map<String, Long> newcomers = new HashMap<>();
 
   /** The running time less this process's monotonic clock. */
   private long offsetMicros;
@@ -66,11 +89,20 @@ final class ClusterClock {
 
   private boolean everHadTime;
   private boolean wantsMarks;
+  private Marks marks = Marks.OPEN;
+  private @Nullable Claim claim;
+
+  /** A time that is behind would do harm: a table has a limit on age, or most clocks are ahead. */
+  private boolean needsBacking;
+
+  /** The latest record or mark that a server may be going by. */
+  private long reliedOnMicros;
 
   // These are on the monotonic clock.
   private long firstServerHeardMicros = Long.MAX_VALUE;
   private long caughtUpMicros = Long.MAX_VALUE;
   private long lookedMicros;
+  private long backedMicros;
   private long gapEndedMicros;
   private long mayBeBehindUntilMicros = Long.MIN_VALUE;
   private long joinsWaitUntilMicros = Long.MIN_VALUE;
@@ -91,10 +123,21 @@ final class ClusterClock {
   /**
    * Takes up what earlier coordinators recorded.
    *
+   * @param machine its own
+   * @param earlier the machines that have had servers
    * @param trustsAnyMachines an operator vouches for the clocks of those that are up
    */
   ClusterClock(
-      Environment environment, Timeouts timeouts, TimeRecord record, boolean trustsAnyMachines) {
+      Environment environment,
+      Timeouts timeouts,
+      TimeRecord record,
+      String machine,
+      Collection<String> earlier,
+      boolean trustsAnyMachines) {
+    this.machine = machine;
+    holders = new Holders(machine, earlier, timeouts);
+    needsBacking = true;
+    reliedOnMicros = record.runningMicros();
     this.environment = environment;
     this.timeouts = timeouts;
     this.trustsAnyMachines = trustsAnyMachines;
@@ -133,6 +176,29 @@ final class ClusterClock {
     }
   }
 
+  /** Another coordinator has begun a cold start. Marks count for nothing until it is made. */
+  void closeMarks() {
+    marks = marks == Marks.OPEN ? Marks.TO_BE_CLOSED : marks;
+  }
+
+  boolean wantsMarksClosed() {
+    return marks == Marks.TO_BE_CLOSED;
+  }
+
+  /** Takes in the last mark that counts, or 0. */
+  void marksClosed(long runningMicros) {
+    long now = monotonicMicros();
+    if (runningMicros - now > offsetMicros) {
+      marked(runningMicros);
+    }
+    reliedOnMicros = Math.max(reliedOnMicros, runningMicros);
+    marks = Marks.CLOSED;
+  }
+
+  long coldStarts() {
+    return steps.coldStarts();
+  }
+
   void vote(ClockReading clock, Duration validFor) {
     ballot.cast(clock, validFor);
   }
@@ -145,10 +211,19 @@ final class ClusterClock {
       firstServerHeardMicros = Math.min(firstServerHeardMicros, now);
     }
     long readMicros = now;
-    if (sharesRunningTime(report)) {
+    noteClaim(report, now);
+    if (!sharesRunningTime(report)) {
+      newcomers.putIfAbsent(server, now);
+    } else {
+      String from = TimeWire.machine(host, rack);
+      newcomers.remove(server);
+      holders.heard(from, !knowsTime, now);
       long running = runningMicrosOf(report);
       if (hasTime) {
-        follow(new Lead(host, rack, running - now), now, isBeliedByItsWallClock(report, now));
+        follow(new Lead(from, running - now), now, isBeliedByItsWallClock(report, now));
+        if (report.getRefusedAtMicros() != 0) {
+          giveWay(from, report, now);
+        }
       } else {
         catchUp(running - now);
         // A report that waited for this process says nothing about the gap.
@@ -166,6 +241,31 @@ final class ClusterClock {
     ballot.cast(clock, timeouts.clockSkew().plusNanos((now - readMicros) * 1_000));
   }
 
+  /**
+   * Whether a server that has just been heard may be told the time. One that has none would then be
+   * a witness to it. It waits a little, for this machine may have just woken from a suspension, and
+   * what it heard before that still seems recent.
+   */
+  boolean tells(String server, String host, String rack) {
+    long now = monotonicMicros();
+    Long since = newcomers.get(server);
+    if (since == null || !hasTime) {
+      return hasTime;
+    }
+    boolean hasWaited = holders.areNone() || now - since >= micros(timeouts.late());
+    if (marks != Marks.OPEN || (needsBacking && !(hasWaited && holders.backTheTime(now)))) {
+      return false;
+    }
+    holders.heard(TimeWire.machine(host, rack), false, now);
+    return true;
+  }
+
+  /** Whether cells may be stamped by this time on the coordinator's word alone. */
+  boolean vouches() {
+    long now = monotonicMicros();
+    return hasTime && marks == Marks.OPEN && (holders.backTheTime(now) || !needsBacking);
+  }
+
   /** Whether the server has been told the time since its last step, and may go by it. */
   boolean isFollowedBy(ClockReport report) {
     return report.getClusterMicros() != 0
@@ -173,16 +273,25 @@ final class ClusterClock {
         && monotonicMicros() >= joinsWaitUntilMicros;
   }
 
-  /** This process's copy of the time, as a witness gives it. */
-  ClockReport report() {
+  /** This process's copy of the time, as a witness gives it to a server on that machine. */
+  ClockReport report(String asker) {
     long now = monotonicMicros();
+    boolean answers = unwatchedMicros > toleranceMicros ? mayBearOutAGap(asker) : vouches();
     return ClockReport.newBuilder()
         .setClusterMicros(
-            everHadTime && now >= joinsWaitUntilMicros ? now + presentOffsetMicros() : 0)
+            answers && everHadTime && now >= joinsWaitUntilMicros ? now + presentOffsetMicros() : 0)
         .setSteps(steps.count())
         .setShiftMicros(steps.shiftMicros())
         .setUnwatchedMicros(unwatchedMicros)
         .build();
+  }
+
+  /** A leap of its own machine's clock looks like a pause, to all but other machines. */
+  private boolean mayBearOutAGap(String asker) {
+    long offset = presentOffsetMicros() + unwatchedMicros;
+    return !asker.equals(machine)
+        || machines <= 1
+        || ballot.isSeconded(machine, offset, toleranceMicros / 2, gapEndedMicros);
   }
 
   boolean hasTime() {
@@ -198,7 +307,7 @@ final class ClusterClock {
 
   /** Whether more votes are needed soon. */
   boolean isUnsettled() {
-    return !hasTime || inDoubt;
+    return !hasTime || inDoubt || marks != Marks.OPEN;
   }
 
   /** No server follows a former line any more. */
@@ -209,8 +318,12 @@ final class ClusterClock {
     }
   }
 
-  /** Counts the votes, and returns what is due to be recorded. */
-  Optional<TimeRecord> advance(Stakes stakes) {
+  /**
+   * Counts the votes, and returns what is due to be recorded.
+   *
+   * @param isAnySilent some server has been neither heard lately nor evicted
+   */
+  Optional<TimeRecord> advance(Stakes stakes, boolean isAnySilent) {
     long now = monotonicMicros();
     long elapsed = now - advancedMicros;
     advancedMicros = now;
@@ -222,7 +335,11 @@ final class ClusterClock {
     ballot.forgetStale(environment.nanos());
     machines = Math.max(machines, ballot.machines());
     Optional<Consensus> most = ballot.consensus(presentOffsetMicros(), toleranceMicros);
+    boolean seemsBehind =
+        hasTime && most.filter(it -> aheadMicros(it) > toleranceMicros).isPresent();
+    needsBacking = seemsBehind || !stakes.ages().isEmpty();
     if (hasTime) {
+      startAnewUnlessBacked(now, isAnySilent);
       steer(now, Math.min(elapsed, toleranceMicros), most, stakes);
     } else if (now >= firstServerHeardMicros) {
       start(now, most.filter(it -> isEnough(it) && now >= reportsAreFreshMicros));
@@ -252,7 +369,10 @@ final class ClusterClock {
     if (!hasTime || record.steps().count() != steps.count()) {
       return ClusterTime.getDefaultInstance();
     }
+    reliedOnMicros = Math.max(reliedOnMicros, vouches() ? record.runningMicros() : 0);
     return ClusterTime.newBuilder()
+        .setMonotonicMicros(now)
+        .setOnlyMachine(machines <= 1)
         .setNowMicros(now + presentOffsetMicros())
         .setAgreedMicros(agreedMicros)
         .setSteps(TimeWire.encode(record.steps()))
@@ -281,6 +401,7 @@ final class ClusterClock {
     Duration wary = everHadTime ? timeouts.giveUp() : timeouts.clockSettling();
     mayBeBehindUntilMicros = Math.max(mayBeBehindUntilMicros, now + micros(wary));
     backers = everHadTime ? backers : Integer.MAX_VALUE;
+    backedMicros = now;
     gainTime();
   }
 
@@ -305,18 +426,75 @@ final class ClusterClock {
       catchUp(lead.offsetMicros());
     } else if (by > USUAL_LEAD_MICROS) {
       Lead other = lastLead;
-      if (other != null
-          && !(other.host().equals(lead.host()) && other.rack().equals(lead.rack()))) {
+      if (other != null && !other.machine().equals(lead.machine())) {
         catchUp(Math.min(lead.offsetMicros(), other.offsetMicros()));
       }
       lastLead = lead;
     }
   }
 
+  /**
+   * Goes back if most machines have refused its time as ahead. That their reports look behind would
+   * prove nothing, for those may have waited in a queue.
+   */
+  private void giveWay(String from, ClockReport report, long now) {
+    long most = report.getRefusedAboveMicros() - report.getRefusedAtMicros();
+    OptionalLong agreed = holders.refused(from, most, report.getRefusedAtMicros(), now);
+    if (agreed.isPresent() && agreed.getAsLong() < offsetMicros) {
+      log.debug(
+          "Most servers are {} ms behind, and are followed",
+          (offsetMicros - agreed.getAsLong()) / 1_000);
+      offsetMicros = agreed.getAsLong();
+      mayBeBehindUntilMicros = Math.min(mayBeBehindUntilMicros, now);
+      lastLead = null;
+    }
+  }
+
   private void catchUp(long offset) {
     long by = Math.max(offset - offsetMicros, 0);
+    if (by > toleranceMicros) {
+      holders.forgetRefusals(lookedMicros);
+    }
     offsetMicros += by;
     unwatchedMicros = Math.max(unwatchedMicros - by, 0);
+  }
+
+  private void noteClaim(ClockReport report, long now) {
+    long shift = sharesRunningTime(report) ? steps.shiftMicros() : report.getShiftMicros();
+    long offset = runningMicrosOf(report) + shift + report.getUnwatchedMicros() - now;
+    if (hasTime && offset - presentOffsetMicros() > toleranceMicros) {
+      claim = new Claim(offset, TimeSteps.coldStartsIn(report.getSteps()), now);
+    }
+  }
+
+  /**
+   * Servers that are merely cut off from this coordinator refuse tables with a limit on age once
+   * the marks are closed. So it waits until they are evicted, or it would have given way to a
+   * standby.
+   */
+  private void startAnewUnlessBacked(long now, boolean isAnySilent) {
+    Duration patience = isAnySilent ? timeouts.giveUp().multipliedBy(2) : timeouts.clockCatchUp();
+    if (holders.backTheTime(now) || !needsBacking) {
+      backedMicros = now;
+    } else if (now - backedMicros >= micros(patience)) {
+      closeMarks();
+    }
+    if (mayStartCold(now)) {
+      log.info("The time runs on through a cold start, since a silent server may know a later one");
+      startCold();
+    }
+  }
+
+  /** Whether no server can have hidden a cell by a later running time, or ever will. */
+  private boolean mayStartCold(long now) {
+    return marks == Marks.CLOSED
+        && now + offsetMicros >= reliedOnMicros + micros(timeouts.clockCatchUp());
+  }
+
+  private void startCold() {
+    steps = steps.afterColdStart();
+    holders.forget();
+    marks = Marks.OPEN;
   }
 
   /** Nobody remembers the time. Waits for most machines to agree on one, but not for long. */
@@ -326,12 +504,16 @@ final class ClusterClock {
         || (!isFirst && now < caughtUpMicros)) {
       return;
     }
+    if (!isFirst && !mayStartCold(now)) {
+      closeMarks();
+      return;
+    }
     if (isFirst) {
       // A shard's timestamps never go back, so a guess that was ahead would stay with it.
       offsetMicros = most.map(Consensus::offsetMicros).orElseGet(ballot::earliestOffsetMicros);
     }
     gainTime();
-    steps = steps.afterColdStart();
+    startCold();
     Optional<Consensus> believed = most.filter(it -> aheadMicros(it) >= -toleranceMicros);
     step(now, believed.map(it -> Math.max(aheadMicros(it), 0)).orElse(0L));
     backers = believed.map(Consensus::backers).orElse(0);
@@ -359,6 +541,10 @@ final class ClusterClock {
       outvotedSinceMicros = now;
     } else if (isConvincing(now, most, stakes.isUnused())
         && (ahead > 0 || !stakes.forbidStepBack())) {
+      if (ahead > 0 && mayBeCaughtUpWith(now, most)) {
+        closeMarks();
+        return;
+      }
       step(now, ahead);
       backers = most.backers();
       inDoubt = false;
@@ -369,10 +555,26 @@ final class ClusterClock {
     }
   }
 
+  /** Whether a server may yet add to the running time what a step would add to the shift. */
+  private boolean mayBeCaughtUpWith(long now, Consensus most) {
+    return !holders.backTheTime(now)
+        || claimOf(now, most).filter(it -> it.coldStarts() == steps.coldStarts()).isPresent();
+  }
+
+  /** A monotonic clock that shows the same proves that those wall clocks have not just jumped. */
+  private Optional<Claim> claimOf(long now, Consensus most) {
+    return Optional.ofNullable(claim)
+        .filter(it -> most.backers() > 1 && now - it.heardMicros() <= micros(timeouts.lastResort()))
+        .filter(it -> Math.abs(it.offsetMicros() - most.offsetMicros()) <= toleranceMicros / 2);
+  }
+
   /** A time that most machines have never backed is given up without the usual wait. */
   private boolean isConvincing(long now, Consensus most, boolean isUnused) {
     long outvotedFor = now - outvotedSinceMicros;
-    if (outvotedFor >= micros(timeouts.clockSettling())) {
+    if (outvotedFor >= micros(timeouts.clockSettling())
+        || (outvotedFor >= toleranceMicros
+            && aheadMicros(most) > 0
+            && claimOf(now, most).isPresent())) {
       return true;
     }
     boolean wasAGuess = isUnused && most.backers() > backers;
@@ -404,6 +606,7 @@ final class ClusterClock {
           "The cluster's time steps by {} s, to most of its wall clocks", byMicros / 1_000_000);
     }
     steps = steps.after(byMicros);
+    claim = null;
     outvotedSinceMicros = now;
     disputed = false;
     candidateMicros = 0;
@@ -460,6 +663,9 @@ final class ClusterClock {
       caughtUpMicros = Long.MAX_VALUE;
       gapEndedMicros = now;
       lastLead = null;
+      claim = null;
+      holders.lostTime();
+      newcomers.clear();
     }
     lookedMicros = now;
     return now;

@@ -12,9 +12,11 @@ import io.refloat.coordinator.state.Recovery;
 import io.refloat.coordinator.state.Server;
 import io.refloat.procedure.Transaction;
 import io.refloat.protocol.StorageLayout;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.storage.ClockReading;
+import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Timekeeping {
   private final Term term;
   private final Supplier<List<ClockReading>> coordinators;
+  private final String machine;
   private final boolean trustClocks;
 
   /** How many steps each server has heard of, while the latest is under way. */
@@ -45,6 +49,7 @@ public final class Timekeeping {
 
   private int silencesAwaitingMarks;
   private boolean marksAreOwed;
+  private boolean isClosingMarks;
   private WitnessChoice witnesses = new WitnessChoice(List.of());
   private int joinsAwaitingMarks;
   private @Nullable ClusterClock clock;
@@ -55,17 +60,29 @@ public final class Timekeeping {
    * Does nothing until it is begun.
    *
    * @param coordinators the latest readings of their clocks, this one's included
+   * @param machine this one's
    */
-  public Timekeeping(Term term, Supplier<List<ClockReading>> coordinators, boolean trustClocks) {
+  public Timekeeping(
+      Term term, Supplier<List<ClockReading>> coordinators, String machine, boolean trustClocks) {
+    this.machine = machine;
     this.term = term;
     this.coordinators = coordinators;
     this.trustClocks = trustClocks;
   }
 
   public void begin(Transaction<ClusterState, Change, Effect> transaction) {
+    List<String> earlier =
+        transaction.state().servers().latest().stream()
+            .map(it -> TimeWire.machine(it.address().host(), it.rack()))
+            .toList();
     clock =
         new ClusterClock(
-            term.environment(), term.timeouts(), transaction.state().time(), trustClocks);
+            term.environment(),
+            term.timeouts(),
+            transaction.state().time(),
+            machine,
+            earlier,
+            trustClocks);
     advancedNanos = term.nanos();
     witnesses = new WitnessChoice(liveServers(transaction.state()));
     readMarks(transaction);
@@ -78,6 +95,9 @@ public final class Timekeeping {
     }
     if (clock().beginsToAwaitMarks()) {
       readMarks(transaction);
+    }
+    if (clock().wantsMarksClosed() && !isClosingMarks) {
+      closeMarks();
     }
     Duration betweenAsks = clock().isUnsettled() ? term.timeouts().late() : usualBetweenAsks();
     if (hasPassed(betweenAsks, storageAskedNanos)) {
@@ -116,9 +136,9 @@ public final class Timekeeping {
   }
 
   /** What this coordinator tells a server that asks it to confirm the time. No time is a veto. */
-  public ClockReport report(Transaction<ClusterState, Change, Effect> transaction) {
+  public ClockReport report(Transaction<ClusterState, Change, Effect> transaction, String asker) {
     readMarksOfTheSilent(transaction);
-    return silencesAwaitingMarks > 0 ? ClockReport.getDefaultInstance() : clock().report();
+    return silencesAwaitingMarks > 0 ? ClockReport.getDefaultInstance() : clock().report(asker);
   }
 
   /** The cluster's time, or 0 while there is none to give. */
@@ -132,8 +152,9 @@ public final class Timekeeping {
   }
 
   private ClusterTime withWitnesses(ClusterTime time, Server server) {
-    if (time.getNowMicros() == 0) {
-      return time;
+    if (time.getNowMicros() == 0
+        || !clock().tells(server.name(), server.address().host(), server.rack())) {
+      return ClusterTime.getDefaultInstance();
     }
     List<String> others = witnesses.of(server);
     return time.toBuilder()
@@ -145,7 +166,10 @@ public final class Timekeeping {
   private void advance(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
     advancedNanos = term.nanos();
-    witnesses = witnesses.among(liveServers(state));
+    if (clock().vouches()) {
+      // A server with no witnesses serves even if no coordinator answers.
+      witnesses = witnesses.among(liveServers(state));
+    }
     readMarksOfTheSilent(transaction);
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
@@ -153,7 +177,7 @@ public final class Timekeeping {
       stepsKnown.clear();
     }
     clock()
-        .advance(Stakes.in(state))
+        .advance(Stakes.in(state), !silent.isEmpty())
         .ifPresent(
             record -> {
               transaction.change(new Change.TimeRecorded(record));
@@ -224,23 +248,56 @@ public final class Timekeeping {
     long coldStarts = transaction.state().time().steps().coldStarts();
     term.inBackground(
         "read-time-marks",
-        () -> latestMark(coldStarts),
+        () -> listMarks(coldStarts),
         (later, answer) -> {
-          if (answer instanceof Answer.Replied(Long runningMicros)) {
-            clock().marked(runningMicros);
+          if (answer instanceof Answer.Replied(Listing found)
+              && coldStarts == clock().coldStarts()) {
+            clock().marked(found.latestMicros());
+            if (found.isClosed()) {
+              clock().closeMarks();
+            }
           }
           then.accept(later, answer instanceof Answer.Replied);
         });
   }
 
-  private long latestMark(long coldStarts) {
+  /** A server marks and then looks, and this closes and then looks, so one sees the other. */
+  private void closeMarks() {
+    isClosingMarks = true;
+    long coldStarts = clock().coldStarts();
+    term.inBackground(
+        "close-time-marks",
+        () -> {
+          term.storage().fenceLog(new StoragePath(StorageLayout.coldStart(coldStarts + 1)));
+          return listMarks(coldStarts);
+        },
+        (later, answer) -> {
+          if (answer instanceof Answer.Replied(Listing found)) {
+            clock().marksClosed(found.latestMicros());
+          }
+          later.after(term.timeouts().heartbeat(), _ -> isClosingMarks = false);
+        });
+  }
+
+  private record Listing(long latestMicros, boolean isClosed) {}
+
+  private Listing listMarks(long coldStarts) {
     String folder = StorageLayout.timeMarkFolder(coldStarts);
-    return term.storage().list(folder, "", Integer.MAX_VALUE).stream()
-        .map(path -> path.name().substring(folder.length()))
-        .filter(name -> name.matches("[0-9]{1,18}"))
-        .mapToLong(Long::parseLong)
-        .max()
-        .orElse(0);
+    long latest =
+        list(folder)
+            .map(path -> path.substring(folder.length()))
+            .filter(name -> name.matches("[0-9]{1,18}"))
+            .mapToLong(Long::parseLong)
+            .max()
+            .orElse(0);
+    return new Listing(
+        latest,
+        list(StorageLayout.COLD_STARTS)
+            .anyMatch(it -> StorageLayout.isOfALaterColdStart(it, coldStarts)));
+  }
+
+  private Stream<String> list(String folder) {
+    return term.storage().list(folder, "", Integer.MAX_VALUE).stream().map(StoragePath::name);
   }
 
   private void askStorage() {

@@ -6,6 +6,7 @@ import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.simulation.SimulatedNode;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** The coordinator runs on the machine "a". Errors are in whole seconds. */
 class ClusterClockTest {
   private static final long HOUR = 3_600;
+  private static final String MACHINE = TimeWire.machine("a", "r");
 
   @Test
   void oneMachineIsOutvotedHoweverManyNodesItRuns() {
@@ -230,11 +232,11 @@ class ClusterClockTest {
     Cluster(Simulation simulation) {
       truth = simulation.driver();
       coordinator = simulation.node("a");
-      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, record, false);
+      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, record, MACHINE, List.of(), false);
     }
 
     void takeOver(TimeRecord recorded) {
-      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, recorded, false);
+      clock = new ClusterClock(coordinator, Timeouts.DEFAULT, recorded, MACHINE, List.of(), false);
       clock.marked(0);
     }
 
@@ -258,7 +260,13 @@ class ClusterClockTest {
             });
         var own = new ClockReading("a:0", "a", "r", coordinator.wallMicros(), coordinator.nanos());
         clock.vote(own, Timeouts.DEFAULT.clockSkew());
-        clock.advance(new NoLimits(isUnused)).filter(_ -> !logIsStalled).ifPresent(this::store);
+        clock
+            .advance(new NoLimits(isUnused), false)
+            .filter(_ -> !logIsStalled)
+            .ifPresent(this::store);
+        if (clock.wantsMarksClosed()) {
+          clock.marksClosed(0);
+        }
         last = clock.time();
       }
     }

@@ -8,10 +8,15 @@ import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
 import io.refloat.coordinator.Coordinator;
 import io.refloat.coordinator.CoordinatorSettings;
+import io.refloat.environment.TimeSteps;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.control.ClusterTime;
 import io.refloat.protocol.control.CommandRequest;
+import io.refloat.protocol.control.HeartbeatReply;
 import io.refloat.protocol.control.HeartbeatRequest;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.JoinReply;
 import io.refloat.server.Identity;
 import io.refloat.server.ServerSettings;
 import io.refloat.server.StorageServer;
@@ -47,7 +52,9 @@ final class Machines {
   boolean loseRepliesToHeartbeats;
   Predicate<CommandRequest> lostCommands = _ -> false;
   boolean loseHeartbeats;
+  boolean loseQuestionsToWitnesses;
   boolean storageShowsItsClock;
+  long mostColdStartsTold;
   Faults faultsOfStorage = Faults.NONE;
   private final Simulation simulation;
   private final MemoryStorage storage;
@@ -71,7 +78,7 @@ final class Machines {
     return client;
   }
 
-  private SharedStorage storageOfServer(SimulatedNode node) {
+  private SharedStorage storageWithClock(SimulatedNode node) {
     MemoryStorage client = storageOf(node);
     InvocationHandler handler =
         (_, method, arguments) -> {
@@ -91,6 +98,17 @@ final class Machines {
     return (SharedStorage) Proxy.newProxyInstance(getClass().getClassLoader(), faces, handler);
   }
 
+  private void noteColdStarts(Object reply) {
+    ClusterTime time =
+        switch (reply) {
+          case HeartbeatReply it -> it.getTime();
+          case JoinReply it -> it.getTime();
+          default -> ClusterTime.getDefaultInstance();
+        };
+    long told = TimeSteps.coldStartsIn(time.getSteps().getCount());
+    mostColdStartsTold = Math.max(mostColdStartsTold, told);
+  }
+
   private Network networkOf(SimulatedNode node) {
     return new ForwardingNetwork(node.network()) {
       @Override
@@ -102,7 +120,11 @@ final class Machines {
         if (loseHeartbeats && request instanceof HeartbeatRequest) {
           return new CompletableFuture<>();
         }
+        if (loseQuestionsToWitnesses && method.equals(HostingGrpc.getWitnessMethod())) {
+          return new CompletableFuture<>();
+        }
         CompletableFuture<R> reply = network.call(to, method, request, timeout);
+        reply.thenAccept(Machines.this::noteColdStarts);
         return loseRepliesToHeartbeats && request instanceof HeartbeatRequest
             ? new CompletableFuture<>()
             : reply;
@@ -151,7 +173,7 @@ final class Machines {
       SimulatedNode node = boot();
       node.start(
           "main",
-          () -> StorageServer.start(settings, node, networkOf(node), storageOfServer(node)));
+          () -> StorageServer.start(settings, node, networkOf(node), storageWithClock(node)));
       return node;
     }
 
@@ -161,6 +183,21 @@ final class Machines {
 
     SimulatedNode coordinator() {
       return requireNonNull(coordinator);
+    }
+
+    /** Those that have not been killed. */
+    List<SimulatedNode> processes() {
+      return Stream.concat(Stream.ofNullable(coordinator), Stream.ofNullable(server)).toList();
+    }
+
+    /** Starts whichever of its processes have been killed. */
+    void restore() {
+      if (server == null) {
+        startServer();
+      }
+      if (coordinator == null && coordinators.contains(new Address(host, COORDINATOR_PORT))) {
+        startCoordinator();
+      }
     }
 
     void killCoordinator() {
@@ -183,8 +220,7 @@ final class Machines {
 
     /** It lasts through a power cut. */
     void setClockError(Duration next) {
-      Stream.concat(Stream.ofNullable(coordinator), Stream.ofNullable(server))
-          .forEach(node -> node.jumpClock(next.minus(error)));
+      processes().forEach(node -> node.jumpClock(next.minus(error)));
       error = next;
     }
 
@@ -196,7 +232,8 @@ final class Machines {
       var settings = CoordinatorSettings.of(host, RACK, new Address(host, COORDINATOR_PORT));
       SimulatedNode node = boot();
       coordinator = node;
-      node.start("main", () -> Coordinator.start(settings, node, networkOf(node), storageOf(node)));
+      node.start(
+          "main", () -> Coordinator.start(settings, node, networkOf(node), storageWithClock(node)));
     }
 
     private SimulatedNode boot() {

@@ -48,6 +48,8 @@ public record SimulationDrill(int seeds, int enoughFailures, Set<Part> parts) im
           digest = 31 * digest + result.digest();
           doing = "the cold starts";
           ColdStartRun.of(run.seed() + done);
+          doing = "the stopped clocks";
+          StoppedClocksRun.of(run.seed() + done);
         }
         if (parts.contains(Part.WIDE)) {
           doing = "the wide simulation";

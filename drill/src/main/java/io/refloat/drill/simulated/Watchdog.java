@@ -70,6 +70,7 @@ final class Watchdog {
     Set<String> strays = stored();
     Image image = requireImage();
     strays.removeAll(image.namedFiles());
+    strays.remove(StorageLayout.coldStart(image.time().steps().coldStarts()));
     for (Server server : image.servers()) {
       if (server.stage() == Server.Stage.LIVE) {
         strays.remove(StorageLayout.serverLog(server.incarnation().value()));

@@ -698,7 +698,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C22")
   void smallLeapsOfTheActiveCoordinatorDoNotAddUp() {
     run(
         3,
@@ -708,6 +707,24 @@ class RunningTimeTest {
           cluster.put("r");
           for (int leap = 0; leap < 20; leap++) {
             coordinator.leap(ofSeconds(1));
+            cluster.sleep(ofSeconds(1));
+          }
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  @KnownBug("C45")
+  void smallLeapsOfOneOfTwoMachinesDoNotAddUp() {
+    run(
+        2,
+        ofSeconds(30),
+        cluster -> {
+          cluster.leaveOneCoordinator();
+          cluster.put("r");
+          for (int leap = 0; leap < 20; leap++) {
+            cluster.machines.all.getFirst().processes().forEach(it -> it.leap(ofSeconds(1)));
             cluster.sleep(ofSeconds(1));
           }
 
@@ -822,7 +839,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C42")
   void aLeapOfTheMachineThatHasEveryServerAndTheActiveCoordinatorExpiresNothing() {
     run(
         2,
@@ -839,6 +855,7 @@ class RunningTimeTest {
           assertThat(cluster.has("r")).as("at once").isTrue();
           cluster.sleep(ofSeconds(5));
           assertThat(cluster.has("r")).as("later").isTrue();
+          assertThat(cluster.errorOfANewTimestamp()).isLessThanOrEqualTo(0);
         });
   }
 
@@ -1037,7 +1054,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C29")
   void serversThatWerePausedAgeNothingThatASuspendedMachineStampedOnWaking() {
     run(
         3,
@@ -1062,6 +1078,114 @@ class RunningTimeTest {
 
           assertThat(cluster.has("r")).as("after the others woke").isTrue();
         });
+  }
+
+  @Test
+  void norDoTheyIfAFreshProcessHasCopiedTheTimeOfTheSuspendedMachine() {
+    List<Consumer<Machine>> starts = List.of(Machine::restartServer, Machine::startCoordinator);
+    for (Consumer<Machine> start : starts) {
+      run(
+          4,
+          ofSeconds(40),
+          cluster -> {
+            List<Machine> all = cluster.machines.all;
+            List<SimulatedNode> sleepers = cluster.suspendTheFirstMachineAndPauseTheRest();
+            if (start.equals(starts.getLast())) {
+              all.getFirst().killCoordinator();
+            }
+            start.accept(all.get(1));
+            cluster.put("r");
+            sleepers.forEach(SimulatedNode::resume);
+            cluster.sleep(ofSeconds(10));
+
+            assertThat(cluster.has("r")).isTrue();
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+          });
+    }
+  }
+
+  @Test
+  void norIfOneOfThemWakesEarlyAndHearsOnlyTheSuspendedMachine() {
+    run(
+        4,
+        ofSeconds(40),
+        cluster -> {
+          List<SimulatedNode> sleepers = cluster.suspendTheFirstMachineAndPauseTheRest();
+          sleepers.getFirst().resume();
+          cluster.put("r");
+          sleepers.forEach(SimulatedNode::resume);
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug("C44")
+  void aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps() {
+    run(
+        3,
+        ofSeconds(40),
+        cluster -> {
+          cluster.suspendTheFirstMachineAndPauseTheRest();
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void serversThatWakeJustAfterAColdStartHideNothingThatComesBack() {
+    run(
+        3,
+        ofSeconds(25),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.machines.storageShowsItsClock = true;
+          cluster.moveTo(all.get(1));
+          cluster.put("r");
+          coordinator.pause();
+          all.forEach(it -> it.server().pause());
+          cluster.sleep(ofSeconds(26));
+          all.getFirst().restartServer();
+          coordinator.resume();
+          cluster.simulation.await(
+              "a cold start", ofSeconds(20), () -> cluster.machines.mostColdStartsTold > 1);
+          all.getFirst().killCoordinator();
+          all.subList(1, 3).forEach(it -> it.server().resume());
+          cluster.simulation.driver().after(ofSeconds(5), all.getFirst()::startCoordinator);
+          cluster.sleep(ofSeconds(2));
+          boolean wasThere = cluster.has("r");
+          cluster.sleep(ofSeconds(6));
+
+          assertThat(cluster.has("r")).isEqualTo(wasThere);
+        });
+  }
+
+  @Test
+  void aServerWhoseClocksLeapWhileItHearsNoOtherStampsNothingInTheFuture() {
+    for (boolean hearsACoordinator : List.of(true, false)) {
+      run(
+          3,
+          Duration.ZERO,
+          cluster -> {
+            Machine last = cluster.machines.all.getLast();
+            cluster.moveTo(last);
+            cluster.put("learns where the shard is");
+            if (!hearsACoordinator) {
+              cluster.machines.all.forEach(Machine::killCoordinator);
+            }
+            cluster.machines.loseQuestionsToWitnesses = true;
+            last.server().leap(ofHours(2));
+            cluster
+                .simulation
+                .driver()
+                .after(ofSeconds(10), () -> cluster.machines.loseQuestionsToWitnesses = false);
+
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+          });
+    }
   }
 
   private interface Script {
@@ -1119,6 +1243,20 @@ class RunningTimeTest {
       machines.all.get(1).killCoordinator();
       sleep(ofSeconds(70));
       return machines.all.getFirst().coordinator();
+    }
+
+    /** The first has the table and the only coordinator, and wakes after 45 s. Gives the rest. */
+    List<SimulatedNode> suspendTheFirstMachineAndPauseTheRest() throws InterruptedException {
+      Machine first = machines.all.getFirst();
+      leaveOneCoordinator();
+      moveTo(first);
+      put("learns where the shard is");
+      List<SimulatedNode> rest = machines.all.stream().skip(1).map(Machine::server).toList();
+      first.processes().forEach(SimulatedNode::suspend);
+      rest.forEach(SimulatedNode::pause);
+      sleep(ofSeconds(45));
+      first.processes().forEach(SimulatedNode::resume);
+      return rest;
     }
 
     /** Leaves no coordinator running. */

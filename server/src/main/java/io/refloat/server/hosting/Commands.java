@@ -54,7 +54,7 @@ public final class Commands {
    */
   public CommandReply obey(CommandRequest request, Duration wait, Duration idleWait)
       throws InterruptedException, ExecutionException {
-    host.clock().catchUp(request.getSteps(), request.getNowMicros());
+    host.clock().catchUp(request.getSteps(), request.getNowMicros(), hasFormerLimitsOnAge(request));
     long steps = host.clock().steps().count();
     boolean awaitsTime = steps < request.getSteps();
     List<CompletableFuture<Result>> results = begin(request, awaitsTime);
@@ -75,6 +75,13 @@ public final class Commands {
       reply.addResults(result);
     }
     return reply.build();
+  }
+
+  private static boolean hasFormerLimitsOnAge(CommandRequest request) {
+    return request.getSchemasList().stream()
+        .flatMap(schema -> schema.getFamiliesList().stream())
+        .flatMap(family -> family.getFormerList().stream())
+        .anyMatch(limits -> limits.getMaxAgeMicros() != 0);
   }
 
   private boolean endsWithin(CompletableFuture<?> work, Duration wait)

@@ -14,6 +14,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +26,19 @@ import org.slf4j.LoggerFactory;
  * <p>Only time that the process has seen pass is counted. A long gap between two looks at the clock
  * may be a leap, and is left out until {@linkplain Witnesses others} bear it out. So a copy may be
  * behind, but never far ahead, and whoever hears of a later time can take it.
+ *
+ * <p>A smaller difference may be a clock that runs fast, here or on the coordinator. So the
+ * coordinator moves this copy only as fast as sound clocks drift. The rest is for two witnesses to
+ * decide, if there are two.
  */
 public final class ServerClock {
   private static final Logger log = LoggerFactory.getLogger(ServerClock.class);
 
   /** A copy that is behind by no more than this was merely set by a slow answer. */
   private static final long USUAL_LAG_MICROS = 20_000;
+
+  /** Enough for the coordinator's slewing, and for the drift of a sound clock on top of that. */
+  private static final long DRIFT_DIVISOR = 600;
 
   /**
    * The running time is the monotonic clock plus an offset, but stands still while below the floor.
@@ -49,6 +57,11 @@ public final class ServerClock {
           offsetMicros + byMicros, floorMicros, steps, agreedMicros, told, atMicros, durableMicros);
     }
 
+    /** It stands still until the new offset has caught up. */
+    Setting setBackTo(long offset) {
+      return new Setting(offset, running(), steps, agreedMicros, told, lookedMicros, durableMicros);
+    }
+
     Setting durableUpTo(long micros) {
       return new Setting(
           offsetMicros, floorMicros, steps, agreedMicros, told, lookedMicros, micros);
@@ -64,6 +77,9 @@ public final class ServerClock {
     }
   }
 
+  /** The coordinator's time was not followed. See {@code refused_at_micros} in the protocol. */
+  private record Dispute(boolean wasAhead, long atMicros, long runningMicros) {}
+
   private final Environment environment;
   private final long toleranceMicros;
   private final long unrecordedMicros;
@@ -72,7 +88,12 @@ public final class ServerClock {
   private volatile List<Address> witnesses = List.of();
   private volatile List<Address> neighbours = List.of();
 
-  /** It must serve, and nobody could say whether its gap was a pause or a leap. */
+  private volatile boolean isOnlyMachine;
+
+  /** Written under the lock. */
+  private volatile long unwatchedMicros;
+
+  /** The cluster has no other clock, so this one's wall clock must stand in for a witness. */
   private volatile boolean servesWithAnOpenGap;
 
   /** Another server may have hidden what had expired by this running time. */
@@ -84,8 +105,15 @@ public final class ServerClock {
   // Guarded by this.
   private long lastSentNanos;
   private long toldNanos;
-  private long unwatchedMicros;
   private boolean wallIsOff;
+
+  /** How far the coordinator may now move this copy by itself. */
+  private long leewayMicros;
+
+  private @Nullable Dispute dispute;
+
+  /** Too few witnesses have answered to decide the dispute. */
+  private boolean yields;
 
   public ServerClock(Environment environment, Timeouts timeouts) {
     this.environment = environment;
@@ -154,7 +182,7 @@ public final class ServerClock {
     }
   }
 
-  /** A shard has come from a server that may have hidden whatever has expired by now. */
+  /** Another server may have hidden whatever has expired by now, as a shard's last owner may. */
   public synchronized void tookOver() {
     owedMicros = look().running();
   }
@@ -162,7 +190,11 @@ public final class ServerClock {
   public synchronized ClockReport report() {
     Setting present = look();
     long shift = present.steps().shiftMicros();
-    return ClockReport.newBuilder()
+    var report = ClockReport.newBuilder();
+    if (dispute != null && dispute.wasAhead()) {
+      report.setRefusedAtMicros(dispute.atMicros()).setRefusedAboveMicros(dispute.runningMicros());
+    }
+    return report
         .setClusterMicros(present.told() ? present.running() + shift : 0)
         .setSteps(present.steps().count())
         .setShiftMicros(shift)
@@ -189,15 +221,26 @@ public final class ServerClock {
       return; // the wall clock would decide where in that long interval the time lies
     }
     lastSentNanos = sentNanos;
+    long earned = micros(environment.nanos() - toldNanos) / DRIFT_DIVISOR;
+    leewayMicros = Math.max(leewayMicros, Math.min(leewayMicros + earned, USUAL_LAG_MICROS));
     toldNanos = environment.nanos();
     long given = time.getNowMicros() - steps.shiftMicros();
     long least = given - received;
     // A copy that began ahead would be taken for the right one.
     long guess = Math.min(old.offsetMicros() - steps.shiftMicros(), least + USUAL_LAG_MICROS / 2);
     long expected = old.told() ? old.offsetMicros() : guess;
-    long offset = Math.clamp(expected, least, given - micros(sentNanos));
+    long most = given - micros(sentNanos);
+    long offset = Math.clamp(expected, least, most);
     // The coordinator catches up with what a call reports, so only a cold start leads far back.
     boolean isAnew = !old.told() || steps.coldStarts() != old.steps().coldStarts();
+    dispute = null;
+    if (isAnew || !mayDispute(offset - expected)) {
+      leewayMicros = most - offset; // a slow answer may have left it behind by that much
+    } else {
+      offset = expected + followed(offset - expected, old, time);
+      leewayMicros = Math.min(leewayMicros, Math.max(most - offset, USUAL_LAG_MICROS));
+    }
+    yields = false;
     boolean wasFarAhead = old.running() - (received + offset) > toleranceMicros;
     long floor = old.told() && !(isAnew && wasFarAhead) ? old.running() : 0;
     // A new coordinator knows of no agreed time at first, but what had passed has passed.
@@ -206,6 +249,7 @@ public final class ServerClock {
     long durable = Math.max(isAnew ? 0 : old.durableMicros(), time.getRecordedRunningMicros());
     witnesses = time.getWitnessesList().stream().map(Address::parse).toList();
     neighbours = time.getNeighboursList().stream().map(Address::parse).toList();
+    isOnlyMachine = time.getOnlyMachine();
     if (isAnew) {
       unwatchedMicros = 0;
       owedMicros = 0;
@@ -217,11 +261,16 @@ public final class ServerClock {
     sayIfWallIsOff();
   }
 
-  /** Takes in a cluster's time that has passed, under so many steps. */
-  public synchronized void catchUp(long steps, long passedMicros) {
+  /**
+   * Takes in a cluster's time that the coordinator says has passed, under so many steps.
+   *
+   * @param isBinding the end of a limit on age goes by it, so even a small lead must be taken
+   */
+  public synchronized void catchUp(long steps, long passedMicros, boolean isBinding) {
     if (passedMicros != 0 && steps == steps().count()) {
-      advanceTo(passedMicros - steps().shiftMicros(), USUAL_LAG_MICROS);
-      vouchedMicros = Math.max(vouchedMicros, passedMicros - steps().shiftMicros());
+      long running = passedMicros - steps().shiftMicros();
+      advanceTo(running, isBinding || witnesses.size() < 2 ? USUAL_LAG_MICROS : toleranceMicros);
+      vouchedMicros = Math.max(vouchedMicros, Math.min(running, look().running()));
     }
   }
 
@@ -248,46 +297,75 @@ public final class ServerClock {
   }
 
   /**
-   * Counts as much of the gaps as the clock of some witness shows too, and forgets the rest. Does
-   * nothing if no witness has answered, or if there have been more than so many gaps.
+   * Goes back if witnesses on two machines were both a little behind. Fewer decide nothing, and the
+   * coordinator is then followed.
+   *
+   * @param sentNanos they read their clocks after this
    */
-  synchronized void settleGaps(long gapsBefore, List<ClockReport> reports) {
-    long own = look().running() + unwatchedMicros;
-    if (gaps.get() == gapsBefore && unwatchedMicros > 0 && !reports.isEmpty()) {
-      long shown =
-          reports.stream()
-              .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros())
-              .max()
-              .orElseThrow();
-      advanceTo(Math.min(own, shown), 0);
-      if (unwatchedMicros > toleranceMicros) {
-        log.warn(
-            "This machine's monotonic clock has gained {} s that no witness bears out",
-            unwatchedMicros / 1_000_000);
+  synchronized void outvoted(List<ClockReport> reports, boolean areOfTwoMachines, long sentNanos) {
+    yields = !areOfTwoMachines && dispute != null;
+    if (areOfTwoMachines && reports.stream().allMatch(this::sharesRunningTime)) {
+      long most =
+          reports.stream().mapToLong(ServerClock::withGaps).max().orElseThrow() - micros(sentNanos);
+      long lead = look().offsetMicros() - most;
+      if (lead > USUAL_LAG_MICROS && lead <= toleranceMicros) {
+        setting = setting.setBackTo(most);
       }
+    }
+  }
+
+  /**
+   * Counts as much of the gaps as the clock of some witness shows too. Does nothing if no witness
+   * has answered, or if there have been more than so many gaps.
+   *
+   * @param areEnough to show that the rest was a leap. One machine is not, as it may have been
+   *     suspended: this server would then bear witness to a time that it had merely copied
+   */
+  synchronized void settleGaps(long gapsBefore, List<ClockReport> reports, boolean areEnough) {
+    long own = look().running() + unwatchedMicros;
+    if (gaps.get() != gapsBefore || unwatchedMicros == 0 || reports.isEmpty()) {
+      return;
+    }
+    long shown = reports.stream().mapToLong(ServerClock::withGaps).max().orElseThrow();
+    advanceTo(Math.min(own, shown), 0);
+    if (areEnough && hasOpenGap()) {
+      log.warn(
+          "This machine's monotonic clock has gained {} s that no witness bears out",
+          unwatchedMicros / 1_000_000);
+    }
+    if (areEnough || !hasOpenGap()) {
       unwatchedMicros = 0;
     }
   }
 
-  /** Nobody has settled the gap, and the server goes on stamping. */
-  synchronized void serveUnconfirmed() {
-    servesWithAnOpenGap = unwatchedMicros > 0;
+  /** Those that confirm this copy. One that has an open gap may yet turn out to know better. */
+  synchronized List<ClockReport> confirming(List<ClockReport> reports) {
+    long latest = look().running() + toleranceMicros;
+    return reports.stream().filter(it -> !hasOpenGap() && withGaps(it) <= latest).toList();
+  }
+
+  /** Says whether anybody has answered the last question about the time. */
+  synchronized void noteAnswered(boolean isAnswered) {
+    servesWithAnOpenGap = isOnlyMachine && !isAnswered && unwatchedMicros > 0;
+  }
+
+  /** A stamp without an open gap is wrong after a pause, and one with it after a leap. */
+  boolean mayStamp() {
+    return !hasOpenGap() || servesWithAnOpenGap;
   }
 
   /** Lets cells expire up to now, unless two witnesses outvote this clock. */
   synchronized void confirmed(List<ClockReport> reports) {
     long own = look().running();
     long shown =
-        reports.stream()
-            .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros() + USUAL_LAG_MICROS)
-            .max()
-            .orElse(own);
+        reports.stream().mapToLong(it -> withGaps(it) + USUAL_LAG_MICROS).max().orElse(own);
     vouchedMicros = Math.max(vouchedMicros, reports.size() < 2 ? own : Math.min(own, shown));
   }
 
   /**
    * What a witness would have said, if another machine's wall clock shows this copy's time, with
-   * its gaps or without them. A wrong clock would have to be wrong by just as much as this one.
+   * its gaps or without them, which settles them. A wrong clock would have to be wrong by just as
+   * much as this one.
    *
    * @param sentNanos the clock was read between then and now
    */
@@ -296,15 +374,18 @@ public final class ServerClock {
     long slack = toleranceMicros / 8;
     long took = micros(environment.nanos() - sentNanos);
     long lead = wallMicros - own.getClusterMicros();
-    return LongStream.of(unwatchedMicros, 0)
-        .filter(gap -> took <= toleranceMicros / 2)
-        .filter(gap -> lead - gap <= slack && gap - lead <= slack + took)
-        .mapToObj(gap -> own.toBuilder().setUnwatchedMicros(gap).build())
-        .findFirst();
+    Optional<ClockReport> word =
+        LongStream.of(unwatchedMicros, 0)
+            .filter(gap -> took <= toleranceMicros / 2)
+            .filter(gap -> lead - gap <= slack && gap - lead <= slack + took)
+            .mapToObj(gap -> own.toBuilder().setUnwatchedMicros(gap).build())
+            .findFirst();
+    settleGaps(gaps.get(), word.stream().toList(), true);
+    return word;
   }
 
   /** Whether a witness may yet bear out a gap, and so age whatever is stamped now. */
-  synchronized boolean hasOpenGap() {
+  boolean hasOpenGap() {
     return unwatchedMicros > toleranceMicros;
   }
 
@@ -316,10 +397,14 @@ public final class ServerClock {
     return gaps.get();
   }
 
-  /** Whether it has a time, but a gap to settle or no coordinator to keep it right. */
+  /**
+   * Whether it has a time, but a gap or a dispute to settle, or no coordinator to keep it right.
+   */
   synchronized boolean needsWitnesses(Duration patience) {
     return look().told()
-        && (unwatchedMicros > 0 || environment.since(toldNanos).compareTo(patience) > 0);
+        && (unwatchedMicros > 0
+            || dispute != null
+            || environment.since(toldNanos).compareTo(patience) > 0);
   }
 
   List<Address> witnesses() {
@@ -334,6 +419,23 @@ public final class ServerClock {
   boolean hidesWhatOthersDid() {
     long owed = owedMicros;
     return held(setting, owed) == owed;
+  }
+
+  private boolean mayDispute(long byMicros) {
+    return witnesses.size() >= 2 && !yields && Math.abs(byMicros) <= toleranceMicros;
+  }
+
+  /** How much this copy takes of a move that the coordinator's answer calls for. */
+  private long followed(long byMicros, Setting old, ClusterTime time) {
+    long shown = Math.clamp(byMicros, 0, unwatchedMicros); // by this machine's clock too
+    long rest = byMicros - shown;
+    if (Math.abs(rest) > leewayMicros + USUAL_LAG_MICROS) {
+      dispute = new Dispute(rest > 0, time.getMonotonicMicros(), old.running() + unwatchedMicros);
+      return shown;
+    }
+    long taken = Math.clamp(rest, -leewayMicros, leewayMicros);
+    leewayMicros -= Math.abs(taken);
+    return shown + taken;
   }
 
   private ClusterInstant read(boolean isForExpiry) {
@@ -392,6 +494,10 @@ public final class ServerClock {
 
   private static long runningMicrosOf(ClockReport report) {
     return report.getClusterMicros() - report.getShiftMicros();
+  }
+
+  private static long withGaps(ClockReport report) {
+    return runningMicrosOf(report) + report.getUnwatchedMicros();
   }
 
   private void sayIfWallIsOff() {

@@ -1,5 +1,7 @@
 package io.refloat.server.life;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -17,7 +19,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +31,11 @@ import org.jspecify.annotations.Nullable;
  * arrived. One round is under way at a time, and all who come meanwhile share the next.
  *
  * <p>A round asks two witnesses, then all of them, and last the coordinator. That may have been
- * suspended along with this server, but has had time to catch up by then. Where nobody knows the
- * time, a wall clock that agrees will do: that of a witness that has restarted, or one of storage.
+ * suspended along with this server, but by then it has caught up, or gives no word. Where nobody
+ * knows the time, a wall clock that agrees will do: that of a witness that has restarted, or one of
+ * storage.
  */
 public final class Witnesses implements AutoCloseable {
-  private static final WitnessRequest QUESTION = WitnessRequest.getDefaultInstance();
   private static final int ASKED_AT_FIRST = 2;
 
   /** Asks other machines for their wall clocks, and passes on the answers as they come. */
@@ -39,6 +44,7 @@ public final class Witnesses implements AutoCloseable {
   }
 
   private final ServerClock clock;
+  private final WitnessRequest question;
   private final Network network;
   private final ActiveCoordinator coordinator;
   private final WallClocks storageClocks;
@@ -52,7 +58,7 @@ public final class Witnesses implements AutoCloseable {
   private volatile long gapsAskedAbout;
   private volatile boolean closed;
 
-  /** In this round the coordinator has answered that it is still finding out what the time is. */
+  /** In this round the coordinator has answered, but could not confirm this time. */
   private volatile boolean isVetoed;
 
   // Guarded by this.
@@ -61,12 +67,14 @@ public final class Witnesses implements AutoCloseable {
 
   public Witnesses(
       ServerClock clock,
+      String machine,
       Network network,
       ActiveCoordinator coordinator,
       WallClocks storageClocks,
       Environment environment,
       Timeouts timeouts) {
     this.clock = clock;
+    question = WitnessRequest.newBuilder().setMachine(machine).build();
     this.network = network;
     this.coordinator = coordinator;
     this.storageClocks = storageClocks;
@@ -93,7 +101,8 @@ public final class Witnesses implements AutoCloseable {
     silent.retainAll(all);
     all.stream().filter(silent::contains).forEach(this::ask);
     boolean hasPeers = !all.isEmpty() || !clock.neighbours().isEmpty();
-    if (clock.needsWitnesses(timeouts.late()) && (hasPeers || isAfterAGap())) {
+    if (clock.needsWitnesses(timeouts.late())
+        && (hasPeers || isAfterAGap() || clock.hasOpenGap())) {
       confirm();
     }
   }
@@ -101,6 +110,11 @@ public final class Witnesses implements AutoCloseable {
   /** Whether the process has just been paused, so that even a mere timestamp had better wait. */
   public boolean isAfterAGap() {
     return clock.gaps() != gapsAskedAbout;
+  }
+
+  /** Whether tables with no limit on age may be written. They need no round while it holds. */
+  public boolean mayStamp() {
+    return clock.mayStamp();
   }
 
   /**
@@ -137,12 +151,9 @@ public final class Witnesses implements AutoCloseable {
               gapsAskedAbout = gaps;
               roundTimes.record(environment.since(began));
               // A gap in the middle of a round leaves the clock behind what was confirmed.
-              boolean isAnswered =
-                  all.isEmpty() ? !isVetoed : !reports.isEmpty() && !clock.hasOpenGap();
-              boolean isConfirmed = isAnswered && clock.gaps() == gaps;
-              if (reports.isEmpty() || clock.hasOpenGap()) {
-                clock.serveUnconfirmed();
-              }
+              clock.noteAnswered(isVetoed || !reports.isEmpty());
+              boolean isAnswered = all.isEmpty() ? !isVetoed : !reports.isEmpty();
+              boolean isConfirmed = isAnswered && clock.mayStamp() && clock.gaps() == gaps;
               if (isConfirmed) {
                 clock.confirmed(reports);
               }
@@ -165,39 +176,66 @@ public final class Witnesses implements AutoCloseable {
 
   /** The only machine of servers must serve with no coordinator, by the time that they saw pass. */
   private CompletableFuture<List<ClockReport>> askAlone(long gaps) {
-    return askCoordinator(gaps == gapsAskedAbout ? timeouts.lag() : timeouts.late())
-        .thenCompose(
-            reports -> {
-              clock.settleGaps(gaps, reports);
-              return reports.isEmpty() && !clock.neighbours().isEmpty()
-                  ? catchUpWithNeighbours().thenApply(_ -> reports)
-                  : CompletableFuture.completedFuture(reports);
-            });
+    Duration wait = gaps == gapsAskedAbout && clock.mayStamp() ? timeouts.lag() : timeouts.late();
+    return askCoordinator(wait, gaps)
+        .thenCompose(orElse(() -> clock.hasOpenGap() ? askStorage() : completedFuture(List.of())))
+        .thenCompose(orElse(this::catchUpWithNeighbours));
   }
 
-  private CompletableFuture<Void> catchUpWithNeighbours() {
+  /** They share this server's clock, and so confirm nothing. */
+  private CompletableFuture<List<ClockReport>> catchUpWithNeighbours() {
     List<Address> neighbours = clock.neighbours();
-    return askFor(neighbours, neighbours.size(), timeouts.lag()).thenAccept(clock::witnessed);
+    return neighbours.isEmpty()
+        ? completedFuture(List.of())
+        : askEach(neighbours).thenAccept(clock::witnessed).thenApply(_ -> List.of());
   }
 
   private CompletableFuture<List<ClockReport>> askPeers(List<Address> all, long gaps) {
+    long sent = environment.nanos();
     List<Address> first =
         all.stream().filter(it -> !silent.contains(it)).limit(ASKED_AT_FIRST).toList();
-    return (first.isEmpty() ? askStorage() : askFor(first, first.size(), timeouts.lag()))
+    return (first.isEmpty() ? askStorage() : askEach(first))
         .thenCompose(
-            reports ->
-                reports.isEmpty()
-                    ? askFor(all, 1, timeouts.late())
-                    : CompletableFuture.completedFuture(reports))
+            answers -> {
+              clock.outvoted(answers, areOfTwoMachines(answers), sent);
+              List<ClockReport> reports = weigh(answers, gaps);
+              return reports.isEmpty() && !answers.isEmpty()
+                  ? askStorage()
+                  : completedFuture(reports);
+            })
+        .thenCompose(orElse(() -> askAll(all, gaps)));
+  }
+
+  /** The coordinator is asked only after the whole wait, in which it notices who is silent. */
+  private CompletableFuture<List<ClockReport>> askAll(List<Address> all, long gaps) {
+    return askFor(all, (answers, _) -> !weigh(answers, gaps).isEmpty(), timeouts.late())
         .thenCompose(
-            reports -> {
-              if (reports.isEmpty()) {
-                return askCoordinator(timeouts.late());
-              }
-              clock.witnessed(reports);
-              clock.settleGaps(gaps, reports);
-              return CompletableFuture.completedFuture(reports);
-            });
+            answers ->
+                completedFuture(weigh(answers, gaps))
+                    .thenCompose(orElse(() -> askCoordinator(timeouts.late(), gaps)))
+                    .thenApply(
+                        reports -> {
+                          if (reports.isEmpty() && !isVetoed && answers.size() == all.size()) {
+                            clock.settleGaps(gaps, answers, true); // nobody else is left to ask
+                          }
+                          return clock.confirming(reports.isEmpty() ? answers : reports);
+                        }));
+  }
+
+  /** Takes in the answers of witnesses, and returns those that confirm the time then. */
+  private List<ClockReport> weigh(List<ClockReport> answers, long gaps) {
+    clock.witnessed(answers);
+    clock.settleGaps(gaps, answers, areOfTwoMachines(answers));
+    return clock.confirming(answers);
+  }
+
+  private static boolean areOfTwoMachines(List<ClockReport> answers) {
+    return answers.stream().map(ClockReport::getMachine).distinct().count() > 1;
+  }
+
+  private static Function<List<ClockReport>, CompletableFuture<List<ClockReport>>> orElse(
+      Supplier<CompletableFuture<List<ClockReport>>> next) {
+    return reports -> reports.isEmpty() ? next.get() : completedFuture(reports);
   }
 
   private CompletableFuture<List<ClockReport>> askStorage() {
@@ -209,17 +247,24 @@ public final class Witnesses implements AutoCloseable {
     return first;
   }
 
-  /** The answers that have come when there are enough, or when the wait is over. */
+  private CompletableFuture<List<ClockReport>> askEach(List<Address> peers) {
+    return askFor(peers, (answers, allEnded) -> allEnded && !answers.isEmpty(), timeouts.lag());
+  }
+
+  /**
+   * The answers that have come when there are enough, or when the wait is over.
+   *
+   * @param areEnough is given the answers so far, and whether all calls have ended
+   */
   private CompletableFuture<List<ClockReport>> askFor(
-      List<Address> peers, int enough, Duration wait) {
+      List<Address> peers, BiPredicate<List<ClockReport>, Boolean> areEnough, Duration wait) {
     List<CompletableFuture<@Nullable ClockReport>> calls = peers.stream().map(this::ask).toList();
     var over = new CompletableFuture<Boolean>();
     Environment.Alarm alarm = environment.after(wait, () -> over.complete(false));
     Runnable check =
         () -> {
           boolean allEnded = calls.stream().allMatch(CompletableFuture::isDone);
-          int answered = answersTo(calls).size();
-          if (answered >= enough || (allEnded && answered > 0)) {
+          if (!over.isDone() && areEnough.test(answersTo(calls), allEnded)) {
             over.complete(true);
           }
         };
@@ -247,7 +292,7 @@ public final class Witnesses implements AutoCloseable {
   private CompletableFuture<@Nullable ClockReport> ask(Address peer) {
     long sent = environment.nanos();
     return Network.withoutThrowing(
-            () -> network.call(peer, HostingGrpc.getWitnessMethod(), QUESTION, timeouts.late()))
+            () -> network.call(peer, HostingGrpc.getWitnessMethod(), question, timeouts.late()))
         .handle(
             (report, failure) -> {
               ClockReport word = failure == null ? wordOf(report, sent) : null;
@@ -267,16 +312,19 @@ public final class Witnesses implements AutoCloseable {
     return clock.sharesRunningTime(report) ? report : null;
   }
 
-  private CompletableFuture<List<ClockReport>> askCoordinator(Duration wait) {
+  private CompletableFuture<List<ClockReport>> askCoordinator(Duration wait, long gaps) {
     return coordinator
-        .call(MembershipGrpc.getWitnessMethod(), QUESTION, wait)
+        .call(MembershipGrpc.getWitnessMethod(), question, wait)
         .handle(
             (report, failure) -> {
-              isVetoed = failure == null && report.getClusterMicros() == 0;
-              if (failure != null || !clock.sharesRunningTime(report)) {
+              isVetoed = failure == null && !clock.sharesRunningTime(report);
+              if (failure != null || isVetoed) {
                 return List.of();
               }
               clock.witnessed(List.of(report));
+              // One that has a gap itself has not made sure that nobody else knows better.
+              boolean isLastWord = report.getUnwatchedMicros() == 0 || clock.witnesses().isEmpty();
+              clock.settleGaps(gaps, List.of(report), isLastWord);
               return List.of(report);
             });
   }

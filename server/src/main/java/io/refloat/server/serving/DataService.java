@@ -166,10 +166,13 @@ public final class DataService {
     var runner = new CallRunner<>(operations, call, scheduler, desk::tableOf, environment);
     Consumer<Boolean> run =
         hasTime -> {
-          LongPredicate lacksTime = hasTime ? _ -> false : desk::limitsAge;
+          boolean lacksStamps = operations.stamps() && !witnesses.mayStamp();
+          LongPredicate lacksTime = shard -> lacksStamps || (!hasTime && desk.limitsAge(shard));
           scheduler.compute(table, runner.dueNanos(), () -> runner.beginFromMemory(lacksTime));
         };
-    if (desk.limitsAge(operations) || witnesses.isAfterAGap()) {
+    if (desk.limitsAge(operations)
+        || witnesses.isAfterAGap()
+        || (operations.stamps() && !witnesses.mayStamp())) {
       witnesses.confirm().thenAccept(run);
     } else {
       run.accept(false);

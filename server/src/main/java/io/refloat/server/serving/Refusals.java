@@ -30,7 +30,7 @@ final class Refusals {
   static final Refusal NO_TIME =
       of(
           Reason.OVERLOADED,
-          "the table has a limit on age, and the time could not be confirmed or recorded",
+          "the request needs the cluster's time, which could not be confirmed or recorded",
           50);
 
   static final Refusal REPLY_FULL = of(Reason.OVERLOADED, "the reply is full", 0);

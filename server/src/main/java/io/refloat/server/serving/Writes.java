@@ -132,6 +132,11 @@ public final class Writes {
     }
 
     @Override
+    public boolean stamps() {
+      return true;
+    }
+
+    @Override
     public int count() {
       return request.getChangesCount();
     }

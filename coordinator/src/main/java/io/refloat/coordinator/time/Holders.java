@@ -1,0 +1,121 @@
+package io.refloat.coordinator.time;
+
+import io.refloat.environment.Timeouts;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * The machines whose servers may have a copy of the running time. A machine that was suspended is
+ * behind and cannot tell. If its time were copied or confirmed, a server that wakes later could
+ * bring the right one, and everything stamped meanwhile would age at once. So a time is
+ * <em>backed</em> only while two machines show it, or while none is left that could know better.
+ *
+ * <p>Moments are on the coordinator's monotonic clock.
+ */
+final class Holders {
+  private record Refusal(long offsetMicros, long atMicros) {}
+
+  private final String own;
+  private final long latelyMicros;
+  private final long refusalLastsMicros;
+
+  /** Since the last cold start. One that was evicted stays, for it may only be asleep. */
+  private final Set<String> others = new HashSet<>();
+
+  private final Map<String, Long> showedTime = new HashMap<>();
+  private final Map<String, Long> showedGap = new HashMap<>();
+  private final Map<String, Refusal> refusals = new HashMap<>();
+  private long refusalsCountFrom = Long.MIN_VALUE;
+
+  /** Until then the coordinator's own time may be a mere copy, and does not count as a second. */
+  private boolean wasBacked;
+
+  Holders(String own, Collection<String> earlier, Timeouts timeouts) {
+    this.own = own;
+    latelyMicros = timeouts.clockBacking().toNanos() / 1_000;
+    // The coordinator's clock may have made one more small leap since.
+    refusalLastsMicros = latelyMicros + timeouts.clockSkew().toNanos() / 1_000;
+    others.addAll(earlier);
+    others.remove(own);
+  }
+
+  /** A server there has the time, or is being told it. */
+  void heard(String machine, boolean hasOpenGap, long now) {
+    if (!machine.equals(own)) {
+      others.add(machine);
+    }
+    (hasOpenGap ? showedGap : showedTime).put(machine, now);
+  }
+
+  /**
+   * A server there says that at an earlier moment its running time had at most that offset. Returns
+   * an offset that most machines, and at least two, have lately said they are not past.
+   */
+  OptionalLong refused(String machine, long offsetMicros, long atMicros, long now) {
+    refusals.put(machine, new Refusal(offsetMicros, atMicros));
+    long from = Math.max(now - refusalLastsMicros, refusalsCountFrom);
+    refusals.values().removeIf(it -> it.atMicros() < from || it.atMicros() > now);
+    long voters =
+        1
+            + showedTime.entrySet().stream()
+                .filter(it -> !it.getKey().equals(own) && now - it.getValue() <= refusalLastsMicros)
+                .count();
+    return refusals.values().stream()
+        .mapToLong(Refusal::offsetMicros)
+        .sorted()
+        .skip(Math.max(voters / 2, 1))
+        .findFirst();
+  }
+
+  /** They were made against a time that has since been found far behind. */
+  void forgetRefusals(long now) {
+    refusalsCountFrom = now;
+  }
+
+  /** The coordinator must take the time from servers again. */
+  void lostTime() {
+    wasBacked = false;
+    showedTime.clear();
+    showedGap.clear();
+    refusals.clear();
+  }
+
+  /** After a cold start nobody else has the time. */
+  void forget() {
+    lostTime();
+    others.clear();
+  }
+
+  boolean areNone() {
+    return others.isEmpty();
+  }
+
+  /** Ask only while the coordinator has a time. */
+  boolean backTheTime(long now) {
+    long showing =
+        showedTime.entrySet().stream()
+            .filter(it -> now - it.getValue() <= latelyMicros)
+            .filter(it -> !(wasBacked && it.getKey().equals(own)))
+            .limit(2)
+            .count();
+    boolean isBacked = showing + (wasBacked ? 1 : 0) >= 2 || noneCouldKnowBetter(now);
+    wasBacked |= isBacked;
+    return isBacked;
+  }
+
+  /** One machine's gap never counts unless another bears it out. */
+  private boolean noneCouldKnowBetter(long now) {
+    return others.stream()
+            .allMatch(it -> isRecent(showedTime, it, now) || isRecent(showedGap, it, now))
+        && showedGap.keySet().stream().filter(it -> isRecent(showedGap, it, now)).count() < 2;
+  }
+
+  private boolean isRecent(Map<String, Long> moments, String machine, long now) {
+    Long moment = moments.get(machine);
+    return moment != null && now - moment <= latelyMicros;
+  }
+}
