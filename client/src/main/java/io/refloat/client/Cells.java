@@ -20,7 +20,15 @@ public final class Cells {
   }
 
   public Cells column(String family, ByteString qualifier) {
+    if (family.isEmpty()) {
+      throw RefloatException.invalid("a family's name cannot be empty");
+    }
     return new Cells(selection.toBuilder().addColumns(RowChange.column(family, qualifier)).build());
+  }
+
+  /** The column of this name in whichever families have one. Up to 16 may be named in this way. */
+  public Cells inEveryFamily(ByteString qualifier) {
+    return new Cells(selection.toBuilder().addColumns(RowChange.column("", qualifier)).build());
   }
 
   /** Up to this many versions of each column, newest first. */

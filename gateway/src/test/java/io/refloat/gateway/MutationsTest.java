@@ -340,17 +340,41 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
-  @KnownBug("G6")
   void aPredicateOnOneSmallCellOfALargeRowIsAnswered() {
+    assertTheLockOfALargeRowIsTaken(FILTERS.qualifier().exactMatch("lock"));
+  }
+
+  @Test
+  @KnownBug("G6")
+  void aPredicateThatNamesASmallCellOfALargeRowByAPatternIsAnswered() {
+    assertTheLockOfALargeRowIsTaken(FILTERS.qualifier().regex("lock.*"));
+  }
+
+  /** A few are selected by the store in every family. With more, the whole row is read. */
+  @Test
+  void qualifiersWithNoFamilyAreFoundInEveryFamily() {
+    write("r", set("f", "q0", 0, "1").setCell("g", "q0", 0, "2").setCell("g", "other", 0, "3"));
+    for (int count : List.of(1, 16, 17)) {
+      var any = FILTERS.interleave();
+      IntStream.range(0, count).forEach(i -> any.filter(FILTERS.qualifier().exactMatch("q" + i)));
+
+      assertThat(cellsOf(data.readRow(table, "r", any))).containsExactly("f:q0@0=1", "g:q0@0=2");
+      assertThat(check("r", any, set("f", "q0", 0, "1"), set("f", "q0", 0, "wrong"))).isTrue();
+    }
+    var nowhere =
+        FILTERS
+            .chain()
+            .filter(FILTERS.family().regex(""))
+            .filter(FILTERS.qualifier().exactMatch("q0"));
+    assertThat(check("r", nowhere, set("f", "q0", 0, "wrong"), set("f", "q0", 0, "1"))).isFalse();
+  }
+
+  private void assertTheLockOfALargeRowIsTaken(Filter lock) {
     for (int column = 0; column < 4; column++) {
       write("r", set("f", "large" + column, 0, "v".repeat(9 << 20)));
     }
     write("r", set("f", "lock", 0, "free"));
-    var free =
-        FILTERS
-            .chain()
-            .filter(FILTERS.qualifier().exactMatch("lock"))
-            .filter(FILTERS.value().exactMatch("free"));
+    var free = FILTERS.chain().filter(lock).filter(FILTERS.value().exactMatch("free"));
 
     assertThat(
             data.checkAndMutateRow(

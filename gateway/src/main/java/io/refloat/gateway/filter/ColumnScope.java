@@ -1,5 +1,6 @@
 package io.refloat.gateway.filter;
 
+import static io.refloat.gateway.filter.Pushdown.ColumnName.ANY_FAMILY;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.bigtable.v2.ColumnRange;
@@ -91,11 +92,15 @@ record ColumnScope(Set<NamePattern> patterns, boolean exact) {
     long bytes = 0;
     for (NamePattern pattern : patterns) {
       int qualifierBytes = pattern.qualifier == null ? 0 : pattern.qualifier.size();
-      if (pattern.family == null || qualifierBytes > Limits.MAX_QUALIFIER_BYTES) {
+      String family = pattern.family == null ? ANY_FAMILY : pattern.family;
+      // A filter that names the empty family must not pass for one that names none.
+      if (ANY_FAMILY.equals(pattern.family)
+          || (pattern.family == null && pattern.qualifier == null)
+          || qualifierBytes > Limits.MAX_QUALIFIER_BYTES) {
         return Set.of();
       }
-      bytes += pattern.family.length() + qualifierBytes;
-      names.add(new Pushdown.ColumnName(pattern.family, pattern.qualifier));
+      bytes += family.length() + qualifierBytes;
+      names.add(new Pushdown.ColumnName(family, pattern.qualifier));
     }
     return bytes > MAX_NAME_BYTES ? Set.of() : names;
   }

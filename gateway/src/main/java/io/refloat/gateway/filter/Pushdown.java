@@ -26,7 +26,10 @@ public record Pushdown(
   public static final Pushdown NONE = of(Set.of(), Integer.MAX_VALUE);
 
   /** One column, or with no qualifier a whole family. */
-  public record ColumnName(String family, @Nullable ByteString qualifier) {}
+  public record ColumnName(String family, @Nullable ByteString qualifier) {
+    /** Stands for every family. No table has one of this name. */
+    static final String ANY_FAMILY = "";
+  }
 
   /** The newest versions of some columns. Too many to name are read with their whole families. */
   public static Pushdown of(Set<ColumnName> columns, int versions) {
@@ -55,7 +58,9 @@ public record Pushdown(
       cells =
           column.qualifier == null
               ? cells.family(column.family)
-              : cells.column(column.family, column.qualifier);
+              : column.family.equals(ColumnName.ANY_FAMILY)
+                  ? cells.inEveryFamily(column.qualifier)
+                  : cells.column(column.family, column.qualifier);
     }
     if (times.equals(TimeInterval.ALWAYS)) {
       return cells;

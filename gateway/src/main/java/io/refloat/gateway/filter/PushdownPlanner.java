@@ -1,6 +1,7 @@
 package io.refloat.gateway.filter;
 
 import com.google.bigtable.v2.RowFilter;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -67,7 +68,8 @@ final class PushdownPlanner {
   private void limitRow(int limit) {
     // The store has families in another order than the filter's.
     Set<Pushdown.ColumnName> names = scope.selectable();
-    boolean oneFamily = names.stream().map(Pushdown.ColumnName::family).distinct().count() == 1;
+    List<String> families = names.stream().map(Pushdown.ColumnName::family).distinct().toList();
+    boolean oneFamily = families.size() == 1 && !families.contains(Pushdown.ColumnName.ANY_FAMILY);
     if (!stopped && !thinned && oneFamily && scope.exact()) {
       firstColumns = limit;
     }

@@ -77,6 +77,7 @@ class PushdownTest {
       Set<ColumnName> named = wanted.columns();
       if ((named.isEmpty()
               || named.contains(column)
+              || named.contains(new ColumnName(ColumnName.ANY_FAMILY, cell.qualifier()))
               || named.contains(new ColumnName(cell.family(), null)))
           && wanted.times().contains(cell.timestampMicros())) {
         columns.computeIfAbsent(column, _ -> new ArrayList<>()).add(cell);

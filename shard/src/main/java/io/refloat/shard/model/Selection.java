@@ -6,6 +6,7 @@ import java.util.List;
  * Which cells of a row to return. With no families and no columns, all of them.
  *
  * @param families whole families
+ * @param columns one whose family is empty stands for that qualifier in every family
  * @param maxVersions of each column, newest first; 0 means 1
  * @param untilMicros timestamps up to but not including this one; 0 is unbounded
  * @param maxColumns of each row; 0 is unbounded

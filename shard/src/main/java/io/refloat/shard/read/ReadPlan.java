@@ -3,6 +3,7 @@ package io.refloat.shard.read;
 import io.refloat.environment.ClusterInstant;
 import io.refloat.shard.model.Column;
 import io.refloat.shard.model.Family;
+import io.refloat.shard.model.InvalidRequestException;
 import io.refloat.shard.model.Schema;
 import io.refloat.shard.model.Selection;
 import java.util.Arrays;
@@ -23,6 +24,9 @@ public final class ReadPlan {
    */
   record Part(Family family, @Nullable NavigableSet<byte[]> qualifiers, long lowestTimestamp) {}
 
+  /** Each is held once for every family, which the request's size does not pay for. */
+  private static final int MAX_IN_EVERY_FAMILY = 16;
+
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
   private final Selection selection;
   private final Schema schema;
@@ -41,14 +45,24 @@ public final class ReadPlan {
       Family family = schema.named(name);
       parts.put(family.id(), part(family, null));
     }
+    int inEveryFamily = 0;
     for (Column column : selection.columns()) {
-      Family family = schema.named(column.family());
-      Part part =
-          parts.computeIfAbsent(
-              family.id(), _ -> part(family, new TreeSet<>(Arrays::compareUnsigned)));
-      if (part.qualifiers() != null) {
-        part.qualifiers().add(column.qualifier());
+      if (!column.family().isEmpty()) {
+        want(schema.named(column.family()), column.qualifier());
+      } else if (++inEveryFamily <= MAX_IN_EVERY_FAMILY) {
+        schema.families().forEach(family -> want(family, column.qualifier()));
+      } else {
+        throw new InvalidRequestException("too many of the selected columns name no family");
       }
+    }
+  }
+
+  private void want(Family family, byte[] qualifier) {
+    Part part =
+        parts.computeIfAbsent(
+            family.id(), _ -> part(family, new TreeSet<>(Arrays::compareUnsigned)));
+    if (part.qualifiers() != null) {
+      part.qualifiers().add(qualifier);
     }
   }
 
