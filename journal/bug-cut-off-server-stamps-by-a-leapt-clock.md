@@ -15,7 +15,7 @@ It showed in 2 runs of 4, with a leap of two hours. By reading it came with [the
 
 ## Fix
 
-The fourth of [the invariants](cluster-time.md#four-invariants): a server with an open gap refuses every write. The coordinator's word settles a gap too, so that lasts about a second if one answers.
+The fourth of [the invariants](cluster-time.md#four-invariants): a server with an open gap refuses every write. The coordinator's word settles a gap too, so that lasts two or three seconds if one answers.
 Only in a cluster that has no second machine does a server that nobody answers still stamp by its wall clock.
 
 ## Test

@@ -23,6 +23,9 @@ The same rule closes three neighbours: a restarted server or a new coordinator t
 
 In `RunningTimeTest`: `serversThatWerePausedAgeNothing…`, `norDoTheyIfAFreshProcessHasCopied…` and `norIfOneOfThemWakesEarly…`. `StoppedClocksRun` draws such faults at random.
 
+**Attempts to break it.** For a moment after it wakes, a coordinator takes what it heard before the suspension for recent. Seed 608 of `StoppedClocksRun` had a server give up its gap on its word in that moment, and by reading a server that had begun to join could copy its time.
+Now the first must hear the same again a second later, and the second waits anew if its wall clock has run on. `norIfItAsksTheCoordinator…` and `norIfAServerHadBegunToJoin…` show both.
+
 [What it cost](cluster-time.md#what-the-invariants-cost) is told with the design. Until another server wakes, the woken machine's [timestamps are still behind](bug-woken-machine-stamps-in-the-past.md) (C44).
 
 **Weighed and not built.** Keeping the old line when the time catches up. What the sleepers had hidden by then would come back.

@@ -83,7 +83,7 @@ Fixes for single cases kept leaving a neighbour open. These are what the three r
 **1. Nothing is stamped by a time that somebody may yet catch up past.** A machine that was suspended is behind and cannot tell, so one machine's time is never confirmed or copied on its own word.
 - The coordinator's time is *backed* while two machines show it, or while it hears every holder (`Holders`). Otherwise it confirms nothing, and gives the time to no process that has none. A new coordinator does not count itself.
 - If that lasts, it makes a cold start through which its time simply runs on, and the other holders lose their say. It waits 3 s for that, or 20 s while a silent server has not been evicted.
-- A witness with an open gap confirms nothing. A server gives up its own gap only on the word of two machines, of a backed coordinator, or of another machine's wall clock. If no coordinator answers, all of its witnesses will do, however few.
+- A witness with an open gap confirms nothing. A server gives up its own gap only on the word of two machines, of a backed coordinator that says so twice, or of another machine's wall clock. If no coordinator answers, all of its witnesses will do, however few.
 - The time steps forwards only when no holder can add the same amount by catching up. It need not wait the usual minute if a server's monotonic clock shows what most wall clocks do.
 
 **2. Nothing is hidden by a time that a cold start falls behind.** The coordinator first leaves a name under `cold-starts/`, and then reads the marks. A server first marks, and then looks for that name. One of them sees the other.

@@ -52,6 +52,14 @@ final class ClusterClock {
   /** A later time that a server has shown, with its gap or from before a cold start. */
   private record Claim(long offsetMicros, long coldStarts, long heardMicros) {}
 
+  /** A server that has been heard without the time since then, and its wall clock as an offset. */
+  private record Newcomer(long sinceMicros, long wallOffsetMicros) {
+    /** If that clock has run on while this one stood still, the wait begins again. */
+    Newcomer or(Newcomer later, long toleranceMicros) {
+      return later.wallOffsetMicros - wallOffsetMicros > toleranceMicros ? later : this;
+    }
+  }
+
   /** How far it is to the next cold start. */
   private enum Marks {
     OPEN,
@@ -67,8 +75,7 @@ final class ClusterClock {
   private final String machine;
   private final Holders holders;
 
-  /** When each server was first heard without the time. */
-  private final Map<String, Long> newcomers = new HashMap<>();
+  private final Map<String, Newcomer> newcomers = new HashMap<>();
 
   /** The running time less this process's monotonic clock. */
   private long offsetMicros;
@@ -195,6 +202,11 @@ final class ClusterClock {
     marks = Marks.CLOSED;
   }
 
+  /** What was heard from it may be from before a suspension of this machine. */
+  void serverLeft() {
+    holders.awaitNewWord();
+  }
+
   long coldStarts() {
     return steps.coldStarts();
   }
@@ -213,7 +225,10 @@ final class ClusterClock {
     long readMicros = now;
     noteClaim(report, now);
     if (!sharesRunningTime(report)) {
-      newcomers.putIfAbsent(server, now);
+      newcomers.merge(
+          server,
+          new Newcomer(now, report.getWallMicros() - now),
+          (first, later) -> first.or(later, toleranceMicros));
     } else {
       String from = TimeWire.machine(host, rack);
       newcomers.remove(server);
@@ -248,11 +263,12 @@ final class ClusterClock {
    */
   boolean tells(String server, String host, String rack) {
     long now = monotonicMicros();
-    Long since = newcomers.get(server);
-    if (since == null || !hasTime) {
+    Newcomer newcomer = newcomers.get(server);
+    if (newcomer == null || !hasTime) {
       return hasTime;
     }
-    boolean hasWaited = holders.areNone() || now - since >= micros(timeouts.late());
+    boolean hasWaited =
+        holders.areNone() || now - newcomer.sinceMicros() >= micros(timeouts.late());
     if (marks != Marks.OPEN || (needsBacking && !(hasWaited && holders.backTheTime(now)))) {
       return false;
     }

@@ -84,6 +84,10 @@ final class Holders {
     refusals.clear();
   }
 
+  void awaitNewWord() {
+    showedTime.clear();
+  }
+
   /** After a cold start nobody else has the time. */
   void forget() {
     lostTime();

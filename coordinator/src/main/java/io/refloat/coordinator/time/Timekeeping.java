@@ -166,11 +166,11 @@ public final class Timekeeping {
   private void advance(Transaction<ClusterState, Change, Effect> transaction) {
     ClusterState state = transaction.state();
     advancedNanos = term.nanos();
+    readMarksOfTheSilent(transaction);
     if (clock().vouches()) {
       // A server with no witnesses serves even if no coordinator answers.
       witnesses = witnesses.among(liveServers(state));
     }
-    readMarksOfTheSilent(transaction);
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
       clock().completeSteps();
@@ -189,7 +189,11 @@ public final class Timekeeping {
   private void readMarksOfTheSilent(Transaction<ClusterState, Change, Effect> transaction) {
     List<Incarnation> live =
         liveServers(transaction.state()).stream().map(Server::incarnation).toList();
-    boolean anyLeft = heardNanos.keySet().retainAll(new HashSet<>(live)) || marksAreOwed;
+    if (heardNanos.keySet().retainAll(new HashSet<>(live))) {
+      clock().serverLeft();
+      marksAreOwed = true;
+    }
+    boolean anyLeft = marksAreOwed;
     marksAreOwed = false;
     silent.retainAll(heardNanos.keySet());
     Duration patience = term.timeouts().heartbeat().multipliedBy(2);

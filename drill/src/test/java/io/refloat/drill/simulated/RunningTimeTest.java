@@ -1122,6 +1122,53 @@ class RunningTimeTest {
   }
 
   @Test
+  void norIfItAsksTheCoordinatorJustAsThatWakes() {
+    run(
+        4,
+        ofSeconds(40),
+        cluster -> {
+          SimulatedNode early = cluster.machines.all.get(1).server();
+          List<SimulatedNode> sleepers =
+              cluster.suspendTheFirstMachineAndPauseTheRest(
+                  () ->
+                      cluster.simulation.driver().after(Duration.ofMillis(43_500), early::resume));
+          cluster.sleep(ofSeconds(1));
+          cluster.put("r");
+          sleepers.forEach(SimulatedNode::resume);
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void norIfAServerHadBegunToJoinJustBeforeTheSuspension() {
+    run(
+        4,
+        ofSeconds(40),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.leaveOneCoordinator();
+          cluster.moveTo(all.getFirst());
+          cluster.put("learns where the shard is");
+          all.get(1).restartServer();
+          cluster.sleep(Duration.ofMillis(900));
+          all.getFirst().processes().forEach(SimulatedNode::suspend);
+          all.subList(2, 4).forEach(it -> it.server().pause());
+          cluster.machines.loseHeartbeats = true; // a suspended machine takes no packets
+          cluster.sleep(ofSeconds(45));
+          cluster.machines.loseHeartbeats = false;
+          all.getFirst().processes().forEach(SimulatedNode::resume);
+          cluster.sleep(ofSeconds(1));
+          cluster.put("r");
+          all.subList(2, 4).forEach(it -> it.server().resume());
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   @KnownBug("C44")
   void aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps() {
     run(
@@ -1247,6 +1294,11 @@ class RunningTimeTest {
 
     /** The first has the table and the only coordinator, and wakes after 45 s. Gives the rest. */
     List<SimulatedNode> suspendTheFirstMachineAndPauseTheRest() throws InterruptedException {
+      return suspendTheFirstMachineAndPauseTheRest(() -> {});
+    }
+
+    List<SimulatedNode> suspendTheFirstMachineAndPauseTheRest(Runnable then)
+        throws InterruptedException {
       Machine first = machines.all.getFirst();
       leaveOneCoordinator();
       moveTo(first);
@@ -1254,6 +1306,7 @@ class RunningTimeTest {
       List<SimulatedNode> rest = machines.all.stream().skip(1).map(Machine::server).toList();
       first.processes().forEach(SimulatedNode::suspend);
       rest.forEach(SimulatedNode::pause);
+      then.run();
       sleep(ofSeconds(45));
       first.processes().forEach(SimulatedNode::resume);
       return rest;

@@ -43,6 +43,12 @@ public final class Witnesses implements AutoCloseable {
     void read(LongConsumer eachInMicros);
   }
 
+  /**
+   * When the coordinator first failed to bear out a gap. It may have just woken from a suspension,
+   * and not yet have missed anybody, so it must say the same a second later.
+   */
+  private record Denial(long gaps, long nanos) {}
+
   private final ServerClock clock;
   private final WitnessRequest question;
   private final Network network;
@@ -57,6 +63,7 @@ public final class Witnesses implements AutoCloseable {
 
   private volatile long gapsAskedAbout;
   private volatile boolean closed;
+  private volatile @Nullable Denial denial;
 
   /** In this round the coordinator has answered, but could not confirm this time. */
   private volatile boolean isVetoed;
@@ -313,6 +320,11 @@ public final class Witnesses implements AutoCloseable {
   }
 
   private CompletableFuture<List<ClockReport>> askCoordinator(Duration wait, long gaps) {
+    Denial first = denial;
+    boolean isAskedAgain =
+        first != null
+            && first.gaps() == gaps
+            && environment.since(first.nanos()).compareTo(timeouts.late()) >= 0;
     return coordinator
         .call(MembershipGrpc.getWitnessMethod(), question, wait)
         .handle(
@@ -324,7 +336,10 @@ public final class Witnesses implements AutoCloseable {
               clock.witnessed(List.of(report));
               // One that has a gap itself has not made sure that nobody else knows better.
               boolean isLastWord = report.getUnwatchedMicros() == 0 || clock.witnesses().isEmpty();
-              clock.settleGaps(gaps, List.of(report), isLastWord);
+              clock.settleGaps(gaps, List.of(report), isLastWord && isAskedAgain);
+              if (clock.hasOpenGap() && (first == null || first.gaps() != gaps)) {
+                denial = new Denial(gaps, environment.nanos());
+              }
               return List.of(report);
             });
   }
