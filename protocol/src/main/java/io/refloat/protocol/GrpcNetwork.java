@@ -225,7 +225,7 @@ public final class GrpcNetwork implements Network {
     if (controlPeers.contains(peer)) {
       builder.eventLoopGroup(EventLoops.Control.GROUP).channelType(NioSocketChannel.class);
     }
-    return builder
+    builder
         .directExecutor()
         // A second delivery could be applied although the first was refused.
         .disableRetry()
@@ -237,8 +237,8 @@ public final class GrpcNetwork implements Network {
         .keepAliveTime(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
         // The handshake has no time limit of its own, and no call exists until it has ended.
         .keepAliveWithoutCalls(true)
-        .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS)
-        .build();
+        .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS);
+    return NameWatch.build(builder, socket.host());
   }
 
   private static NettyChannelBuilder channelFor(Address address, Optional<TlsCredentials> tls) {

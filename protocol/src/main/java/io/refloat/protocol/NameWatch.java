@@ -1,0 +1,92 @@
+package io.refloat.protocol;
+
+import com.google.common.net.InetAddresses;
+import io.grpc.Attributes;
+import io.grpc.ClientTransportFilter;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shuts a channel down once its peer's name no longer means the address that it is connected to.
+ *
+ * <p>gRPC looks a name up again only when a connection fails. But a connection made from a cached
+ * answer may reach another node, which has since been given that address, and then never fails.
+ * That happens as a connection is made, so the older one is, the more seldom its name is looked up.
+ */
+final class NameWatch extends ClientTransportFilter {
+  private static final Logger log = LoggerFactory.getLogger(NameWatch.class);
+
+  private static final Duration LEAST_GAP = Duration.ofSeconds(2);
+  private static final int AGE_PER_GAP = 8;
+
+  /** A thread of their own, since a look-up may hang. */
+  private static final ScheduledExecutorService LOOK_UPS =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("watch-names", true));
+
+  private final String name;
+  private final CompletableFuture<ManagedChannel> channel = new CompletableFuture<>();
+  private volatile @Nullable Attributes connection;
+
+  private NameWatch(String name) {
+    this.name = name;
+  }
+
+  /** Builds the channel to {@code host}, and watches it unless that is a number. */
+  static ManagedChannel build(NettyChannelBuilder builder, String host) {
+    if (InetAddresses.isInetAddress(host) || InetAddresses.isUriInetAddress(host)) {
+      return builder.build();
+    }
+    var watch = new NameWatch(host);
+    ManagedChannel channel = builder.addTransportFilter(watch).build();
+    watch.channel.complete(channel);
+    return channel;
+  }
+
+  @Override
+  public Attributes transportReady(Attributes ready) {
+    connection = ready;
+    lookLater(ready, 0);
+    return ready;
+  }
+
+  private void lookLater(Attributes watched, long ageMillis) {
+    long gap = Math.max(LEAST_GAP.toMillis(), ageMillis / AGE_PER_GAP);
+    LOOK_UPS.schedule(() -> look(watched, ageMillis + gap), gap, TimeUnit.MILLISECONDS);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void look(Attributes watched, long ageMillis) {
+    if (watched != connection || channel.join().isShutdown()) {
+      return;
+    }
+    if (watched.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress remote
+        && hasLeft(remote.getAddress())) {
+      log.warn("{} no longer means {}, so it is called afresh", name, remote.getAddress());
+      channel.join().shutdownNow();
+    } else {
+      lookLater(watched, ageMillis);
+    }
+  }
+
+  private boolean hasLeft(InetAddress connected) {
+    try {
+      return !List.of(InetAddress.getAllByName(name)).contains(connected);
+    } catch (UnknownHostException e) {
+      return false; // An outage of the name service must not break what works.
+    }
+  }
+}
