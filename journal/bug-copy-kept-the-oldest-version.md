@@ -8,7 +8,7 @@ Found by: the independent hunt at `0c425d1a`.
 
 **Cause.** The lines had no timestamps and came newest first, and of two lines for one cell the later wins.
 
-**Fix.** With `--versions` above 1, `--tsv` prints a fourth field: `@` and the timestamp in microseconds. `import` writes such a line as that version.
+**Fix.** With `--versions` (at first [only above 1](bug-documented-copy-dropped-versions.md)), `--tsv` prints a fourth field: `@` and the timestamp in microseconds. `import` writes such a line as that version.
 The sign keeps a number after a stray tab from passing for a timestamp, so any other fourth field is still refused.
 
 **Test.** `StoreCommandsTest.aCopyOfSeveralVersionsHasThemAllWithTheirTimestamps`, which failed without the fix. The hunt's reproduction `CliWrongBytes versions` now holds.

@@ -28,7 +28,7 @@ The runs are short and share eight cores between four servers and the load, so t
 - After the whole cluster was off, or its time has stepped, cells expire late by that much. A cold start waits 3 s.
 - On three racks a writer needs the catalog in order to leave a rack.
 - A token is kept for a whole day, and submissions are refused when tokens fill an eighth of the coordinator's heap.
-- `scan --tsv --versions N` prints a fourth field, the timestamp.
+- `scan --tsv --versions N` prints a fourth field, the timestamp, also when N is 1.
 - An HDFS of your own must be set to let no lease expire.
 
 ## The later fixes

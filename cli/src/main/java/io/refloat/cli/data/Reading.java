@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What {@code get} and {@code scan} share: which cells to read, and how they are printed. */
@@ -25,12 +26,13 @@ final class Reading {
   private List<String> columns = new ArrayList<>();
 
   @Option(names = "--versions", paramLabel = "N", description = "Of each cell. Default: 1.")
-  private int versions = 1;
+  private @Nullable Integer versions;
 
   @Option(
       names = "--tsv",
       description =
-          "Row, F:Q and value, as 'refloat import' reads them. With several --versions, also @MICROS.")
+          "Row, F:Q and value, as 'refloat import' reads them. With --versions, also @MICROS. A copy"
+              + " needs that, or it has only the newest versions, and with new timestamps.")
   private boolean tsv;
 
   /**
@@ -47,7 +49,7 @@ final class Reading {
 
   /** Prints cells as they come, and returns how many there were. */
   long print(Table table, Scan scan, Output output) {
-    Cells cells = Cells.NEWEST.versions(versions);
+    Cells cells = Cells.NEWEST.versions(versions == null ? 1 : versions);
     for (String column : columns) {
       cells = ColumnName.parse(column).addTo(cells);
     }
@@ -81,7 +83,7 @@ final class Reading {
       out.print((position == 0 ? "[\n" : ",\n") + Output.toJson(printed));
     } else if (tsv) {
       // Without their timestamps, an import would take the versions of a cell for one.
-      String end = versions > 1 ? "\t@" + cell.timestampMicros() + "\n" : "\n";
+      String end = versions != null ? "\t@" + cell.timestampMicros() + "\n" : "\n";
       out.print(printed.row() + "\t" + printed.column() + "\t" + printed.value() + end);
     } else {
       Instant time = Instant.EPOCH.plus(cell.timestampMicros(), ChronoUnit.MICROS);

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     description = "Print the cells of a range of rows, in order of key.",
     footer = {
       "refloat scan metrics --prefix 0bad --limit 10",
-      "refloat scan metrics --tsv > cells.tsv"
+      "refloat scan metrics --tsv --versions 2147483647 > cells.tsv"
     })
 public final class ScanCommand extends ClientCommand {
   @Parameters(paramLabel = "TABLE")

@@ -104,6 +104,19 @@ class StoreCommandsTest {
   }
 
   @Test
+  void theExportThatTheHelpShowsKeepsEveryVersionAndTimestamp() {
+    succeed("table create stamped --family m,versions=3");
+    String cells = "row\tm:q\tnew\t@9\nrow\tm:q\told\t@7\n";
+    assertThat(importInto("stamped", cells).exitCode()).isZero();
+    String help = succeed("scan --help").out();
+
+    String options = help.substring(help.lastIndexOf("--tsv"), help.indexOf(" > cells.tsv"));
+
+    assertThat(succeed("scan stamped " + options).out()).isEqualTo(cells);
+    assertThat(succeed("scan stamped --tsv --versions 1").out()).isEqualTo("row\tm:q\tnew\t@9\n");
+  }
+
+  @Test
   void anInputThatWasCutOffWithinALineIsRefused() {
     succeed("table create cut --family m");
     for (String last : List.of("b\tm:q\tval", "b\tm:q\tvalue\t@17", "b\tm:q\tvalue\r")) {
