@@ -16,6 +16,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -231,6 +232,33 @@ class HdfsRestartTest {
     try {
       assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
           .hasFieldOrPropertyWithValue("reason", UNAVAILABLE)
+          .hasMessageContaining("too few sound copies");
+    } finally {
+      hdfs.start(holders.subList(1, 3));
+    }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  /** It then shows its copy as still being written. */
+  @Test
+  void aCopyIsNotCurrentIfItsDataNodeHasRestartedForAnUpgrade() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("upgrade");
+    // These DataNodes tell the uptime of this JVM, so the segment must seem older than that.
+    try (DFSClient client = hdfs.hadoopClient()) {
+      long made = client.getFileInfo(crashed.file()).getModificationTime();
+      client.setTimes(crashed.file(), made - Duration.ofDays(1).toMillis(), -1);
+    }
+    List<String> holders = holdersOf(crashed.block());
+    hdfs.stop(holders);
+    hdfs.makeLookCrashed(holders.getFirst());
+    inflict(Harm.ONE_IS_OLD, crashed.block());
+    Path copy =
+        hdfs.filesOf(crashed.block().getBlock(), crashed.block().getLocations()[0]).getFirst();
+    Files.writeString(
+        copy.resolveSibling("." + copy.getFileName() + ".restart"), Long.MAX_VALUE + "");
+    hdfs.start(holders.subList(0, 1));
+    try {
+      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
           .hasMessageContaining("too few sound copies");
     } finally {
       hdfs.start(holders.subList(1, 3));

@@ -5,6 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.net.Peer;
@@ -41,7 +42,10 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
 
   /** What a DataNode that has answered knows of the segment. */
   enum Found {
-    /** A copy that the same process has held since it was written, so it lacks nothing. */
+    /**
+     * A copy that is still being written. It lacks nothing if the same process has held it all
+     * along, which {@link #uptime} must show.
+     */
     CURRENT,
     /** A copy that may be old, cut or damaged. */
     DOUBTFUL,
@@ -175,6 +179,18 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
       throw e;
     }
     throw new IOException("it was still starting");
+  }
+
+  /** Of the DataNode's process, rounded down. */
+  Duration uptime() throws IOException {
+    ClientDatanodeProtocol dataNode =
+        DFSUtilClient.createClientDatanodeProtocolProxy(
+            node, tree.configuration(), timeoutMillis(), viaHostName());
+    try {
+      return Duration.ofSeconds(dataNode.getDatanodeInfo().getUptime());
+    } finally {
+      RPC.stopProxy(dataNode);
+    }
   }
 
   /** All that this DataNode has acknowledged, or -1 if it does not show the copy. */

@@ -14,15 +14,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 
@@ -69,12 +72,14 @@ public final class SegmentRecovery {
    */
   String recover(LogDirectory log, SegmentFile segment, long end)
       throws IOException, InterruptedException {
+    long start = environment.nanos();
     SegmentPipeline target = openSpare();
     boolean written = false;
     try {
+      OptionalLong begun = nanosWhenBegun(segment, target, start);
       turns.acquire();
       try {
-        target.fillAndClose(read(log, segment, end, target.stamp()));
+        target.fillAndClose(read(log, segment, end, target.stamp(), begun));
       } finally {
         turns.release();
       }
@@ -103,7 +108,38 @@ public final class SegmentRecovery {
     }
   }
 
-  private ByteBuffer read(LogDirectory log, SegmentFile segment, long end, long stamp)
+  /**
+   * When the segment was made, or earlier. Both files were stamped by the NameNode, so no two
+   * clocks are compared. Unknown if that one has been set back.
+   */
+  private OptionalLong nanosWhenBegun(SegmentFile segment, SegmentPipeline spare, long beforeSpare)
+      throws IOException {
+    HdfsFileStatus old = tree.client().getFileInfo(segment.path());
+    HdfsFileStatus recent = tree.client().getFileInfo(spare.stagingPath());
+    long millis =
+        old == null || recent == null
+            ? -1
+            : recent.getModificationTime() - old.getModificationTime();
+    return millis < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(beforeSpare - TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  /**
+   * A DataNode that was shut down for an upgrade takes its open copies up again as being written,
+   * at whatever length its disk has.
+   */
+  private boolean hasRunSince(OptionalLong begunNanos, SegmentCopy copy) {
+    try {
+      return begunNanos.isPresent()
+          && copy.uptime().compareTo(environment.since(begunNanos.getAsLong())) > 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private ByteBuffer read(
+      LogDirectory log, SegmentFile segment, long end, long stamp, OptionalLong begunNanos)
       throws IOException, InterruptedException {
     // Asked first, so that an operator who starts DataNodes before accepting gets their copies.
     boolean lossAccepted = log.isLossAccepted();
@@ -117,7 +153,7 @@ public final class SegmentRecovery {
     // HDFS may have moved the copies of a closed file anywhere.
     var quorum = new CopyQuorum(blocks.isUnderConstruction() ? segment.pipeline() : List.of());
     var chunks = new SoundChunks();
-    List<String> failures = readCopies(segment, blocks, stamp, quorum, chunks);
+    List<String> failures = readCopies(segment, blocks, stamp, begunNanos, quorum, chunks);
     // In this order, or an answer might count whose chunks were not seen.
     boolean reached = quorum.isReached();
     boolean complete = quorum.isComplete();
@@ -143,13 +179,21 @@ public final class SegmentRecovery {
   }
 
   private List<String> readCopies(
-      SegmentFile segment, LocatedBlocks blocks, long stamp, CopyQuorum quorum, SoundChunks chunks)
+      SegmentFile segment,
+      LocatedBlocks blocks,
+      long stamp,
+      OptionalLong begunNanos,
+      CopyQuorum quorum,
+      SoundChunks chunks)
       throws IOException, InterruptedException {
     return askAll(
         copiesOf(segment, blocks),
         copy -> {
           Found found = blocks.isUnderConstruction() ? copy.stopAndUnlock(stamp) : Found.DOUBTFUL;
           if (found != Found.NOTHING && !copy.readInto(chunks)) {
+            found = Found.DOUBTFUL;
+          }
+          if (found == Found.CURRENT && !hasRunSince(begunNanos, copy)) {
             found = Found.DOUBTFUL;
           }
           quorum.add(SegmentFile.tagOf(copy.node()), found);
