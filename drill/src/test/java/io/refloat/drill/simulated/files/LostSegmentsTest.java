@@ -91,4 +91,19 @@ class LostSegmentsTest {
           it.await(5, status -> status.getRepair().getLost() == 0);
         });
   }
+
+  /** The catalog may just be cut off from them, and an operator would give up sound files. */
+  @Test
+  void nothingIsLostWhileNoNodeAtAllIsHeard() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 1_000);
+          it.service.fileNodes.forEach(node -> node.process().pause());
+
+          it.assertNothingLostFor(RepairScenario.SECOND.multipliedBy(70));
+        });
+  }
 }
