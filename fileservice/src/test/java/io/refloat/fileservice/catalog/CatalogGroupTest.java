@@ -96,6 +96,16 @@ class CatalogGroupTest {
     }
   }
 
+  @Test
+  void aLeaderThatNobodyCanCallGivesWay() {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address leader = catalog.leader();
+      catalog.cables().refuse((_, to, _) -> to.equals(leader));
+
+      catalog.create("under-the-next-leader");
+    }
+  }
+
   /** The network takes a refusal for a death, and so looks for no other way. */
   @Test
   void aClientWhoseConnectionsToTheLeaderAreRejectedIsServedThroughAFollower() {

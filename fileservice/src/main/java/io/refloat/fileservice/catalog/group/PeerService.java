@@ -56,6 +56,9 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
     if (!request.getMember().isEmpty()) {
       peers.requireSelf(Address.parse(request.getMember()));
     }
+    if (!request.getFollower().isEmpty()) {
+      peers.calledBackBy(Address.parse(request.getFollower()));
+    }
     return TermReply.newBuilder().setTerm(member.term()).build();
   }
 
@@ -70,6 +73,7 @@ record PeerService(Member member, Peers peers, MemberDisk disk) {
   private RaftMessage appendEntries(RaftMessage message) throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(contentOf(message));
     peers.requireSelf(RaftNames.receiverOf(request.getServerRequest()));
+    peers.callBack(RaftNames.senderOf(request.getServerRequest()));
     return wrap(member.joined().appendEntries(request).toByteArray());
   }
 

@@ -45,6 +45,7 @@ final class Peers {
   private final Network network;
   private final Environment environment;
   private final ElectionTimeout electionTimeout;
+  private final CallBacks callBacks;
 
   Peers(
       Address self,
@@ -58,6 +59,7 @@ final class Peers {
     this.network = network;
     this.environment = environment;
     this.electionTimeout = new ElectionTimeout(environment);
+    this.callBacks = new CallBacks(environment.nanos());
   }
 
   Address self() {
@@ -118,6 +120,26 @@ final class Peers {
     return network
         .call(of, CatalogPeerGrpc.getTermMethod(), request, quick())
         .thenApply(TermReply::getTerm);
+  }
+
+  /** Now and then shows the leader that it can be called. Never blocks. */
+  void callBack(Address leader) {
+    if (callBacks.takeTurn(environment.nanos())) {
+      var request = TermRequest.newBuilder().setFollower(self.toString()).build();
+      network.call(leader, CatalogPeerGrpc.getTermMethod(), request, AFTER_A_SYNC);
+    }
+  }
+
+  void calledBackBy(Address follower) {
+    callBacks.calledBy(follower);
+  }
+
+  void answeredBy(Address follower) {
+    callBacks.answered(follower, environment.nanos(), quick());
+  }
+
+  boolean majorityCannotCallUs() {
+    return callBacks.majorityCannotCall(roster.get().members(), environment.nanos(), quick());
   }
 
   void tellFallenBehind(Address member, Position needed) {

@@ -30,6 +30,10 @@ final class RaftNames {
     return new Address(text.substring(0, cut), Integer.parseInt(text.substring(cut + 1)));
   }
 
+  static Address senderOf(RaftRpcRequestProto request) {
+    return addressOf(RaftPeerId.valueOf(request.getRequestorId()));
+  }
+
   static Address receiverOf(RaftRpcRequestProto request) {
     return addressOf(RaftPeerId.valueOf(request.getReplyId()));
   }

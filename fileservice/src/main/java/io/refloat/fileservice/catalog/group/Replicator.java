@@ -69,7 +69,7 @@ final class Replicator extends LogAppenderBase {
   public void run() throws InterruptedException {
     while (isRunning()) {
       try {
-        if (ownDiskHoldsBack()) {
+        if (ownDiskHoldsBack() || peers.majorityCannotCallUs()) {
           peers.environment().sleep(RETRY_AFTER);
         } else if (shouldSendAppendEntries()) {
           sendBatch();
@@ -188,6 +188,7 @@ final class Replicator extends LogAppenderBase {
       try {
         ByteString content = peers.environment().await(reply, peers.slowReply()).getContent();
         failures = 0;
+        peers.answeredBy(follower);
         return AppendEntriesReplyProto.parseFrom(content.toByteArray());
       } catch (TimeoutException e) {
         peers.term(follower).thenAccept(term -> stillFollows(term, request.getLeaderTerm()));
