@@ -1,17 +1,17 @@
-# A catalog that heard no file node gave them all up
+# A catalog that hears no file node calls every file lost
 
-Id: F13. Status: fixed.
+Id: F13. Status: open.
 
 Found by: a tester of the core promises, with real processes.
 
-**How it showed.** The file nodes were cut off from the catalog, and from nothing else. After a minute `refloat check` called files unreadable that had three good copies on running nodes, and repair sealed every open segment. An operator who believed it could have given those files up.
+## What a user sees
 
-**The cause.** Each node's absence was counted alone, so all were given up together.
+If the file nodes cannot reach the catalog for a minute, by any relay, it gives them all up. `refloat check` and `lost list` then name files that have three good copies on running nodes, and writes stop. Nothing is deleted, and all goes on once the cut heals.
+But `lost abandon` would give those files up for good. Before running it, make sure that the nodes which `refloat file-node list` calls dead are not running.
 
-**The fix.** Absence is not counted while no file node at all is alive. The fault is then more likely the catalog's own, and repair has nowhere to copy to anyway.
+## Why it is open
 
-**The test.** `LostSegmentsTest.nothingIsLostWhileNoNodeAtAllIsHeard`.
+We tried counting no node's absence while none at all is heard. But the catalog cannot tell that from three dead nodes of three, whose logs must be called lost so that they can be deleted: `LostSegmentsTest.aLogThatCanNeverBeFencedIsLostAndCanStillBeDeleted` failed, and we undid it.
+A cure would have the catalog, or whoever gives a file up, call each dead node first, and wait for one that answers. That was not tried.
 
-**What it cost.** If every file node really is gone, nothing is called lost until a new one has run for the usual wait.
-
-**What is left.** If the catalog still hears one node, it gives up the others as before. It cannot tell them from dead ones.
+`LostSegmentsTest.nothingIsLostWhileNoNodeAtAllIsHeard` shows it, and is expected to fail.

@@ -62,13 +62,9 @@ final class FleetWatch {
     return fleet;
   }
 
-  /**
-   * Logs that time has passed, if any dead node has yet to be given up. It stands still while none
-   * is heard: the fault is then more likely ours, and there is nowhere to copy to.
-   */
+  /** Logs that time has passed, if any dead node has yet to be given up. */
   void countAbsence(Duration passed) {
-    if (state.nodes().all().stream().anyMatch(NodeRecord::alive)
-        && state.nodes().all().stream().anyMatch(node -> !node.alive() && !isGivenUp(node))) {
+    if (state.nodes().all().stream().anyMatch(node -> !node.alive() && !isGivenUp(node))) {
       leadership.submit(
           Command.newBuilder()
               .setCountAbsence(CountAbsence.newBuilder().setMillis((int) passed.toMillis())));

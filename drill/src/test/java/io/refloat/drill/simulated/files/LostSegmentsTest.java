@@ -3,6 +3,7 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StoragePath;
 import java.nio.file.Path;
@@ -94,6 +95,7 @@ class LostSegmentsTest {
 
   /** The catalog may just be cut off from them, and an operator would give up sound files. */
   @Test
+  @KnownBug("F13")
   void nothingIsLostWhileNoNodeAtAllIsHeard() {
     RepairScenario.run(
         scratch,
@@ -104,6 +106,7 @@ class LostSegmentsTest {
           it.service.fileNodes.forEach(node -> node.process().pause());
 
           it.assertNothingLostFor(RepairScenario.SECOND.multipliedBy(70));
+          it.service.fileNodes.forEach(node -> node.process().resume());
         });
   }
 }
