@@ -1,5 +1,6 @@
 package io.refloat.shard;
 
+import static io.refloat.shard.fixture.Words.EVERYTHING;
 import static io.refloat.shard.fixture.Words.bytes;
 import static io.refloat.shard.fixture.Words.column;
 import static io.refloat.shard.fixture.Words.delete;
@@ -7,8 +8,12 @@ import static io.refloat.shard.fixture.Words.put;
 import static io.refloat.shard.fixture.Words.putAt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.knownbug.KnownBug;
 import io.refloat.shard.fixture.HostedShard;
 import io.refloat.shard.fixture.TestCluster;
+import io.refloat.shard.model.Cell;
+import io.refloat.shard.model.Family;
+import io.refloat.shard.model.FormerLimits;
 import io.refloat.shard.model.Mutation;
 import io.refloat.shard.model.Outcome;
 import java.util.List;
@@ -113,6 +118,33 @@ class PutInPlaceTest {
     shard.write("r", inPlace("f:", "1", milli), inPlace("f:b", "new", milli));
 
     assertThat(shard.read("r")).containsExactly("f:=1", "f:b=new");
+  }
+
+  @Test
+  @KnownBug("G12")
+  void itsRetryLeavesAnAppendThatWasStampedJustAboveIt() {
+    Mutation ahead = inPlace("f:a", "a", milli + 2_000_000);
+    shard.write("r", ahead);
+    shard.write("r", new Mutation.PutNewest(column("f:a"), bytes("ab")));
+
+    shard.write("r", ahead);
+
+    assertThat(shard.read("r")).containsExactly("f:a=ab", "f:a=a");
+  }
+
+  @Test
+  @KnownBug("G13")
+  void itTakesNoTimestampFromAVersionThatAFormerLimitHid() {
+    cluster.alter(new Family(1, "f", 1, 0));
+    shard.write("r", put("f:a", "hidden"));
+    shard.write("r", putAt("f:a", "newer", milli + 5_000));
+    cluster.alter(new Family(1, "f", 5, 0, List.of(new FormerLimits(0, 1, 0))));
+
+    shard.write("r", inPlace("f:a", "new", milli));
+
+    assertThat(shard.shard().get(bytes("r"), EVERYTHING, 1 << 20).cells())
+        .map(Cell::timestampMicros)
+        .containsExactly(milli + 5_000, milli);
   }
 
   @Test

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the versions whose timestamps a server picked, in the milliseconds of a change's
  * {@linkplain Mutation.PutInPlace puts in place}. It seeks to each, so its cost follows neither the
  * values nor the column's other versions. It does not apply the family's limits: where they hide a
- * version, they hide a put further down in its millisecond too.
+ * version, they hide a put further down in its millisecond too, unless they have since been raised
+ * (journal/bug-hidden-version-lends-its-timestamp.md).
  */
 public final class PickedVersions {
   private static final int HEAP_PER_VERSION = 256;
