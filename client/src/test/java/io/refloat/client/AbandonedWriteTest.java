@@ -27,7 +27,7 @@ class AbandonedWriteTest {
           var left = new CompletableFuture<Boolean>();
           var sent = table.abandoningWritesWhen(left).writeAsync(put(LARGER_THAN_ANY_CREDIT));
           simulation.driver().sleep(ofMillis(200));
-          var queued = table.abandoningWritesWhen(left).writeAsync(put(SMALL));
+          var queued = table.abandoningWritesWhen(left).writeAsync(put(LARGER_THAN_ANY_CREDIT));
 
           left.complete(true);
           server.answers.complete(true);
@@ -70,7 +70,7 @@ class AbandonedWriteTest {
         (simulation, table, server) -> {
           var _ = table.writeAsync(put(LARGER_THAN_ANY_CREDIT));
           simulation.driver().sleep(ofMillis(200));
-          var waiting = table.writeAsync(put(SMALL));
+          var waiting = table.writeAsync(put(LARGER_THAN_ANY_CREDIT));
 
           List<WeakReference<ByteString>> values =
               Stream.generate(() -> writeAndGiveUp(table)).limit(20).toList();

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import io.refloat.client.RefloatException.Code;
 import io.refloat.client.RefloatException.Effect;
 import io.refloat.client.ScriptedCluster.Server;
@@ -59,6 +60,38 @@ class OverloadTest {
           driver.sleep(ofSeconds(1));
 
           assertThat(failures).isEmpty();
+        });
+  }
+
+  @Test
+  void aBulkyChangeThatFindsNoRoomIsPassedByASmallOneButByNoLaterBulkyOne() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var cluster = new ScriptedCluster(simulation);
+          Server server = cluster.addServer();
+          cluster.assign(1, "", "", server);
+          var applied = new ArrayList<String>();
+          server.onChange =
+              change -> {
+                String row = change.getRow().toStringUtf8();
+                if (!row.equals("small") && simulation.elapsed().compareTo(ofSeconds(5)) < 0) {
+                  throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
+                }
+                applied.add(row);
+                return Outcome.getDefaultInstance();
+              };
+          Table table = cluster.table();
+          String value = "x".repeat(3 << 20);
+
+          var first = table.writeAsync(RowChange.of("first").put("f", "q", value));
+          simulation.driver().sleep(ofSeconds(2));
+          table.write(RowChange.of("small").put("f", "q", "v"));
+          simulation.driver().sleep(ofSeconds(5).minus(simulation.elapsed()));
+          table.write(RowChange.of("later").put("f", "q", value));
+          first.join();
+
+          assertThat(applied).containsExactly("small", "first", "later");
         });
   }
 

@@ -2,6 +2,7 @@ package io.refloat.protocol;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
@@ -41,6 +42,7 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
 
   private final ServerCallHandler<Q, R> handler;
   private final long limitBytes;
+  private final Seniority seniority = new Seniority();
 
   // Guarded by this.
   private final Map<Object, Long> announcedByConnection = new HashMap<>();
@@ -76,13 +78,15 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
     Object connection =
         Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     var claim = new Claim(connection, bytes, StreamGuard.arrivalOfCurrent(), System.nanoTime());
-    if (!tryAdd(claim)) {
-      call.close(
+    boolean bulky = bytes >= Limits.BULKY_REQUEST_BYTES;
+    ServerCall<Q, R> watched = bulky ? new Turn(call, connection) : call;
+    if ((bulky && seniority.mustMakeWay(connection, claim.sinceNanos)) || !tryAdd(claim)) {
+      watched.close(
           Status.RESOURCE_EXHAUSTED.withDescription("too many large requests are arriving"),
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    return new Arrival(handler.startCall(call, headers), claim);
+    return new Arrival(handler.startCall(watched, headers), claim);
   }
 
   /** Judged by what came before, so that smaller requests cannot starve the largest. */
@@ -108,6 +112,26 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
     recentClaims.remove(claim);
     announcedByConnection.computeIfPresent(
         claim.connection, (connection, bytes) -> bytes == claim.bytes ? null : bytes - claim.bytes);
+  }
+
+  /** Sees how a call ends, since the room that it lacks may be here or further in. */
+  private final class Turn extends SimpleForwardingServerCall<Q, R> {
+    private final Object connection;
+
+    Turn(ServerCall<Q, R> call, Object connection) {
+      super(call);
+      this.connection = connection;
+    }
+
+    @Override
+    public void close(Status status, Metadata trailers) {
+      if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+        seniority.refused(connection, System.nanoTime());
+      } else {
+        seniority.admitted(connection);
+      }
+      super.close(status, trailers);
+    }
   }
 
   /** Holds its room until the handler has been given the request, or the call has ended. */

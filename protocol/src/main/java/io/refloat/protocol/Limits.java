@@ -21,6 +21,9 @@ public final class Limits {
   /** One call from a client, as encoded on the wire: a full batch, and the largest change. */
   public static final int MAX_REQUEST_BYTES = 24 << 20;
 
+  /** A small server has room for only a few requests of this size at once, so they take turns. */
+  public static final int BULKY_REQUEST_BYTES = 512 << 10;
+
   /** The messages, names, keys and values in one call from a client, however they are nested. */
   public static final int MAX_REQUEST_PARTS = 2 << 20;
 

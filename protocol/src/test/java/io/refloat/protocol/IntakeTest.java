@@ -14,6 +14,7 @@ import io.refloat.protocol.data.DataGrpc;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.data.WriteRequest;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,7 @@ class IntakeTest {
   private static final int ROOM_BYTES = 1 << 20;
   private static final WriteRequest SMALL = requestOf(100);
   private static final WriteRequest LARGE = requestOf(2 * ROOM_BYTES);
+  private static final WriteRequest FINDS_NO_ROOM = requestOf(ROOM_BYTES);
 
   @AutoClose private final GrpcNetwork network = new GrpcNetwork();
 
@@ -29,11 +31,7 @@ class IntakeTest {
   private final Network.Listener server =
       network.listen(
           new Address("127.0.0.1", 0),
-          new Routes()
-              .add(
-                  DataGrpc.getWriteMethod(),
-                  ROOM_BYTES,
-                  request -> completedFuture(WriteReply.getDefaultInstance())));
+          new Routes().add(DataGrpc.getWriteMethod(), ROOM_BYTES, IntakeTest::answer));
 
   @Test
   void requestsLargerThanTheRoomGetInOneAfterAnother() {
@@ -82,6 +80,28 @@ class IntakeTest {
     try (var other = new GrpcNetwork()) {
       await().until(() -> send(other, LARGE) == Status.Code.OK);
     }
+  }
+
+  @Test
+  void aConnectionThatIsAlwaysAnsweredMakesWayForOneThatIsAlwaysRefused() {
+    try (var unlucky = new GrpcNetwork()) {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () ->
+                  send(unlucky, FINDS_NO_ROOM) == Status.Code.RESOURCE_EXHAUSTED
+                      && send(LARGE) == Status.Code.RESOURCE_EXHAUSTED);
+
+      assertThat(send(SMALL)).isEqualTo(Status.Code.OK);
+      assertThat(send(unlucky, LARGE)).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  private static CompletableFuture<WriteReply> answer(WriteRequest request) {
+    if (request.equals(FINDS_NO_ROOM)) {
+      throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
+    }
+    return completedFuture(WriteReply.getDefaultInstance());
   }
 
   private Status.Code send(WriteRequest request) {

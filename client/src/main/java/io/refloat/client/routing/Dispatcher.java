@@ -28,8 +28,10 @@ final class Dispatcher {
    * Why nothing more will be heard of a call.
    *
    * @param invalid the server would refuse the call's only request again, as too large to parse
+   * @param noRoom the server had none for so large a call
    */
-  record Loss(String trouble, boolean mayHaveArrived, boolean denied, boolean invalid) {}
+  record Loss(
+      String trouble, boolean mayHaveArrived, boolean denied, boolean invalid, boolean noRoom) {}
 
   private final Network network;
   private final Environment environment;
@@ -109,7 +111,8 @@ final class Dispatcher {
             invalid ? trouble + ": " + status.getDescription() : trouble,
             !neverSent && !denied,
             denied,
-            invalid);
+            invalid,
+            code == Status.Code.RESOURCE_EXHAUSTED);
     sent.lose().forEach(attempt -> listener.lost(attempt, loss));
   }
 

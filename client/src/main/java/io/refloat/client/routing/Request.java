@@ -63,7 +63,8 @@ final class Request {
     this.row = row.toByteArray();
     this.body = body;
     this.bytes = body.getSerializedSize() + Limits.ITEM_OVERHEAD_BYTES;
-    this.laneKey = new Lane.Key(kind, table, body instanceof Change change && readsRow(change));
+    boolean readsRow = body instanceof Change change && readsRow(change);
+    this.laneKey = new Lane.Key(kind, table, readsRow, bytes >= Limits.BULKY_REQUEST_BYTES);
   }
 
   static Request scan(String table, ScanRequest scan, long beganNanos) {
