@@ -31,7 +31,7 @@ an address that has just answered the relay's own ping as a member of its cluste
 
 ## What it does not do
 
-It takes one hop, through a peer that the caller has already talked to. A client that can reach no node at all, or a node that is cut off from everybody, is simply cut off.
+It takes one hop, through a peer that the caller has already talked to, or [a server that has called it](bug-file-nodes-found-no-relay-to-the-catalog.md). A client that can reach no node at all, or a node that is cut off from everybody, is simply cut off.
 
 ## A first version that made starvation worse
 

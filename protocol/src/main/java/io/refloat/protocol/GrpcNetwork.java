@@ -140,6 +140,7 @@ public final class GrpcNetwork implements Network {
     List<ServerServiceDefinition> services =
         Stream.concat(streaming.stream(), Stream.of(paths.service()))
             .map(service -> RequestScreen.guardService(service, memory))
+            .map(paths::notingIntroductions)
             .toList();
     Server server =
         serverFor(address, UnaryOperator.identity())
@@ -220,6 +221,11 @@ public final class GrpcNetwork implements Network {
     portHasOwnLoops = true;
   }
 
+  /** Offers the nodes that this one calls to relay for them. Called before the first call. */
+  public void offerToRelayAt(Address own) {
+    paths.introduceAs(own);
+  }
+
   private ManagedChannel openChannel(Address socket, Address peer) {
     NettyChannelBuilder builder = channelFor(socket, tls);
     if (controlPeers.contains(peer)) {
@@ -229,7 +235,7 @@ public final class GrpcNetwork implements Network {
         .directExecutor()
         // A second delivery could be applied although the first was refused.
         .disableRetry()
-        .intercept(guard.callsTo(peer))
+        .intercept(guard.callsTo(peer), paths.introducing())
         .disableServiceConfigLookUp()
         .proxyDetector(target -> null)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
@@ -296,7 +302,9 @@ public final class GrpcNetwork implements Network {
           memory);
     }
     var registry = new MutableHandlerRegistry();
-    services.values().forEach(service -> registry.addService(service.build()));
+    services
+        .values()
+        .forEach(service -> registry.addService(paths.notingIntroductions(service.build())));
     return registry;
   }
 

@@ -109,6 +109,7 @@ final class ServerCommand extends NodeCommand {
       network.usePortLoops();
     }
     ServerSettings settings = settings();
+    network.offerToRelayAt(settings.identity().advertised());
     SharedStorage storage =
         clusterId.check(
             process.own(shared.connect(timeouts.get(), network, process.environment())));

@@ -10,6 +10,7 @@ import io.refloat.protocol.relay.PingMessage;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ final class PeerPath extends Channel {
 
   private static final int TICKS_UNTIL_PING = 2;
   private static final int TICKS_UNTIL_SEARCH = 4;
+  private static final int TICKS_UNTIL_LASTING = 12;
   private static final int MOST_TICKS_BETWEEN_SEARCHES = 32;
   private static final int MOST_TICKS_OF_PATIENCE = 6;
   private static final int TIMES_THE_SLOWNESS = 2;
@@ -116,6 +118,7 @@ final class PeerPath extends Channel {
     boolean wanted = channel.takeWanted();
     boolean pingDue;
     boolean searchDue;
+    boolean lasting;
     long signs;
     synchronized (this) {
       slowness *= SLOWNESS_KEPT;
@@ -130,6 +133,7 @@ final class PeerPath extends Channel {
       pingDue = silentTicks >= TICKS_UNTIL_PING + (int) patience && ping.isDone();
       pingedAtTicks = pingDue && pingedAtTicks == 0 ? silentTicks : pingedAtTicks;
       searchDue = pingedAtTicks > 0 && beginsSearch(patience);
+      lasting = silentTicks >= TICKS_UNTIL_LASTING;
     }
     if (pingDue) {
       CompletableFuture<Echo> sent = channel.ping(paths.timeouts.call());
@@ -138,7 +142,7 @@ final class PeerPath extends Channel {
       }
     }
     if (searchDue) {
-      search(channel, signs);
+      search(channel, signs, lasting);
     }
   }
 
@@ -168,25 +172,32 @@ final class PeerPath extends Channel {
     return heard;
   }
 
-  /** A new direct connection is tried too: TCP may be backing off from a loss that is over. */
-  private void search(PeerChannel silent, long signs) {
+  /**
+   * A new direct connection is tried too: TCP may be backing off from a loss that is over. Only a
+   * lasting silence is worth a connection to a relay that this process has never called.
+   */
+  private void search(PeerChannel silent, long signs, boolean lasting) {
     var question = PingMessage.newBuilder().setTarget(address.toString()).build();
     var first = new AtomicBoolean(true);
-    for (PeerPath relay : paths.chooseRelays()) {
-      relay
-          .channel()
-          .ping(question, paths.prompt())
-          .thenAccept(
-              echo -> {
-                if (echo == Echo.ANSWERED && first.getAndSet(false)) {
-                  attempt("a new connection", () -> paths.direct(address), silent, signs);
-                  attempt(
-                      relay.address.toString(),
-                      () -> Tunnel.open(paths, relay, address),
-                      silent,
-                      signs);
-                }
-              });
+    Consumer<PeerPath> ask =
+        relay ->
+            relay
+                .channel()
+                .ping(question, paths.prompt())
+                .thenAccept(
+                    echo -> {
+                      if (echo == Echo.ANSWERED && first.getAndSet(false)) {
+                        attempt("a new connection", () -> paths.direct(address), silent, signs);
+                        attempt(
+                            relay.address.toString(),
+                            () -> Tunnel.open(paths, relay, address),
+                            silent,
+                            signs);
+                      }
+                    });
+    paths.chooseRelays().forEach(ask);
+    if (lasting) {
+      paths.withIntroducedRelay(address, ask);
     }
   }
 

@@ -1,8 +1,12 @@
 package io.refloat.protocol.paths;
 
 import io.grpc.Channel;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.MetadataUtils;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Metrics;
 import io.refloat.environment.Timeouts;
@@ -20,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +50,8 @@ public final class PeerPaths implements AutoCloseable {
   private final Map<Address, PeerPath> byAddress = new ConcurrentHashMap<>();
   private final Queue<PeerPath> oldestFirst = new ConcurrentLinkedQueue<>();
   private final RelayService relay = new RelayService(this);
+  private final Introductions introductions = new Introductions(environment);
+  private final Metadata introduction = new Metadata();
   private final AtomicBoolean ticking = new AtomicBoolean();
   private volatile boolean closed;
 
@@ -64,6 +71,10 @@ public final class PeerPaths implements AutoCloseable {
 
   /** The channel to a peer, which stays valid until this is closed. */
   public Channel to(Address peer) {
+    return pathTo(peer);
+  }
+
+  private PeerPath pathTo(Address peer) {
     PeerPath path = byAddress.computeIfAbsent(peer, this::add);
     if (closed) {
       path.close();
@@ -106,6 +117,39 @@ public final class PeerPaths implements AutoCloseable {
   /** For every port that this process serves. */
   public ServerServiceDefinition service() {
     return relay.definition();
+  }
+
+  /** Has calls offer this process as a relay, at {@code own}. Called before the first call. */
+  public void introduceAs(Address own) {
+    introduction.put(Introductions.LISTENS_AT, own.toString());
+  }
+
+  /** For every channel, so that its calls carry that offer if there is one. */
+  public ClientInterceptor introducing() {
+    return MetadataUtils.newAttachHeadersInterceptor(introduction);
+  }
+
+  /** The same service, which takes note of callers' offers. */
+  public ServerServiceDefinition notingIntroductions(ServerServiceDefinition service) {
+    return ServerInterceptors.intercept(service, introductions);
+  }
+
+  /** Runs {@code ask} with a node that has offered to relay, if there is one. Never blocks. */
+  void withIntroducedRelay(Address silent, Consumer<PeerPath> ask) {
+    introductions
+        .anyBut(silent)
+        .ifPresent(
+            address ->
+                start(
+                    "ask-caller",
+                    () -> {
+                      PeerPath relay = pathTo(address);
+                      // The question has little time, so the connection is made first.
+                      if (!relay.isRelayed()
+                          && relay.channel().ping(timeouts.call()).join() == Echo.ANSWERED) {
+                        ask.accept(relay);
+                      }
+                    }));
   }
 
   private PeerPath add(Address peer) {

@@ -102,6 +102,30 @@ class PeerPathsTest {
   }
 
   @Test
+  void aNodeWhosePeersAreAllCutOffIsRelayedByOneThatHasCalledIt() throws IOException {
+    Address target = node().address();
+    rejecting.add(target);
+    var appends =
+        ServerServiceDefinition.builder(CopiesGrpc.SERVICE_NAME)
+            .addMethod(
+                CopiesGrpc.getAppendMethod(), (call, headers) -> new ServerCall.Listener<>() {});
+    Server own =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .addService(caller.notingIntroductions(appends.build()))
+            .build()
+            .start();
+    toClose.add(own::shutdownNow);
+    var writer = new GrpcNetwork();
+    writer.offerToRelayAt(listen(writer).address());
+
+    writer.stream(new Address("127.0.0.1", own.getPort()), CopiesGrpc.getAppendMethod())
+        .start(new ClientCall.Listener<>() {}, new Metadata());
+
+    soon().until(() -> echo(target, ByteString.EMPTY).isEmpty());
+    assertThat(path(target).isRelayed()).isTrue();
+  }
+
+  @Test
   void otherNodesTellADeadPeerFromALiveOneButOnlyIfTheyCanBeAsked() {
     Address live = node().address();
     assertThat(caller.askOthersAbout(NOBODY).join()).isEqualTo(Network.Opinion.UNKNOWN);
