@@ -11,7 +11,7 @@ Found by: a tester of the core promises, with real processes.
 **The fix.** Each follower calls its leader back twice a second (`CallBacks`). If a majority of all members has answered the leader for about three seconds and has not called, it falls silent, as it does when its disk is stuck, and they elect another.
 It never gives way to fewer, since those could elect nobody.
 
-**The test.** `CatalogGroupTest.aLeaderThatNobodyCanCallGivesWay`.
+**The test.** `CatalogGroupTest.aLeaderThatNobodyCanCallGivesWay` failed without the fix. In the tester's program, with a server killed meanwhile, the longest outage was 2 s (one run).
 
 **What it cost.** Two small calls a second from each follower, and one more field in them. Members of an earlier build do not call back, so a new leader among a majority of those gives way to one of them.
 

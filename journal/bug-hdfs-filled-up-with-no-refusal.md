@@ -17,7 +17,8 @@ And room in one rack kept the sum high, though nothing is acknowledged from one 
 
 `HdfsSpace` now gets the list of all volumes, and leaves out what each keeps back. It also keeps a reserve without the roomiest rack, or the roomiest DataNode if there are under three racks, and goes by the tighter of the two.
 
-`HdfsSpaceTest.whatEachVolumeKeepsBackIsNoRoom` and `norIsRoomInOneRackAlone` have the two cases.
+`HdfsSpaceTest.whatEachVolumeKeepsBackIsNoRoom` and `norIsRoomInOneRackAlone` have the two cases, and failed without the fix.
+In the tester's script, with three disks of 2.2 GB, puts were refused as `STORAGE_FULL`, every server lived, and the drop completed (one run). The tester's disks of 1.5 GB are by arithmetic below the reserve from the start. Uneven disks were not run.
 
 ## What it cost
 

@@ -28,7 +28,8 @@ The rule of two copies in two racks is unchanged.
 
 ## Tests and runs
 
-`HdfsDefaultsTest.aLogLeavesASlowDiskAndStaysAway` has E16. `aLogLeavesAHungDiskThoughThereAreOnlyThreeDataNodes` has E17: it again hangs each disk in turn and allows 5 s, as E15's test first did, and one of its writers lives through all three. `SparePipelinesTest.norDoManyThatWereHeldUpTogether` has the doubling.
+`HdfsDefaultsTest.aLogLeavesASlowDiskAndStaysAway` failed without the fix for E16, and `SparePipelinesTest.norDoManyThatWereHeldUpTogether` without that for E17.
+`aLogLeavesAHungDiskThoughThereAreOnlyThreeDataNodes` again hangs each disk in turn and allows 5 s, as E15's test first did, and one of its writers lives through all three. It passed with the old code too, since its hangs are too short for spares to pile up.
 
 The tester's two scripts were run once each with the fix: four hangs in a row, and 30 s each of syncs of 1.2 and 2.2 s. No request took over 4 s, nobody was evicted, and no write was lost.
 

@@ -18,7 +18,8 @@ A fence settles for one copy if its DataNode has not restarted, and took a copy 
 Such a copy now counts alone only if its DataNode, asked after the copy was read, has been running for longer than the segment exists. Otherwise the fence needs two copies, as after any restart.
 The segment's age is the difference between two times that the NameNode stamped: on the segment, and on the file that the fence has just made. If that is negative, no copy counts alone.
 
-`HdfsRestartTest.aCopyIsNotCurrentIfItsDataNodeHasRestartedForAnUpgrade` has the case.
+`HdfsRestartTest.aCopyIsNotCurrentIfItsDataNodeHasRestartedForAnUpgrade` failed without the fix. Its first form passed either way, since it put Hadoop's marker of such a shutdown in the wrong place.
+With the fix, the tester's script found 300 rows of 300 (one run).
 
 ## What it cost
 

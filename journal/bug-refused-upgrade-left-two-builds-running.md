@@ -12,7 +12,7 @@ Later that coordinator took over and wrote snapshots that the old ones could not
 **The fix.** The catalog now tells its format to each client, and one of another format does not use it. So a server or coordinator writes nothing, and its log has both numbers.
 Earlier builds tell none, and that cannot be refused without also refusing those of the present format. So `machine up` also reads the records in all of the machine's folders before it starts any node.
 
-**The tests.** `LeaderSearchTest.aLeaderOfAnotherFormatIsNotUsed` and `MachineCommandsTest.noNodeStartsOnAMachineThatHoldsDataOfAnotherFormat`.
+**The tests.** `LeaderSearchTest.aLeaderOfAnotherFormatIsNotUsed` and `MachineCommandsTest.noNodeStartsOnAMachineThatHoldsDataOfAnotherFormat` failed without the fix. The tester's script was not run again.
 
 **What it cost.** One more field in a reply of the catalog. One folder of another format now keeps a whole machine from starting.
 

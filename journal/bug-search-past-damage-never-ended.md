@@ -15,6 +15,6 @@ That left such readings too slow if the damage was in the header.
 
 **Fix.** No guess is passed over any more, and none is expensive. A CRC is linear, so the checksum of any stretch follows from those of the file up to its two ends (`PrefixChecksums`). One pass over the file and two small reads for each guess verify them all.
 
-**Test.** `CopyFileTest.theSearchPastADamagedArrayOfSmallNumbersEnds`.
+**Test.** `CopyFileTest.theSearchPastADamagedArrayOfSmallNumbersEnds`. Its two cases of such readings behind a damaged header failed with the first fix.
 
 **Cost.** A search past a damaged header takes time in step with the size of such an array, 0.15 to 0.3 s for each megabyte in the test. So behind one of the largest size it can still miss its call on a slow machine.

@@ -254,8 +254,9 @@ class HdfsRestartTest {
     inflict(Harm.ONE_IS_OLD, crashed.block());
     Path copy =
         hdfs.filesOf(crashed.block().getBlock(), crashed.block().getLocations()[0]).getFirst();
-    Files.writeString(
-        copy.resolveSibling("." + copy.getFileName() + ".restart"), Long.MAX_VALUE + "");
+    // Hadoop does join the name with a colon.
+    Path marker = Path.of(copy.getParent() + ":." + copy.getFileName() + ".restart");
+    Files.writeString(marker, Long.toString(Long.MAX_VALUE));
     hdfs.start(holders.subList(0, 1));
     try {
       assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
