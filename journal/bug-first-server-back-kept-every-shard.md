@@ -9,10 +9,11 @@ That machine was starved, but the fault needs no starving. In virtual time, with
 
 **Cause.** The coordinator waits 3 s for more servers, and then places everything, since it cannot know whether more will come. After that it took an open away only from a server that was *slow*. One that worked at full speed kept any amount.
 
-**Fix.** While some server has nothing to open, no other keeps over one and a half times its share of all shards in its queue of opens. Whatever lies beyond its share, and has waited for 5 s, is closed and placed afresh (`PlacementQueue.shareOpens`).
-The rule looks only at the present state, so a new coordinator follows it too. It takes the end of the queue, where replay has not begun as a rule, and counts as nobody's failure. An ordinary recovery never comes near that much on one server.
+**Fix.** While some server has nothing to open and less than its share of all shards, one with over one and a half times its share gives up the excess among its opens, but for the first four. Each is closed once it has waited for 5 s, and placed afresh (`PlacementQueue.shareOpens`).
+The rule looks only at the present state, so a new coordinator follows it too. It takes the end of the queue, where replay has not begun as a rule, and counts as nobody's failure.
 
 **Test.** All three cases of `LateServersTest.thoseThatComeLaterTakeWhatTheFirstHasYetToOpen` fail without the fix.
+A first version counted only the shards that were still to open. The check then held with that seed, but at 58.1 s, since the first server had opened most and kept the rest too. `whatTheFirstHasOpenedCountsTowardsItsShare` fails with that version.
 
 **Cost.** The first server may have read logs for shards that it then gives up.
 

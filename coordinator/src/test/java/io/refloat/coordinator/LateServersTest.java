@@ -40,6 +40,22 @@ class LateServersTest {
         });
   }
 
+  /** Its share is 30, and some 70 serve there already. More would only add to its overload. */
+  @Test
+  void whatTheFirstHasOpenedCountsTowardsItsShare() {
+    afterAPowerCut(
+        Duration.ofMillis(200),
+        cluster -> {
+          for (int i = 1; i < SERVERS; i++) {
+            restart(cluster, i, Duration.ofMillis(200));
+          }
+
+          cluster.awaitRecovered(SERVERS);
+
+          assertThat(cluster.shardCounts().getFirst()).isLessThan(85);
+        });
+  }
+
   @Test
   void theFirstStillOpensAllInTheEndIfTheOthersCanOpenNothing() {
     afterAPowerCut(

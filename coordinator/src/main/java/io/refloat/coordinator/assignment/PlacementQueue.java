@@ -18,6 +18,7 @@ import io.refloat.procedure.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class PlacementQueue {
   private static final Logger log = LoggerFactory.getLogger(PlacementQueue.class);
 
   /** A server replays so many long logs at once, and work that has begun is not thrown away. */
-  private static final int LEAST_SHARE = 4;
+  private static final int OPENS_UNDER_WAY = 4;
 
   private final Term term;
   private final OrderBook book;
@@ -43,6 +44,9 @@ final class PlacementQueue {
 
   /** With the time since which each has waited. */
   private Map<ShardId, Long> unplaced = new LinkedHashMap<>();
+
+  /** Taken from a server that had too many, and not to be given back to it. */
+  private final Set<ShardId> shared = new HashSet<>();
 
   private boolean placedThisTurn;
 
@@ -125,25 +129,31 @@ final class PlacementQueue {
 
   /**
    * The first servers to be back after a power cut get every shard, since nobody knows whether more
-   * will come. So while one is idle, none keeps far more to open than its share of all shards. The
-   * end of its queue is closed, and placed afresh. That is nobody's failure.
+   * will come. So while one with room is idle, none that has far more than its share goes on
+   * opening. The end of its queue is closed, and placed afresh. That is nobody's failure.
    */
   private void shareOpens(
       Transaction<ClusterState, Change, Effect> transaction, List<Server> servers) {
-    if (book.serversOpening() == 0 || servers.stream().noneMatch(this::isIdle)) {
+    if (book.serversOpening() == 0 || servers.isEmpty()) {
+      shared.clear();
       return;
     }
     ClusterState state = transaction.state();
-    int share = Math.max(Math.ceilDiv(state.shards().size(), servers.size()), LEAST_SHARE);
+    int share = Math.ceilDiv(state.shards().size(), servers.size());
+    if (servers.stream()
+        .noneMatch(it -> isIdle(it) && state.shardsOn(it.incarnation()).size() < share)) {
+      return;
+    }
     long grace = term.timeouts().openGrace().toNanos();
     for (Server server : state.servers().latest()) {
       Collection<Order> opens = book.opensOn(server.incarnation());
-      if (opens.size() <= share + share / 2) {
+      int surplus = state.shardsOn(server.incarnation()).size() - share;
+      if (surplus <= share / 2) {
         continue;
       }
       List<ShardId> excess =
           opens.stream()
-              .skip(share)
+              .skip(Math.max(opens.size() - surplus, OPENS_UNDER_WAY))
               .takeWhile(open -> term.nanos() - open.givenNanos > grace)
               .map(open -> open.need.shard())
               .filter(id -> state.findShard(id).filter(it -> isPlainOpen(it, server)).isPresent())
@@ -153,6 +163,7 @@ final class PlacementQueue {
             "Taking {} shards that {} has yet to open, since others are idle",
             excess.size(),
             server);
+        shared.addAll(excess);
         transaction.change(new Change.ShardsAdvanced(Change.Advance.CLOSING, excess));
       }
     }
@@ -249,7 +260,7 @@ final class PlacementQueue {
     return shards.isEmpty()
         ? Map.of()
         : new Placement(state, loads, servers)
-            .place(shards, shard -> patience.abandonedOpens(shard.id()) > 0);
+            .place(shards, it -> patience.abandonedOpens(it.id()) > 0 || shared.contains(it.id()));
   }
 
   private static void assign(
