@@ -6,7 +6,7 @@ Found by: the independent hunt at `0c425d1a`.
 
 ## What a user sees
 
-If all the nodes of a cluster share two cores and lose power together, requests can wait for more than the promised 60 s after the power is back. Just after a spell of very slow disks, the client may also refuse requests as overloaded. Nothing is lost, and no answer is wrong.
+If all the nodes of a cluster share two cores and lose power together, requests can wait for more than the promised 60 s after the power is back. Nothing is lost, and no answer is wrong.
 Give the nodes more processors, or give clients a longer timeout.
 
 ## How it shows, and why
@@ -55,11 +55,23 @@ The slow start once collapsed under `drill power-loss --like-chaos --data-mb 30 
 | with | 30.4 | 42.3 | 45.0 |
 | with | 24.0 | 37.8 | 40.0 |
 
+## A slow spell is no longer taken for overload
+
+In the run above that failed, every disk had been 1.7 s slow for 16 s, and the client refused probes within 0.2 s of the end of that. It went by the rate of answers in its last window of 17.5 s, and a server that falls behind looks the same whether the load has grown or its disks are slow.
+
+The client now remembers the most requests of each kind that a table has answered it in one window (`ProvenLoad`). While it offers no more than one and a half times that, it takes slowness for a fault, and refuses nothing until that has lasted for a whole timeout, or a request has timed out.
+`OverloadTest.aSlowSpellUnderTheUsualLoadIsWaitedOutWithNoRefusal` fails without that. `drill overload` passed once with it (seed 1192240443).
+The cost: when capacity falls for good, or *other* clients bring the overload, a steady client's requests may time out for one or two timeouts before it refuses them at once.
+
+These runs were on two cores with `-Xmx1g`, while the rest of the machine was busy. None of the violations that we read was a refusal, but neither was there one in the run without the fix, so only the test shows the cure.
+
+| `drill chaos --minutes 8` | acknowledged writes | faults | longest wait | |
+|---|---|---|---|---|
+| seed 993923699, without the fix | 353,945 | 89 | 54.3 s | passed |
+| seed 993923699 | 132,453 | 31 | 60.3 s | **failed** after a power cut: a coordinator was active after 36 s, and all shards were open after 50 s |
+| seed 11627574 | 106,276 | 19 | 62.7 s | **failed** likewise: 36 s and 60 s |
+
 ## What is left
 
 **There is still no slack.** Only less work in a cold start would give it. `NewOwnerTest.soIsOneOfLargerValues` is expected to fail: with values of 4 KB, more arrives during a slow call than the credit lets be in flight.
 It shows only that part of the bug, since virtual time has no cold JVMs.
-
-**A request can still be refused just after a fault.** In the run that failed, every disk had been 1.7 s slow for 16 s, and the client itself refused the probes within 0.2 s of the end of that (we saw the first ten, all conditional puts).
-By reading, it was going by the rate of answers in its last window of 17.5 s, which the patch does not touch. It cannot tell a slow spell that has just ended from an overload that will last.
-Refusing only once the oldest request has really waited long would cure that, and would let a steep overload time requests out. We did not try it.
