@@ -23,3 +23,5 @@ Only in a cluster that has no second machine does a server that nobody answers s
 `RunningTimeTest.aServerWhoseClocksLeapWhileItHearsNoOtherStampsNothingInTheFuture`, with a coordinator and without.
 
 **Cost.** After a pause of over 2 s, a server refuses writes for as long as no coordinator, no witness and no file node's clock answers. It still serves reads of tables with no limit on age.
+
+The tester's case was run once more with real processes, and held.

@@ -22,3 +22,5 @@ So either the cold start counts the mark, or the server does not. It then refuse
 `RunningTimeTest.serversThatWakeJustAfterAColdStartHideNothingThatComesBack`. [What it cost](cluster-time.md#what-the-invariants-cost) is told with the design.
 
 **Weighed and not built.** Making no cold start until every silent server is fenced. One log that cannot be fenced would then keep every shard offline.
+
+The tester's case was run again with real processes. The read now waits until a coordinator is back, and then finds the cell, which is late by the pause and was never hidden.

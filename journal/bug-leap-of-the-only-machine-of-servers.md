@@ -20,3 +20,5 @@ Otherwise a file node's wall clock settles the gap, or else a cold start gives i
 ## Test
 
 `RunningTimeTest.aLeapOfTheMachineThatHasEveryServerAndTheActiveCoordinatorExpiresNothing`, which was marked as a known bug.
+
+The tester's case was run once more with real processes, and held.

@@ -29,3 +29,5 @@ Now the first must hear the same again a second later, and the second waits anew
 [What it cost](cluster-time.md#what-the-invariants-cost) is told with the design. Until another server wakes, the woken machine's [timestamps are still behind](bug-woken-machine-stamps-in-the-past.md) (C44).
 
 **Weighed and not built.** Keeping the old line when the time catches up. What the sleepers had hidden by then would come back.
+
+The tester's case was run once more with real processes: the put survived, and timestamps were true 6 s after the others were resumed.
