@@ -32,6 +32,12 @@ What was in the lost blocks is still gone, deletes included, so **cells that tho
 `AbandonDamagedLogTest.givingUpADamagedFileKeepsItsSoundBlocks` damages the start, the middle and the footer of a sorted file, and `givingUpADamagedFileOfRunsKeepsItsSoundBlocks` the start and the manifest of a file of runs. Both run the whole store, and were seen to fail when nothing is salvaged.
 `SoundCellsTest` moves a gap through a whole file.
 
+## Attempts to break it
+
+A tester, with real processes, lost a whole file in two ways. The node with the last copy was paused for some seconds during the copy, and so counted as dead and was not asked. Or the file's nodes could be called, but could not call the catalog.
+Now every node that is listed for the file is asked, dead or not, and the catalog must still call the file lost after the answers have come. `LostSegmentsTest.whatIsLeftOfAFileIsNotNothingWhileItsNodesStandStill` has the first case. The second has no test, and neither script was run again.
+By reading: a node that goes away after the command, and stays away for the whole wait of a minute before the copy is made, is still given up with its blocks. Logs are salvaged as before, from live nodes alone.
+
 ## What it cost
 
 - Such a shard opens only after it has read the file twice and written it once, and not while storage is too full for that. Each shard that shares a file reads all of it. The copy waits for every live file node that has a copy, as that of a log does.

@@ -193,12 +193,21 @@ public final class FileService implements SharedStorage {
 
   @Override
   public List<FileRemains> salvageFile(StoragePath path) {
+    return retries.call(() -> salvageFileOnce(path));
+  }
+
+  private List<FileRemains> salvageFileOnce(StoragePath path) {
     List<Segment> lost = lostSegmentsOf(path);
     if (lost.isEmpty()) {
       return SharedStorage.super.salvageFile(path);
     }
-    var file = new ReplicatedFileReader(nodes, lookups, retries, path, lost.getFirst());
-    return retries.call(() -> Remains.of(lost.getFirst(), nodes)).stretchesOf(file);
+    Remains left = Remains.ofFile(lost.getFirst(), nodes);
+    // A node that has only just died is waited for, and the file is then no longer lost.
+    if (!lostSegmentsOf(path).equals(lost)) {
+      throw Remains.unanswered(lost.getFirst());
+    }
+    return left.stretchesOf(
+        new ReplicatedFileReader(nodes, lookups, retries, path, lost.getFirst()));
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * All the frames that live disks still have of a lost segment.
@@ -29,6 +30,15 @@ record Remains(List<Piece> pieces, List<Node> holders) {
 
   /** Every live node that is listed for it must answer. */
   static Remains of(Segment segment, NodeDirectory nodes) {
+    return of(segment, nodes, Node::alive);
+  }
+
+  /** The dead are asked too, since one may just be cut off from the catalog. */
+  static Remains ofFile(Segment segment, NodeDirectory nodes) {
+    return of(segment, nodes, _ -> true);
+  }
+
+  private static Remains of(Segment segment, NodeDirectory nodes, Predicate<Node> asked) {
     long limit = segment.hasSealed() ? segment.getSealed().getLength() : Long.MAX_VALUE;
     Duration timeout =
         nodes
@@ -37,7 +47,7 @@ record Remains(List<Piece> pieces, List<Node> holders) {
             .plusSeconds(segment.getSealed().getLength() / SLOWEST_BYTES_PER_SECOND);
     var answers = new Answers<Node, RemainsReply>(nodes.environment());
     for (Node node : nodes.holding(segment.getCopiesList())) {
-      if (node.alive()) {
+      if (asked.test(node)) {
         var request =
             RemainsRequest.newBuilder()
                 .setNode(node.name())
@@ -52,10 +62,10 @@ record Remains(List<Piece> pieces, List<Node> holders) {
     while (!answers.isExhausted()) {
       Answer<Node, RemainsReply> answer = answers.next();
       RemainsReply reply = answer.reply();
-      if (reply == null) {
+      if (reply == null && answer.from().alive()) {
         throw unanswered(segment);
       }
-      if (pieces.addAll(reply.getPiecesList())) {
+      if (reply != null && pieces.addAll(reply.getPiecesList())) {
         holders.add(answer.from());
       }
     }

@@ -2,10 +2,16 @@ package io.refloat.drill.simulated.files;
 
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.knownbug.KnownBug;
+import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.LookupRequest;
 import io.refloat.storage.LostData;
+import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,6 +112,34 @@ class LostSegmentsTest {
           it.service.fileNodes.forEach(node -> node.process().pause());
 
           it.assertNothingLostFor(RepairScenario.SECOND.multipliedBy(70));
+          it.service.fileNodes.forEach(node -> node.process().resume());
+        });
+  }
+
+  @Test
+  void whatIsLeftOfAFileIsNotNothingWhileItsNodesStandStill() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 20_000);
+          StoragePath file = it.files.removeFirst();
+          var lookup = LookupRequest.newBuilder().setPath(file.name()).build();
+          var entry =
+              it.service.catalog.call(CatalogGrpc.getLookupMethod(), lookup, RepairScenario.WAIT);
+          for (FileNodeHost node : it.service.fileNodes) {
+            Path copy = node.pathOf(SegmentId.of(entry.getFile().getId()));
+            byte[] bytes = Files.readAllBytes(copy);
+            bytes[100] ^= 1;
+            Files.write(copy, bytes);
+          }
+          assertThatThrownBy(() -> it.client.openFile(file).read(0, 1))
+              .isInstanceOf(StorageException.class);
+          it.await(60, status -> status.getRepair().getLost() > 0);
+
+          it.service.fileNodes.forEach(node -> node.process().pause());
+          assertThat(it.client.salvageFile(file)).isNotEmpty();
           it.service.fileNodes.forEach(node -> node.process().resume());
         });
   }
