@@ -27,6 +27,8 @@ A scan that passes a long stretch with no rows still gets a new timeout for each
 
 `ScannerTest.aGetOfARowInPiecesHasOneTimeoutWhichItsServerIsTold` and the two after it were seen to fail without the fix: the get took 120 s, and a row that kept changing took ten minutes.
 
+The check held with the first seed after the fix, on four cores. It had held there before the fix too, so that shows only that no harm was done.
+
 ## What it cost
 
 A row that takes longer than the client's timeout to fetch now fails with `TIMED_OUT`, where it used to arrive late. With the default, the largest row needs 3.7 MB/s. Raise the timeout, scan the row in pieces, or continue the scanner, which keeps the pieces that it has.
