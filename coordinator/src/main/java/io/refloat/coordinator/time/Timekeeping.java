@@ -108,7 +108,7 @@ public final class Timekeeping {
   /** Takes in the clocks of a server that has joined. The reply must wait for the log. */
   public ClusterTime joined(
       Transaction<ClusterState, Change, Effect> transaction, Server server, ClockReport report) {
-    heard(transaction.state(), server, report);
+    takeIn(transaction.state(), server, report);
     if (transaction.state().time().runningMicros() == 0) {
       advance(transaction);
     }
@@ -124,6 +124,11 @@ public final class Timekeeping {
 
   /** Takes in the clocks of a living server, and returns the time to answer it with. */
   public ClusterTime heard(ClusterState state, Server server, ClockReport report) {
+    takeIn(state, server, report);
+    return withWitnesses(clock().time(), server);
+  }
+
+  private void takeIn(ClusterState state, Server server, ClockReport report) {
     heardNanos.replace(server.incarnation(), term.nanos());
     silent.remove(server.incarnation());
     if (report.getWallMicros() != 0) {
@@ -132,7 +137,6 @@ public final class Timekeeping {
     if (state.time().steps().isUnderWay()) {
       stepsKnown.put(server.incarnation(), report.getSteps());
     }
-    return withWitnesses(clock().time(), server);
   }
 
   /** What this coordinator tells a server that asks it to confirm the time. No time is a veto. */

@@ -715,6 +715,40 @@ class RunningTimeTest {
   }
 
   @Test
+  void theReturnOfASecondMachineNeedsNoColdStart() {
+    run(
+        2,
+        ofSeconds(30),
+        cluster -> {
+          cluster.machines.all.getLast().cutPower();
+          cluster.sleep(ofSeconds(14));
+          long before = cluster.machines.mostColdStartsTold;
+          cluster.machines.all.getLast().start();
+          cluster.sleep(ofSeconds(14));
+
+          assertThat(cluster.machines.mostColdStartsTold).isEqualTo(before);
+        });
+  }
+
+  @Test
+  @KnownBug("C46")
+  void smallLeapsInQuickSuccessionDoNotAddUp() {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          SimulatedNode coordinator = cluster.leaveOneCoordinator();
+          cluster.put("r");
+          for (int leap = 0; leap < 100; leap++) {
+            coordinator.leap(Duration.ofMillis(1_500));
+            cluster.sleep(Duration.ofMillis(150));
+          }
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   @KnownBug("C45")
   void smallLeapsOfOneOfTwoMachinesDoNotAddUp() {
     run(
