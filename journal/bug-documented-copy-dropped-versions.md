@@ -18,6 +18,8 @@ A plain `scan --tsv` prints the newest version with no timestamp, which is right
 The manual and the help give the command that copies everything, and say what is left out without it. Any `--versions` now prints timestamps.
 A plain `--tsv` keeps its three fields, since scripts read them.
 
+A tester then found that `table create` refused `versions=2147483647`, which `table list` prints for a family that a gateway made with no limit. It takes that now.
+
 ## The test
 
 `StoreCommandsTest.theExportThatTheHelpShowsKeepsEveryVersionAndTimestamp` takes its options from the help.

@@ -14,12 +14,14 @@ The check starts a short JVM, and left all those options out, because some of th
 
 ## The fix
 
-`TrialOptions` passes on every option but those. A log is tried as another file in the same folder, which is then deleted. An agent's file must exist.
+`TrialOptions` passes on every option but those. A log is tried as another file in the same folder, which is then deleted. An agent's file must exist, and a jar must say that it is an agent.
 The agent itself is not started, nor is a debugger or JMX, since each may need the running node's port. So their own arguments are tried only by a restart.
+
+A tester broke the first version with a log that was a folder, and an agent that was no jar. It also refused a log to a device. All three are mended.
 
 ## The tests
 
-`MachineCommandsTest.norIsAnAgentThatDoesNotExist` and `norIsABadLogOrAnUnknownOptionAndTheRunningNodesLogIsLeftAlone`.
+`MachineCommandsTest.norIsAnAgentThatDoesNotExist` and the two after it.
 
 ## What it cost
 

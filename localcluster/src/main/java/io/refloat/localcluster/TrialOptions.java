@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,17 +32,36 @@ final class TrialOptions implements AutoCloseable {
       Matcher log = LOG_FILE.matcher(option);
       Matcher agent = AGENT_FILE.matcher(option);
       if (log.matches()) {
-        Path file =
-            home.resolve(log.group(2).replace("\"", "")).resolveSibling("refloat-trial.log");
-        logs.add(file);
-        options.add(log.group(1) + '"' + file + '"' + log.group(3));
+        Path file = home.resolve(log.group(2).replace("\"", ""));
+        options.add(mayBeInUse(file) ? log.group(1) + standIn(file) + log.group(3) : option);
       } else if (agent.matches()) {
-        if (!Files.isRegularFile(home.resolve(agent.group(1)))) {
-          throw new IOException(option + " names no file, so the old options stay");
+        Path file = home.resolve(agent.group(1));
+        if (!(option.startsWith("-javaagent") ? isAgent(file) : Files.isRegularFile(file))) {
+          throw new IOException(option + " names no agent, so the old options stay");
         }
       } else if (!MAY_OPEN_A_PORT.matcher(option).matches()) {
         options.add(option);
       }
+    }
+  }
+
+  /** Anything else is tried as it is: a device takes no harm, and the rest fails. */
+  private static boolean mayBeInUse(Path log) {
+    return !log.toString().matches("/(proc/|dev/(std|fd/)).*")
+        && (!Files.exists(log) || (Files.isRegularFile(log) && Files.isWritable(log)));
+  }
+
+  private String standIn(Path log) {
+    logs.add(log.resolveSibling("refloat-trial.log"));
+    return "\"" + logs.getLast() + "\"";
+  }
+
+  private static boolean isAgent(Path file) {
+    try (var jar = new JarFile(file.toFile())) {
+      Manifest manifest = jar.getManifest();
+      return manifest != null && manifest.getMainAttributes().getValue("Premain-Class") != null;
+    } catch (IOException e) {
+      return false;
     }
   }
 

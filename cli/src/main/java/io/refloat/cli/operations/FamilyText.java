@@ -33,7 +33,7 @@ final class FamilyText {
     T family = named.apply(parts.getFirst());
     for (String limit : parts.subList(1, parts.size())) {
       String value = limit.substring(limit.indexOf('=') + 1);
-      if (limit.matches("versions=\\d{1,9}")) {
+      if (limit.matches("versions=\\d{1,10}") && Long.parseLong(value) <= Integer.MAX_VALUE) {
         family = withVersions.apply(family, Integer.parseInt(value));
       } else if (limit.startsWith("age=")) {
         family = withAge.apply(family, Durations.parse(value));

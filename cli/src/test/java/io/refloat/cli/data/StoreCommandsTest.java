@@ -105,7 +105,7 @@ class StoreCommandsTest {
 
   @Test
   void theExportThatTheHelpShowsKeepsEveryVersionAndTimestamp() {
-    succeed("table create stamped --family m,versions=3");
+    succeed("table create stamped --family m,versions=" + Integer.MAX_VALUE);
     String cells = "row\tm:q\tnew\t@9\nrow\tm:q\told\t@7\n";
     assertThat(importInto("stamped", cells).exitCode()).isZero();
     String help = succeed("scan --help").out();

@@ -130,6 +130,19 @@ class MachineCommandsTest {
   }
 
   @Test
+  void norIsALogThatIsAFolderOrAnAgentThatIsNoneThoughALogMayBeADevice() throws IOException {
+    succeed(up(STORE, "--file-nodes 1"));
+    Path text = Files.writeString(folder.resolve("agent.jar"), "no jar");
+
+    for (String bad : List.of("-Xlog:gc:file=" + folder, "-javaagent:" + text)) {
+      assertThat(refloat(up(STORE, "--file-nodes 1 --jvm-option=" + bad)).exitCode())
+          .as(bad)
+          .isNotZero();
+    }
+    succeed(up(STORE, "--file-nodes 1 --jvm-option=-Xlog:gc:file=/proc/self/fd/1::filecount=0"));
+  }
+
+  @Test
   void downFailsWhileAProcessThatItCannotFindHasANodesPort() throws IOException {
     succeed(up(STORE, "--file-nodes 1"));
     succeed("machine down" + dirOf(STORE));
