@@ -167,19 +167,18 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | id | what happened | status |
 |---|---|---|
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](bug-timestamps-without-right-clocks.md) | open |
-| C22 | [Small leaps of the coordinator's monotonic clock add up, and expire cells early](bug-small-leaps-add-up.md) | open |
-| C29 | [Paused servers age what a suspended machine stamped on waking](bug-paused-servers-age-what-a-suspended-one-stamped.md) | open |
 | C31 | [The servers that are left may not hold every shard](bug-survivors-cannot-hold-every-shard.md) | open |
-| C41 | [Servers that wake after a cold start hide cells that come back](bug-late-wakers-hide-cells-that-come-back.md) | open |
-| C42 | [A leap of the only machine of servers expires cells if the active coordinator is there too](bug-leap-of-the-only-machine-of-servers.md) | open |
-| C43 | [A server that is cut off while both of its clocks leap stamps cells in the future](bug-cut-off-server-stamps-by-a-leapt-clock.md) | open |
-| E16, E17 | [On HDFS, a slow disk, or a second hung one, stalls logs for over 10 s](bug-hdfs-logs-stay-on-a-slow-disk.md) | open |
+| C44 | [A machine that wakes from a suspension gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md) | open |
+| C45 | [With servers on fewer than three machines, a fast clock expires cells early](bug-fast-clock-among-two-machines.md) | open |
+| C46 | [Small leaps in quick succession still expire cells early](bug-quick-small-leaps-add-up.md) | open |
+| E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
-| G4 | [A put at the timestamp that HBase's API shows can vanish](bug-put-at-a-shown-timestamp-vanished.md) | open |
+| F13 | [A catalog that hears no file node calls every file lost](bug-catalog-gave-up-every-node.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
-| G7 | [A gateway's increment can be stamped just below an earlier change to its row](bug-increment-stamped-below-an-earlier-change.md) | open |
-| G8 | [Many slow scans through a gateway evict each other](bug-slow-scans-evict-each-other.md) | open |
-| G9 | [A gateway that is overloaded with large values closes whole connections](bug-overloaded-gateway-closes-connections.md) | open |
+| G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | open |
+| G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | open |
+| G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | open |
+| G13 | [A version that a former limit hid can lend its timestamp to a gateway's put](bug-hidden-version-lends-its-timestamp.md) | open |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
@@ -191,11 +190,9 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K34 | [Two old disks look like a shorter log](bug-two-old-disks-look-like-a-shorter-log.md) | open |
 | K38 | [A cluster of two racks acknowledges from one](bug-two-racks-acknowledge-from-one.md) | open |
 | K39 (the coordinator's half) | [A coordinator on the wrong storage misled new clients](bug-coordinator-on-the-wrong-storage.md) | open |
-| K40 | [Standbys that cannot reach their storage keep new clients out](bug-starting-standbys-keep-new-clients-out.md) | open |
-| O11 | [`machine up` saves some bad options of the JVM](bug-some-jvm-options-are-saved-unchecked.md) | open |
 | R3 | [One caller's stamps left other clients unable to write to any table](bug-poisoned-stamps-stopped-other-clients.md) | open |
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
-| S14 | [A file that is damaged in one place is given up whole](bug-damaged-file-is-given-up-whole.md) | open |
+| S20 | [Writes stop when there has been no coordinator for long](bug-writes-stop-without-a-coordinator.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
 | K20 | [Under overload, a quiet table's p99 passed three times its usual](bug-quiet-table-slows-under-overload.md) | not reproduced |
 | C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](bug-wrong-clocks-erased-cells.md) | fixed |
@@ -208,15 +205,23 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C15 | [A family's former limits grew without bound](bug-former-limits-grew-without-bound.md) | fixed |
 | C20 | [A suspended coordinator took the time back when it woke](bug-woken-coordinator-takes-the-time-back.md) | fixed |
 | C21 | [A woken coordinator caught up, and so expired a put that had just been acknowledged](bug-catching-up-expired-a-put.md) | fixed |
+| C22 | [Small leaps of the coordinator's monotonic clock add up, and expire cells early](bug-small-leaps-add-up.md) | fixed |
 | C23 | [Timestamps were behind for a minute after the coordinator was paused](bug-paused-coordinator-stamped-in-the-past.md) | fixed |
 | C24 | [Servers that woke late from a pause aged what had been written meanwhile](bug-late-wakers-aged-new-cells.md) | fixed |
 | C25 | [A new cluster's time began over 100 ms behind](bug-first-time-came-from-a-stale-report.md) | fixed |
 | C26 | [A woken coordinator did not read the marks of servers that had died meanwhile](bug-woken-coordinator-did-not-read-the-marks.md) | fixed |
 | C27 | [Expired cells came back after the coordinator was paused twice](bug-second-pause-left-the-marks-unread.md) | fixed |
 | C28 | [The first server to wake stamped tables with no limit on age in the past](bug-first-waker-stamped-plain-tables-in-the-past.md) | fixed |
+| C29 | [Paused servers age what a suspended machine stamped on waking](bug-paused-servers-age-what-a-suspended-one-stamped.md) | fixed |
 | C30 | [Too many orphans killed the last server, again and again](bug-too-many-orphans-killed-the-last-server.md) | fixed |
 | C32 | [A flood of held calls filled a coordinator's heap, which ended when it was a standby](bug-standby-ran-out-of-memory.md) | fixed |
+| C33 | [The first server to be back after a power cut kept every shard](bug-first-server-back-kept-every-shard.md) | fixed |
+| C34 | [Two full servers kept orphans from a third that had room](bug-two-full-servers-kept-orphans-from-a-third.md) | fixed |
 | C40 | [A drain into a full server took healthy shards offline](bug-drain-into-a-full-server-took-shards-offline.md) | fixed |
+| C41 | [Servers that wake after a cold start hide cells that come back](bug-late-wakers-hide-cells-that-come-back.md) | fixed |
+| C42 | [A leap of the only machine of servers expires cells if the active coordinator is there too](bug-leap-of-the-only-machine-of-servers.md) | fixed |
+| C43 | [A server that is cut off while both of its clocks leap stamps cells in the future](bug-cut-off-server-stamps-by-a-leapt-clock.md) | fixed |
+| C47 | [The return of a second machine stopped tables with a limit on age for some seconds](bug-a-join-caused-a-cold-start.md) | fixed |
 | E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
 | E2 | [On HDFS, writes were acknowledged from one rack](bug-hdfs-acknowledges-from-one-rack.md) | fixed |
 | E4 | [A queued alteration undid the one before it](bug-queued-alter-undid-the-one-before.md) | fixed |
@@ -231,6 +236,10 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | E13 | [HDFS itself could cut a dead writer's log to its shortest copy, with no error](bug-hdfs-closes-an-abandoned-log-by-itself.md) | fixed |
 | E14 | [On a slow HDFS, every fence and writer piled up new files, which made it slower](bug-hdfs-fences-piled-up-new-files.md) | fixed |
 | E15 | [On HDFS with three DataNodes, one hung disk stops every log](bug-hdfs-one-hung-disk-of-three-stops-every-log.md) | fixed |
+| E16, E17 | [On HDFS, a slow disk, or a second hung one, stalled logs for over 10 s](bug-hdfs-logs-stay-on-a-slow-disk.md) | fixed |
+| E18 | [HDFS filled up, and puts were not refused](bug-hdfs-filled-up-with-no-refusal.md) | fixed |
+| E20 | [On HDFS, a cut between two DataNodes stopped the logs of a third machine](bug-hdfs-cut-between-datanodes-stopped-a-third.md) | fixed |
+| E21 | [On HDFS, a copy that was restarted for an upgrade passed for current](bug-hdfs-upgrade-restart-passed-for-current.md) | fixed |
 | F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
 | F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |
@@ -241,11 +250,17 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F8 | [On three file nodes, writers kept returning to a slow disk](bug-writers-return-to-a-slow-disk.md) | fixed |
 | F9 | [A catalog member could be taken in under another name than its own](bug-member-replaced-under-another-name.md) | fixed |
 | F10 | [A writer moved to two copies, of which one was on a hung disk](bug-writer-moved-onto-a-hung-disk.md) | fixed |
+| F11 | [An upgrade that was refused left two builds running](bug-refused-upgrade-left-two-builds-running.md) | fixed |
+| F12 | [A leader of the catalog that nobody could call led for ever](bug-catalog-leader-that-nobody-can-call.md) | fixed |
 | F20 | [The search past a damaged entry took hours](bug-search-past-damage-never-ended.md) | fixed |
 | G1 | [A gateway's resets made scans end early, with no error](bug-node-scans-ended-early-with-no-error.md) | fixed |
 | G2 | [Long text came back spoilt through Google's Node client](bug-text-was-cut-inside-a-character.md) | fixed |
 | G3 | [Some regular expressions matched the wrong rows](bug-regex-confused-upper-and-lower-case.md) | fixed |
+| G4 | [A put at the timestamp that HBase's API shows vanished](bug-put-at-a-shown-timestamp-vanished.md) | fixed |
 | G5 | [One entry that was too large failed its whole batch](bug-one-large-entry-failed-its-batch.md) | fixed |
+| G7 | [A gateway's increment could be stamped just below an earlier change to its row](bug-increment-stamped-below-an-earlier-change.md) | fixed |
+| G8 | [Many slow scans through a gateway evicted each other](bug-slow-scans-evict-each-other.md) | fixed |
+| G9 | [A gateway that was overloaded with large values closed whole connections](bug-overloaded-gateway-closes-connections.md) | fixed |
 | K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](bug-rejecting-firewall-took-the-cluster-down.md) | fixed |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed |
@@ -259,8 +274,10 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | K36 | [Giving up a lost part of a log cost more than was lost](bug-some-losses-cost-more-than-was-lost.md) | fixed |
 | K37 | [A forgotten vote could elect a leader that undid a change](bug-forgotten-vote-elected-a-leader.md) | fixed |
 | K39 (the nodes' half) | [Two nodes could run under one name](bug-two-nodes-under-one-name.md) | fixed |
+| K40 | [Standbys that cannot reach their storage kept new clients out](bug-starting-standbys-keep-new-clients-out.md) | fixed |
 | L1, L3 | [The client hung for good after a send that threw, or with an endless timeout](bug-client-hung-for-good.md) | fixed |
 | L2, L4, L5, L6 | [Requests waited out their whole timeout, though they could be answered or refused](bug-requests-waited-out-their-timeout.md) | fixed |
+| L7 | [A running client stayed connected to a node that had been revoked](bug-clients-stayed-with-a-revoked-node.md) | fixed |
 | O1, O2 | [Catalog members whose disks were mounted late deleted the catalog](bug-late-mount-deleted-the-catalog.md) | fixed |
 | O3 | [One missing disk kept all of a machine's nodes down](bug-one-missing-disk-kept-a-machine-down.md) | fixed |
 | O4 | [`import` stored a line that had been cut off](bug-import-stores-a-line-that-was-cut-off.md) | fixed |
@@ -269,6 +286,9 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | O7, O8 | [Bad options were accepted, and stopped a node at its next start](bug-bad-options-accepted-until-the-next-start.md) | fixed |
 | O9 | [`status` missed a catalog leader that was not in its list](bug-status-misses-the-catalogs-leader.md) | fixed |
 | O10 | [The README's example printed the network's debugging log](bug-example-prints-debug-logs.md) | fixed |
+| O11 | [`machine up` saved some bad options of the JVM](bug-some-jvm-options-are-saved-unchecked.md) | fixed |
+| O12 | [Two machines swapped addresses, and their callers never found them again](bug-connection-outlived-its-name.md) | fixed |
+| O13 | [The documented way to copy a table dropped its older versions and its timestamps](bug-documented-copy-dropped-versions.md) | fixed |
 | R1, X6 | [A stranger's handshakes took a node's processor and memory](bug-strangers-handshakes-starved-nodes.md) | fixed |
 | R2, K33 | [One start on older data left it unreadable to both builds](bug-one-start-spoiled-older-data.md) | fixed |
 | S1, K5 | [Reads that waited kept flushed memory tables alive, and the server ran out of heap](bug-waiting-reads-fill-the-heap.md) | fixed |
@@ -281,10 +301,13 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | S9, S10 | [A row that a slow condition had claimed could stay shut](bug-claimed-row-never-freed.md) | fixed |
 | S11 | [A server that was suspended returned cells that had expired](bug-suspended-server-has-an-old-time.md) | fixed |
 | S12 | [With no coordinator, a restart of the other server stopped tables with a limit on age](bug-restarted-witness-confirmed-nothing.md) | fixed |
+| S14 | [A file that was damaged in one place was given up whole](bug-damaged-file-is-given-up-whole.md) | fixed |
 | S15 | [Compactions made a wide row that was being written unreadable](bug-compactions-made-a-wide-row-unreadable.md) | fixed |
 | S16 | [For a minute after a flush, a server's heirs still needed its old file of runs](bug-flushed-runs-were-still-needed.md) | fixed |
 | S17 | [The flush of edits that were left in a dead log ended the server](bug-flush-of-a-dead-log-ran-out-of-memory.md) | fixed |
 | S18 | [A flush did not replace a lost manifest](bug-lost-manifest-was-not-written-again.md) | fixed |
+| S19 | [A read of a wide row went on long after its timeout](bug-wide-read-outlasted-its-timeout.md) | fixed |
+| S21 | [A large write was passed by newer ones again and again](bug-large-writes-were-passed-again-and-again.md) | fixed |
 | T2, K20 | [An overload outlasted its cause by more than 10 s](bug-overload-outlasted-its-cause.md) | fixed |
 | X1 | [One ping halted any node](bug-one-ping-halted-any-node.md) | fixed |
 | X2, X4 | [A silent caller kept others' requests out](bug-silent-callers-kept-others-out.md) | fixed |
@@ -294,6 +317,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | X8 | [A client whose clock was far behind had its outcomes forgotten early](bug-slow-clock-lost-its-outcomes.md) | fixed |
 | X9 | [Replacing the authority cut off every running client](bug-new-authority-cut-off-clients.md) | fixed |
 | X10 | [Large writes left a server's log no network buffers](bug-callers-buffers-starved-the-log.md) | fixed |
+| X11 | [A cut between all file nodes and the catalog stopped all writes](bug-file-nodes-found-no-relay-to-the-catalog.md) | fixed |
 | none (a fault of a test) | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | fixed |
 | none (a fault of the harness) | [A drill's pause waited for a process that was not its own](bug-pause-waited-for-a-stranger.md) | fixed |
 | none (the end of the hunt's notes on the coordinator) | [One exception would have stopped the coordinator's tick for good](bug-tick-stopped-for-good.md) | fixed |
