@@ -323,6 +323,18 @@ class MutationsTest extends BigtableTestCase {
   }
 
   @Test
+  void anIncrementIsNotStampedBelowAnEarlierChangeToItsRow() {
+    var increment = ReadModifyWriteRow.create(table, "r").increment("g", "n", 1);
+    for (int round = 0; round < 20; round++) {
+      write("r", Mutation.createUnsafe().setCell("f", "q", -1, "now"));
+      long counted = data.readModifyWriteRow(increment).getCells().getFirst().getTimestamp();
+
+      assertThat(data.readRow(table, "r").getCells("f").getFirst().getTimestamp())
+          .isLessThanOrEqualTo(counted);
+    }
+  }
+
+  @Test
   void anEntryThatIsTooLargeFailsAlone() {
     String large = "v".repeat(9 << 20);
     BulkMutation batch =

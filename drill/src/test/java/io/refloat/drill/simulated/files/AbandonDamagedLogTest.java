@@ -115,6 +115,7 @@ class AbandonDamagedLogTest {
             Map<String, ByteString> left = read(table);
             assertThat(rows).containsAllEntriesOf(left);
             assertThat(left).hasSizeBetween(82, 99); // a gap touches two blocks at most
+            assertThat(left).containsKey(damagedByte == 100 ? "r199" : "r100");
             store.host(ownerOf(admin).getName()).kill();
             assertThat(read(table)).isEqualTo(left);
             simulation.driver().sleep(WAIT);
