@@ -1,5 +1,8 @@
 package io.refloat.hdfs;
 
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_REPLICATION_DEFAULT;
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_REPLICATION_KEY;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +33,15 @@ final class ClientConfiguration {
       throw new IllegalArgumentException(
           "Refloat must read from the active NameNode: set %s to ConfiguredFailoverProxyProvider"
               .formatted(setting));
+    }
+  }
+
+  /** A shared hdfs-site.xml may ask for one copy, and then one disk would hold each write. */
+  static void refuseOneCopy(Configuration configuration) {
+    if (configuration.getInt(DFS_REPLICATION_KEY, DFS_REPLICATION_DEFAULT) < 2) {
+      throw new IllegalArgumentException(
+          "Refloat acknowledges nothing from one disk: set %s to 3, or at least to 2"
+              .formatted(DFS_REPLICATION_KEY));
     }
   }
 }

@@ -6,16 +6,21 @@ import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLU
 import io.refloat.environment.Environment;
 import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.BlockStoragePolicy;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeStorageReport;
@@ -41,6 +46,7 @@ final class HdfsSpace implements AutoCloseable {
   private static final Duration LIST_EVERY = Duration.ofSeconds(30);
 
   private final DFSClient client;
+  private final String folder;
   private final long keptByEachVolume;
   private final Environment environment;
   private final Thread thread;
@@ -62,13 +68,14 @@ final class HdfsSpace implements AutoCloseable {
     }
   }
 
-  HdfsSpace(DFSClient client, Configuration configuration, Environment environment) {
+  HdfsSpace(DFSClient client, String folder, Configuration configuration, Environment environment) {
     this.keptByEachVolume =
         configuration.getLongBytes(
             DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY,
             DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT);
     this.listedNanos = environment.nanos() - LIST_EVERY.toNanos();
     this.client = client;
+    this.folder = folder;
     this.environment = environment;
     this.thread = environment.start("hdfs-space", this::askUntilInterrupted);
   }
@@ -95,9 +102,10 @@ final class HdfsSpace implements AutoCloseable {
 
   /**
    * The room that new blocks can use. The NameNode's sum also counts what each volume keeps back,
-   * and room in one rack alone, though nothing is acknowledged from one.
+   * room in one rack alone, though nothing is acknowledged from one, and volumes of other types.
    */
-  static Room usable(List<DatanodeStorageReport> reports, long keptByEachVolume) {
+  static Room usable(
+      List<DatanodeStorageReport> reports, Set<StorageType> types, long keptByEachVolume) {
     List<DatanodeStorageReport> serving =
         reports.stream()
             .filter(
@@ -110,6 +118,9 @@ final class HdfsSpace implements AutoCloseable {
     for (DatanodeStorageReport report : serving) {
       DatanodeInfo node = report.getDatanodeInfo();
       for (StorageReport volume : report.getStorageReports()) {
+        if (!types.contains(volume.getStorage().getStorageType())) {
+          continue;
+        }
         long free = volume.isFailed() ? 0 : Math.max(volume.getRemaining() - keptByEachVolume, 0);
         places.merge(
             byRack ? node.getNetworkLocation() : node.getXferAddr(),
@@ -163,12 +174,24 @@ final class HdfsSpace implements AutoCloseable {
   private Optional<Room> list() throws IOException {
     try {
       var reports = client.getDatanodeStorageReport(DatanodeReportType.LIVE);
-      return Optional.of(usable(List.of(reports), keptByEachVolume));
+      return Optional.of(usable(List.of(reports), typesInUse(), keptByEachVolume));
     } catch (RemoteException e) {
       if (AccessControlException.class.getName().equals(e.getClassName())) {
         return Optional.empty();
       }
       throw e;
+    }
+  }
+
+  /** The types of volume that the folder's storage policy puts new blocks on. */
+  private Set<StorageType> typesInUse() throws IOException {
+    try {
+      BlockStoragePolicy policy = client.getStoragePolicy(folder);
+      var types = new HashSet<>(List.of(policy.getStorageTypes()));
+      types.addAll(List.of(policy.getCreationFallbacks()));
+      return types;
+    } catch (FileNotFoundException e) {
+      return Set.of(StorageType.DEFAULT);
     }
   }
 

@@ -70,6 +70,7 @@ public final class HdfsStorage implements SharedStorage {
       throw new IllegalArgumentException("'" + address + "' is not like hdfs://HOST:PORT/FOLDER");
     }
     ClientConfiguration.refuseObservers(configuration, address.getHost());
+    ClientConfiguration.refuseOneCopy(configuration);
     this.address = address;
     this.environment = environment;
     HdfsTree tree =
@@ -78,7 +79,7 @@ public final class HdfsStorage implements SharedStorage {
             () -> HdfsTree.of(new DFSClient(address, configuration), configuration, environment));
     this.root = new StoreRoot(tree, environment, address, folder);
     this.counters = new GenerationCounters(root);
-    this.space = new HdfsSpace(tree.client(), configuration, environment);
+    this.space = new HdfsSpace(tree.client(), folder, configuration, environment);
     this.recovery = new SegmentRecovery(root, environment, THREADS);
     this.tidier = environment.start("hdfs-tidier", this::tidyUntilInterrupted);
     this.rackWatcher = environment.start("hdfs-racks", this::watchRacksUntilInterrupted);

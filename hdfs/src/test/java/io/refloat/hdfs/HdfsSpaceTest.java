@@ -6,7 +6,9 @@ import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.StorageSpace;
 import io.refloat.storage.StorageSpace.Level;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
+import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeStorage;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeStorageReport;
@@ -43,6 +45,23 @@ class HdfsSpaceTest {
     assertThat(levelOf(node("a", 90), node("b", 90), node("c", 0))).isEqualTo(Level.AVAILABLE);
   }
 
+  @Test
+  void norIsRoomOnVolumesOfATypeThatNewBlocksDoNotGoTo() {
+    assertThat(levelOf(withArchive("a"), withArchive("b"), withArchive("c")))
+        .isEqualTo(Level.EXHAUSTED);
+  }
+
+  private DatanodeStorageReport withArchive(String rack) {
+    DatanodeStorageReport full = node(rack, 1);
+    var archive = new DatanodeStorage("cold", DatanodeStorage.State.NORMAL, StorageType.ARCHIVE);
+    return new DatanodeStorageReport(
+        full.getDatanodeInfo(),
+        new StorageReport[] {
+          full.getStorageReports()[0],
+          new StorageReport(archive, false, 99 * GIB, 0, 99 * GIB, 0, 0)
+        });
+  }
+
   /** Three volumes that each have only what they keep back. */
   @Test
   @KnownBug("E19")
@@ -56,7 +75,7 @@ class HdfsSpaceTest {
   }
 
   private static Level levelOf(DatanodeStorageReport... reports) {
-    HdfsSpace.Room room = HdfsSpace.usable(List.of(reports), GIB);
+    HdfsSpace.Room room = HdfsSpace.usable(List.of(reports), Set.of(StorageType.DISK), GIB);
     return HdfsSpace.of(room.remaining(), room.capacity()).level();
   }
 

@@ -49,14 +49,12 @@ public final class Redundancy {
 
   /** Asks nobody. */
   public boolean isEnough(List<DatanodeInfo> nodes) {
-    int least = Math.min(2, replication());
-    return nodes.size() >= least && (racks.size() < RACKS_TO_INSIST || racksOf(nodes) >= least);
+    return nodes.size() >= 2 && (racks.size() < RACKS_TO_INSIST || racksOf(nodes) >= 2);
   }
 
   /** Whether other DataNodes might hold more copies, or hold them in more than one rack. */
   public boolean couldBeBetter(List<DatanodeInfo> nodes) {
-    return nodes.size() < replication()
-        || (racksOf(nodes) == 1 && racks.size() > 1 && replication() > 1);
+    return nodes.size() < replication() || (racksOf(nodes) == 1 && racks.size() > 1);
   }
 
   /** A second rack counts for more than another copy. */
