@@ -7,7 +7,7 @@ Found by: a tester of reads and writes, by reading. The developer then showed it
 ## What a user sees
 
 While no coordinator is active, a shard takes writes until it has had about a quarter of its server's heap of them, or 256 MB if that is less. A server takes them until it has had twice its heap, or 4 GB if that is less.
-Further writes are refused as overload, and time out. Reads go on, and nothing is lost. Start any coordinator, and the writes go on at once.
+Further writes are refused as overload, and time out. Reads go on, and nothing is lost. Start any of the listed coordinators, and the writes go on at once.
 
 A large server that takes a megabyte a second has an hour. One very busy shard can get there in seconds.
 

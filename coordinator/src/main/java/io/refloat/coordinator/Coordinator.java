@@ -91,7 +91,15 @@ public final class Coordinator implements AutoCloseable {
     started.complete(runner);
     registerMetrics(environment.metrics(), runner);
     lookout =
-        new Lookout(runner, identity, known, starvation, environment, network, settings.timeouts());
+        new Lookout(
+            runner,
+            identity,
+            known,
+            seekers,
+            starvation,
+            environment,
+            network,
+            settings.timeouts());
   }
 
   /** Where it listens. */

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * Lets a standby take over as soon as the active coordinator's process is gone, rather than when
  * its log has been silent for long enough. The log gives that process's address as its name.
  *
- * <p>It also takes over from one that says that it hardly runs, if this process runs well.
+ * <p>It also takes over from one that says that it hardly runs, if this process runs well, and from
+ * one that no server has found, if callers who cannot find it come here.
  */
 final class Lookout implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Lookout.class);
@@ -31,10 +32,12 @@ final class Lookout implements AutoCloseable {
   private final Runner<?, ?, ?> runner;
   private final CoordinatorIdentity own;
   private final KnownCoordinators known;
+  private final Seekers seekers;
   private final Starvation starvation;
   private final Environment environment;
   private final Network network;
   private final Duration timeout;
+  private final Duration silence;
   private volatile boolean closed;
 
   // Each look begins when the one before has ended.
@@ -43,11 +46,13 @@ final class Lookout implements AutoCloseable {
   private boolean isAnswering;
   private int refusals;
   private boolean hasBeenActive;
+  private long unfoundSinceNanos;
 
   Lookout(
       Runner<?, ?, ?> runner,
       CoordinatorIdentity own,
       KnownCoordinators known,
+      Seekers seekers,
       Starvation starvation,
       Environment environment,
       Network network,
@@ -55,10 +60,12 @@ final class Lookout implements AutoCloseable {
     this.runner = runner;
     this.own = own;
     this.known = known;
+    this.seekers = seekers;
     this.starvation = starvation;
     this.environment = environment;
     this.network = network;
     this.timeout = timeouts.late();
+    this.silence = timeouts.silence();
     lookLater();
   }
 
@@ -103,6 +110,7 @@ final class Lookout implements AutoCloseable {
               if (failure == null) {
                 known.heard(KnownCoordinators.identity(reply.getName(), reply.getRack(), active));
                 relieveIfStarved(reply);
+                relieveIfUnfound(reply);
               }
               saw(active, failure);
             });
@@ -114,6 +122,22 @@ final class Lookout implements AutoCloseable {
           "Taking over from {}, which has lately been without a processor {}% of the time",
           reply.getName(), reply.getStarvedPercent());
       runner.takeOverFrom(reply.getGeneration());
+    }
+  }
+
+  /**
+   * Callers ask only the coordinators in their lists, and the active one may be in none. Whoever
+   * takes over is found by those who asked, so this does not go back and forth.
+   */
+  private void relieveIfUnfound(LocateReply reply) {
+    boolean missed = seekers.takeMissed();
+    if (!isAnswering || !reply.getActive() || !reply.getWithoutServers()) {
+      unfoundSinceNanos = environment.nanos();
+    } else if (missed && environment.since(unfoundSinceNanos).compareTo(silence) >= 0) {
+      log.warn(
+          "Taking over from {}, which no server has reported to and callers cannot find; is it in their lists of coordinators?",
+          reply.getName());
+      runner.takeOverFrom(generation);
     }
   }
 

@@ -25,6 +25,7 @@ final class Seekers {
   // Guarded by this.
   private final Map<Long, CompletableFuture<@Nullable Void>> waiting = new LinkedHashMap<>();
   private long arrivals;
+  private boolean missed;
 
   Seekers(Environment environment) {
     this.environment = environment;
@@ -37,6 +38,7 @@ final class Seekers {
     long number;
     synchronized (this) {
       RunnerStatus now = status.get();
+      missed |= now.generation() > 0 && request.getMissedGeneration() == now.generation();
       boolean isNews = now.active() && now.generation() > request.getKnownGeneration();
       if (isNews || millis == 0 || waiting.size() >= MOST_WAITING) {
         return CompletableFuture.completedFuture(null);
@@ -51,6 +53,13 @@ final class Seekers {
           release(number);
         });
     return turn;
+  }
+
+  /** Whether one has said, since the last call, that it cannot find the active coordinator. */
+  synchronized boolean takeMissed() {
+    boolean was = missed;
+    missed = false;
+    return was;
   }
 
   /** Called once the status shows it. Returns at once. */

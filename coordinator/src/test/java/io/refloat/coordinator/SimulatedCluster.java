@@ -99,6 +99,11 @@ final class SimulatedCluster {
     coordinators.set(index, launchCoordinator(index));
   }
 
+  /** Starts a coordinator that is in nobody's list. */
+  Member launchUnlistedCoordinator() throws Exception {
+    return launchCoordinator(new Address("spare", 1), "r0");
+  }
+
   void restartServer(int index) {
     servers.get(index).node.kill();
     servers.set(index, launchServer(index));
@@ -262,11 +267,14 @@ final class SimulatedCluster {
   }
 
   private Member launchCoordinator(int index) throws Exception {
-    Address address = addresses.get(index);
+    return launchCoordinator(addresses.get(index), "r" + index % RACKS);
+  }
+
+  private Member launchCoordinator(Address address, String rack) throws Exception {
     SimulatedNode node = simulation.node(address.host());
     MemoryStorage own = storage.connect(node);
     own.inject(Faults.random(node, STORAGE_LATENCY, 0));
-    var settings = CoordinatorSettings.of(address.host(), "r" + index % RACKS, address);
+    var settings = CoordinatorSettings.of(address.host(), rack, address);
     var shared = new WorldStorage(world, own);
     var environment = new SlowCore(node);
     return new Member(

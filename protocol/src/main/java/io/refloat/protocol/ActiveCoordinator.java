@@ -10,6 +10,7 @@ import io.refloat.protocol.admin.LocateRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,9 @@ public final class ActiveCoordinator {
 
   /** Those that said they were active, and of which cluster, before that was settled. */
   private final Map<Long, Active> unconfirmed = new LinkedHashMap<>();
+
+  /** The generation that each standby followed when it last gave up holding a question. */
+  private final Map<Address, Long> followed = new HashMap<>();
 
   private boolean closed;
   private boolean searchDue;
@@ -152,15 +156,14 @@ public final class ActiveCoordinator {
   private void search() {
     for (Address address : coordinators) {
       if (shouldAsk(address)) {
+        LocateRequest question = question(address);
         Network.withoutThrowing(
-                () ->
-                    network.call(
-                        address, AdminGrpc.getLocateMethod(), question(address), LOCATE_TIMEOUT))
+                () -> network.call(address, AdminGrpc.getLocateMethod(), question, LOCATE_TIMEOUT))
             .whenComplete(
                 (reply, failure) -> {
                   lastTrouble =
                       failure == null ? "" : "; " + address + " gave " + describe(failure);
-                  located(address, reply);
+                  located(address, question, reply);
                 });
       }
     }
@@ -176,8 +179,11 @@ public final class ActiveCoordinator {
 
   private synchronized LocateRequest question(Address to) {
     boolean hold = network.cluster() != ClusterBinding.UNKNOWN || choice.hasHeard(to);
+    long known = active == null ? 0 : active.generation();
+    long named = followed.getOrDefault(to, 0L);
     return LocateRequest.newBuilder()
-        .setKnownGeneration(active == null ? 0 : active.generation())
+        .setKnownGeneration(known)
+        .setMissedGeneration(named > known && unconfirmed.isEmpty() ? named : 0)
         .setWaitMillis(hold ? (int) LOCATE_WAIT.toMillis() : 0)
         .build();
   }
@@ -187,7 +193,7 @@ public final class ActiveCoordinator {
     return !calls.isEmpty() && !believedActive && beingAsked.add(address);
   }
 
-  private void located(Address address, @Nullable LocateReply reply) {
+  private void located(Address address, LocateRequest question, @Nullable LocateReply reply) {
     Active found;
     List<Call<?, ?>> resend;
     synchronized (this) {
@@ -196,6 +202,9 @@ public final class ActiveCoordinator {
         choice.failed(address);
       } else {
         choice.heard(address, reply);
+        if (!reply.getActive() && question.getWaitMillis() > 0) {
+          followed.put(address, reply.getGeneration());
+        }
       }
       if (reply != null && reply.getActive() && !cluster.isForeign(reply.getClusterId())) {
         unconfirmed.merge(
