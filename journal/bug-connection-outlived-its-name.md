@@ -18,7 +18,7 @@ That server refused every request, but a name is looked up again only when a con
 
 `NameWatch` looks up the name of each connection again, and ends the connection if the name no longer means its address. The next call makes a new one.
 It looks every 2 s at first, and then after an eighth of the connection's age, so a settled cluster hardly asks its name service. A look-up that fails changes nothing.
-It is in the one place that makes connections, so it covers every role and the client.
+It is in the one place that makes connections, so it covers every role and the client. A relay's tunnels [were missed at first](bug-tunnel-outlived-its-name.md).
 
 We did not choose to name the callee in each call. A node cannot know all the names that it is called by, and the caller would still have to wait for its cache.
 

@@ -9,6 +9,7 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
@@ -16,18 +17,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shuts a channel down once its peer's name no longer means the address that it is connected to.
+ * Ends a connection, a channel's or a tunnel's, once its peer's name no longer means the address
+ * that it is connected to.
  *
  * <p>gRPC looks a name up again only when a connection fails. But a connection made from a cached
  * answer may reach another node, which has since been given that address, and then never fails.
  * That happens as a connection is made, so the older one is, the more seldom its name is looked up.
  */
-final class NameWatch extends ClientTransportFilter {
+public final class NameWatch extends ClientTransportFilter {
   private static final Logger log = LoggerFactory.getLogger(NameWatch.class);
 
   private static final Duration LEAST_GAP = Duration.ofSeconds(2);
@@ -47,7 +50,7 @@ final class NameWatch extends ClientTransportFilter {
 
   /** Builds the channel to {@code host}, and watches it unless that is a number. */
   static ManagedChannel build(NettyChannelBuilder builder, String host) {
-    if (InetAddresses.isInetAddress(host) || InetAddresses.isUriInetAddress(host)) {
+    if (isNumber(host)) {
       return builder.build();
     }
     var watch = new NameWatch(host);
@@ -56,37 +59,53 @@ final class NameWatch extends ClientTransportFilter {
     return channel;
   }
 
+  /** Watches a socket that was connected to {@code host}, until it is closed. */
+  public static void watch(Socket socket, String host, Runnable end) {
+    if (!isNumber(host)) {
+      new Watched(host, socket.getInetAddress(), socket::isClosed, end).lookLater(0);
+    }
+  }
+
+  private static boolean isNumber(String host) {
+    return InetAddresses.isInetAddress(host) || InetAddresses.isUriInetAddress(host);
+  }
+
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public Attributes transportReady(Attributes ready) {
     connection = ready;
-    lookLater(ready, 0);
+    if (ready.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress remote) {
+      BooleanSupplier isOver = () -> ready != connection || channel.join().isShutdown();
+      new Watched(name, remote.getAddress(), isOver, () -> channel.join().shutdownNow())
+          .lookLater(0);
+    }
     return ready;
   }
 
-  private void lookLater(Attributes watched, long ageMillis) {
-    long gap = Math.max(LEAST_GAP.toMillis(), ageMillis / AGE_PER_GAP);
-    LOOK_UPS.schedule(() -> look(watched, ageMillis + gap), gap, TimeUnit.MILLISECONDS);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void look(Attributes watched, long ageMillis) {
-    if (watched != connection || channel.join().isShutdown()) {
-      return;
+  private record Watched(String name, InetAddress connected, BooleanSupplier isOver, Runnable end) {
+    void lookLater(long ageMillis) {
+      long gap = Math.max(LEAST_GAP.toMillis(), ageMillis / AGE_PER_GAP);
+      LOOK_UPS.schedule(() -> look(ageMillis + gap), gap, TimeUnit.MILLISECONDS);
     }
-    if (watched.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress remote
-        && hasLeft(remote.getAddress())) {
-      log.warn("{} no longer means {}, so it is called afresh", name, remote.getAddress());
-      channel.join().shutdownNow();
-    } else {
-      lookLater(watched, ageMillis);
-    }
-  }
 
-  private boolean hasLeft(InetAddress connected) {
-    try {
-      return !List.of(InetAddress.getAllByName(name)).contains(connected);
-    } catch (UnknownHostException e) {
-      return false; // An outage of the name service must not break what works.
+    private void look(long ageMillis) {
+      if (isOver.getAsBoolean()) {
+        return;
+      }
+      if (hasLeft()) {
+        log.warn("{} no longer means {}, so it is called afresh", name, connected);
+        end.run();
+      } else {
+        lookLater(ageMillis);
+      }
+    }
+
+    private boolean hasLeft() {
+      try {
+        return !List.of(InetAddress.getAllByName(name)).contains(connected);
+      } catch (UnknownHostException e) {
+        return false; // An outage of the name service must not break what works.
+      }
     }
   }
 }

@@ -3,10 +3,18 @@ package io.refloat.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.LocateReply;
 import io.refloat.protocol.admin.LocateRequest;
+import io.refloat.protocol.relay.RelayGrpc;
+import io.refloat.protocol.relay.TunnelChunk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +29,16 @@ class NameWatchTest {
   @Test
   void callsFollowANameThoughAnotherNodeAnswersAtItsOldAddress(@TempDir Path folder)
       throws Exception {
+    runCaller(folder, "call");
+  }
+
+  @Test
+  void aRelayEndsATunnelOnceItsTargetsNameMeansAnotherAddress(@TempDir Path folder)
+      throws Exception {
+    runCaller(folder, "tunnel");
+  }
+
+  private static void runCaller(Path folder, String what) throws Exception {
     Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.2 node\n");
     Process caller =
         new ProcessBuilder(
@@ -29,7 +47,8 @@ class NameWatchTest {
                 System.getProperty("java.class.path"),
                 "-Djdk.net.hosts.file=" + hosts,
                 "-Dsun.net.inetaddr.ttl=0",
-                Caller.class.getName())
+                Caller.class.getName(),
+                what)
             .redirectErrorStream(true)
             .start();
 
@@ -42,9 +61,14 @@ class NameWatchTest {
   static final class Caller {
     public static void main(String[] args) throws Exception {
       try {
-        call(Path.of(System.getProperty("jdk.net.hosts.file")));
+        Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
+        if (args[0].equals("tunnel")) {
+          tunnel(hosts);
+        } else {
+          call(hosts);
+        }
         System.exit(0);
-      } catch (AssertionError | RuntimeException e) {
+      } catch (AssertionError | Exception e) {
         System.err.println(e);
         System.exit(1);
       }
@@ -70,6 +94,34 @@ class NameWatchTest {
         answers(network, node);
       }
       assertThat(atNew).as("calls at the name's new address").hasPositiveValue();
+    }
+
+    private static void tunnel(Path hosts) throws Exception {
+      int port =
+          new GrpcNetwork().listen(new Address("127.0.0.2", 0), new Routes()).address().port();
+      Address relay = new GrpcNetwork().listen(new Address("127.0.0.1", 0), new Routes()).address();
+      var headers = new Metadata();
+      headers.put(
+          Metadata.Key.of("refloat-tunnel-to", Metadata.ASCII_STRING_MARSHALLER), "node:" + port);
+      var tunnel =
+          RelayGrpc.newBlockingV2Stub(
+                  Grpc.newChannelBuilder(relay.toString(), InsecureChannelCredentials.create())
+                      .build())
+              .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+              .withDeadlineAfter(PATIENCE)
+              .tunnel();
+      assertThat(tunnel.read()).as("the relay's greeting").isNotNull();
+      // An HTTP/2 preface and empty settings, or the target would hang up by itself.
+      String preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
+      tunnel.write(TunnelChunk.newBuilder().setData(ByteString.copyFromUtf8(preface)).build());
+
+      Files.writeString(hosts, "127.0.0.3 node\n");
+
+      assertThatThrownBy(
+              () -> {
+                while (tunnel.read() != null) {}
+              })
+          .hasMessageContaining("the tunnel has closed");
     }
 
     private static boolean answers(Network network, Address node) throws InterruptedException {

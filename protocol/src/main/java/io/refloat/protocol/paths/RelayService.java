@@ -8,6 +8,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.NameWatch;
 import io.refloat.protocol.paths.PeerChannel.Echo;
 import io.refloat.protocol.relay.PingMessage;
 import io.refloat.protocol.relay.RelayGrpc;
@@ -119,6 +120,7 @@ final class RelayService {
         Socket socket = end.own(new Socket(Proxy.NO_PROXY));
         var address = new InetSocketAddress(target.host(), target.port());
         socket.connect(address, Math.toIntExact(paths.timeouts.call().toMillis()));
+        NameWatch.watch(socket, target.host(), end::close);
         end.greet();
         end.pump(socket);
       }
