@@ -2,8 +2,17 @@ package io.refloat.client;
 
 import com.google.protobuf.ByteString;
 
-/** One version of one column. */
-public record Cell(String family, ByteString qualifier, long timestampMicros, ByteString value) {
+/**
+ * One version of one column.
+ *
+ * @param picked whether a server picked its timestamp; false unless {@link Cells#tellPicked} asked
+ */
+public record Cell(
+    String family, ByteString qualifier, long timestampMicros, ByteString value, boolean picked) {
+  public Cell(String family, ByteString qualifier, long timestampMicros, ByteString value) {
+    this(family, qualifier, timestampMicros, value, false);
+  }
+
   /** The value of a cell that was written by increments. */
   public long counter() {
     if (value.size() != Long.BYTES) {

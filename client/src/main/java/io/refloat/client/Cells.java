@@ -58,6 +58,11 @@ public final class Cells {
     return new Cells(selection.toBuilder().setFromMicros(fromMicros).clearUntilMicros().build());
   }
 
+  /** Asks for {@link Cell#picked}, which a copy needs for {@link RowChange#putPicked}. */
+  public Cells tellPicked() {
+    return new Cells(selection.toBuilder().setTellPicked(true).build());
+  }
+
   private static int positive(int count, String what) {
     if (count < 1) {
       throw RefloatException.invalid("the number of " + what + " must be at least 1");

@@ -28,7 +28,12 @@ public record Row(ByteString key, List<Cell> cells) {
         message.getCellsList().stream()
             .map(
                 c ->
-                    new Cell(c.getFamily(), c.getQualifier(), c.getTimestampMicros(), c.getValue()))
+                    new Cell(
+                        c.getFamily(),
+                        c.getQualifier(),
+                        c.getTimestampMicros(),
+                        c.getValue(),
+                        c.getPicked()))
             .toList());
   }
 }

@@ -66,6 +66,16 @@ public final class RowChange {
     return add(Mutation.newBuilder().setPut(put));
   }
 
+  /**
+   * Sets a version that is a copy of a {@linkplain Cell#picked picked} one. It counts as stamped by
+   * a server, so that {@link #putInPlace} treats it as it does the original.
+   */
+  public RowChange putPicked(
+      String family, ByteString qualifier, long timestampMicros, ByteString value) {
+    Put.Builder put = putOf(family, qualifier, timestampMicros, value).setPicked(true);
+    return add(Mutation.newBuilder().setPut(put));
+  }
+
   /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
   public RowChange increment(String family, ByteString qualifier, long amount) {
     var increment =

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * lines are skipped. Only its newline shows that a line is whole.
  */
 final class CellLines {
+  /** Follows a timestamp that a server picked. */
+  static final String PICKED = "s";
+
   /** The largest change, with every byte escaped. */
   private static final int MAX_LINE_BYTES = 4 * Limits.MAX_CHANGE_BYTES;
 
@@ -31,12 +34,20 @@ final class CellLines {
   private long lineNumber;
 
   record Line(
-      ByteString row, String family, ByteString qualifier, ByteString value, OptionalLong micros) {
+      ByteString row,
+      String family,
+      ByteString qualifier,
+      ByteString value,
+      OptionalLong micros,
+      boolean picked) {
     int bytes() {
       return row.size() + family.length() + qualifier.size() + value.size();
     }
 
     RowChange addTo(RowChange change) {
+      if (picked) {
+        return change.putPicked(family, qualifier, micros.getAsLong(), value);
+      }
       return micros.isPresent()
           ? change.put(family, qualifier, micros.getAsLong(), value)
           : change.put(family, qualifier, value);
@@ -79,20 +90,22 @@ final class CellLines {
     if (!families.contains(family)) {
       throw new IllegalArgumentException("the table has no family '%.200s'".formatted(family));
     }
+    boolean picked = timed && fields[3].endsWith(PICKED);
     var line =
         new Line(
             unescape(fields[0]),
             family,
             unescape(fields[1].substring(colon + 1)),
             unescape(fields[2]),
-            timed ? OptionalLong.of(microsOf(fields[3])) : OptionalLong.empty());
+            timed ? OptionalLong.of(microsOf(fields[3], picked)) : OptionalLong.empty(),
+            picked);
     var _ = line.addTo(RowChange.of(line.row())); // checks the sizes
     return line;
   }
 
-  private static long microsOf(String field) {
+  private static long microsOf(String field, boolean picked) {
     try {
-      return Long.parseLong(field.substring(1));
+      return Long.parseLong(field.substring(1, field.length() - (picked ? PICKED.length() : 0)));
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("a timestamp must be @ and a number of microseconds", e);
     }

@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Write the cells on standard input: row, F:Q and value, with tabs between them.",
       "A fourth field, @MICROS, gives the version's timestamp, as 'scan --tsv --versions N' prints it.",
+      "An s after it says that a server picked it, so that a gateway's put at its millisecond replaces it.",
       "Inside a field, write \\\\, \\t, \\n, \\r and \\xNN. Every line ends with a newline. The input"
           + " is first copied to a temporary file and checked, so a bad line changes nothing. Of two lines for one version the later"
           + " wins. Exit code 0 means that every cell was acknowledged."

@@ -31,7 +31,8 @@ final class Reading {
   @Option(
       names = "--tsv",
       description =
-          "Row, F:Q and value, as 'refloat import' reads them. With --versions, also @MICROS. A copy"
+          "Row, F:Q and value, as 'refloat import' reads them. With --versions, also @MICROS, with"
+              + " an s after it if a server picked it. A copy"
               + " needs that, or it has only the newest versions, and with new timestamps.")
   private boolean tsv;
 
@@ -50,6 +51,9 @@ final class Reading {
   /** Prints cells as they come, and returns how many there were. */
   long print(Table table, Scan scan, Output output) {
     Cells cells = Cells.NEWEST.versions(versions == null ? 1 : versions);
+    if (tsv && versions != null) {
+      cells = cells.tellPicked();
+    }
     for (String column : columns) {
       cells = ColumnName.parse(column).addTo(cells);
     }
@@ -83,7 +87,8 @@ final class Reading {
       out.print((position == 0 ? "[\n" : ",\n") + Output.toJson(printed));
     } else if (tsv) {
       // Without their timestamps, an import would take the versions of a cell for one.
-      String end = versions != null ? "\t@" + cell.timestampMicros() + "\n" : "\n";
+      String mark = cell.picked() ? CellLines.PICKED : "";
+      String end = versions != null ? "\t@" + cell.timestampMicros() + mark + "\n" : "\n";
       out.print(printed.row() + "\t" + printed.column() + "\t" + printed.value() + end);
     } else {
       Instant time = Instant.EPOCH.plus(cell.timestampMicros(), ChronoUnit.MICROS);

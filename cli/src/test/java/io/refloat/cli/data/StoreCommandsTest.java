@@ -1,14 +1,19 @@
 package io.refloat.cli.data;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.refloat.cli.Invocation;
+import io.refloat.client.Cell;
 import io.refloat.client.ClientOptions;
 import io.refloat.client.RefloatClient;
+import io.refloat.client.Row;
 import io.refloat.client.RowChange;
+import io.refloat.client.Scan;
+import io.refloat.client.Table;
 import io.refloat.localcluster.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -114,6 +119,36 @@ class StoreCommandsTest {
 
     assertThat(succeed("scan stamped " + options).out()).isEqualTo(cells);
     assertThat(succeed("scan stamped --tsv --versions 1").out()).isEqualTo("row\tm:q\tnew\t@9\n");
+  }
+
+  @Test
+  void aPutAtItsMillisecondReplacesTheCopyOfAVersionOnlyIfAServerStampedIt() {
+    succeed("table create source --family m,versions=3");
+    succeed("table create target --family m,versions=3");
+    succeed("put source servers m:q old");
+    assertThat(importInto("source", "clients\tm:q\told\t@1500\n").exitCode()).isZero();
+    String export = succeed("scan source --tsv --versions 3").out();
+    assertThat(importInto("target", export).exitCode()).isZero();
+    assertThat(succeed("scan target --tsv --versions 3").out()).isEqualTo(export);
+
+    try (var client =
+        RefloatClient.connect(
+            LocalCluster.open(folder).layout().coordinators(), ClientOptions.DEFAULT)) {
+      Table target = client.table("target");
+      for (Row row : target.scan(Scan.all())) {
+        Cell cell = row.cells().getFirst();
+        long shown = cell.timestampMicros() / 1_000 * 1_000;
+        target.write(
+            RowChange.of(row.key()).putInPlace("m", cell.qualifier(), shown, copyFromUtf8("new")));
+      }
+    }
+
+    assertThat(succeed("scan target --tsv").out())
+        .isEqualTo("clients\tm:q\told\nservers\tm:q\tnew\n");
+    for (String bad : List.of("@s", "@5ss", "@-5s", "5s")) {
+      assertThat(importInto("target", "a\tm:q\tv\t" + bad + "\n").err())
+          .contains("nothing was imported");
+    }
   }
 
   @Test

@@ -50,6 +50,7 @@ final class ReplyWire {
               .setFamily(cell.column().family())
               .setQualifier(unsafeWrap(cell.column().qualifier()))
               .setTimestampMicros(cell.timestampMicros())
+              .setPicked(cell.picked())
               .setValue(unsafeWrap(cell.value())));
     }
     return encoded.build();

@@ -74,7 +74,8 @@ final class RequestWire {
         saturated(selection.getMaxVersions()),
         selection.getFromMicros(),
         selection.getUntilMicros(),
-        saturated(selection.getMaxColumns()));
+        saturated(selection.getMaxColumns()),
+        selection.getTellPicked());
   }
 
   static Scan scan(ScanRequest request, int maxBytes) {
@@ -123,8 +124,7 @@ final class RequestWire {
 
   private static Mutation mutation(MutationOrBuilder mutation) {
     return switch (mutation.getKindCase()) {
-      case PUT ->
-          mutation.getPut().getInPlace() ? putInPlace(mutation.getPut()) : put(mutation.getPut());
+      case PUT -> anyPut(mutation.getPut());
       case INCREMENT -> increment(mutation.getIncrement());
       case PUT_NEWEST -> putNewest(mutation.getPutNewest());
       case READ_TIMESTAMP -> new Mutation.ReadTimestamp(column(mutation.getReadTimestamp()));
@@ -153,11 +153,20 @@ final class RequestWire {
             : OptionalLong.empty());
   }
 
-  private static Mutation putInPlace(Put message) {
+  private static Mutation anyPut(Put message) {
+    Mutation.Put put = put(message);
+    if (message.getPicked()) {
+      if (!message.hasTimestampMicros() || message.getInPlace()) {
+        throw new InvalidRequestException("a picked put needs a timestamp, and cannot be in place");
+      }
+      return new Mutation.PutPicked(put.column(), put.value(), message.getTimestampMicros());
+    }
+    if (!message.getInPlace()) {
+      return put;
+    }
     if (!message.hasTimestampMicros()) {
       throw new InvalidRequestException("a put in place needs a timestamp");
     }
-    Mutation.Put put = put(message);
     return new Mutation.PutInPlace(put.column(), put.value(), message.getTimestampMicros());
   }
 

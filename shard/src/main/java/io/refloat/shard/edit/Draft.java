@@ -121,6 +121,8 @@ public final class Draft {
       switch (mutation) {
         case Mutation.Put put -> put(put);
         case Mutation.PutInPlace put -> putInPlace(put);
+        case Mutation.PutPicked(Column column, byte[] value, long timestamp) ->
+            replace(version(column, timestamp, true, value));
         case Mutation.Increment increment -> allCounters &= increment(increment);
         case Mutation.PutNewest(Column column, byte[] value) ->
             replace(version(column, timestampAbove(newest(column)), true, value));

@@ -1,4 +1,12 @@
 package io.refloat.shard.model;
 
-/** One version of a column. */
-public record Cell(Column column, long timestampMicros, byte[] value) {}
+/**
+ * One version of a column.
+ *
+ * @param picked whether a server picked its timestamp, if the {@link Selection} asked
+ */
+public record Cell(Column column, long timestampMicros, byte[] value, boolean picked) {
+  public Cell(Column column, long timestampMicros, byte[] value) {
+    this(column, timestampMicros, value, false);
+  }
+}

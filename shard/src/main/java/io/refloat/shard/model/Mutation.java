@@ -22,6 +22,9 @@ public sealed interface Mutation {
     }
   }
 
+  /** Sets a version that is copied from elsewhere, where a server picked its timestamp. */
+  record PutPicked(Column column, byte[] value, long timestampMicros) implements Mutation {}
+
   /** Adds to a counter of 8 bytes, big-endian. A missing cell counts as 0. */
   record Increment(Column column, long amount) implements Mutation {}
 

@@ -10,6 +10,7 @@ import java.util.List;
  * @param maxVersions of each column, newest first; 0 means 1
  * @param untilMicros timestamps up to but not including this one; 0 is unbounded
  * @param maxColumns of each row; 0 is unbounded
+ * @param tellPicked asks for {@link Cell#picked}
  */
 public record Selection(
     List<String> families,
@@ -17,12 +18,23 @@ public record Selection(
     int maxVersions,
     long fromMicros,
     long untilMicros,
-    int maxColumns) {
+    int maxColumns,
+    boolean tellPicked) {
   /** The newest version of every column. */
   public static final Selection NEWEST = new Selection(List.of(), List.of(), 1, 0, 0, 0);
 
+  public Selection(
+      List<String> families,
+      List<Column> columns,
+      int maxVersions,
+      long fromMicros,
+      long untilMicros,
+      int maxColumns) {
+    this(families, columns, maxVersions, fromMicros, untilMicros, maxColumns, false);
+  }
+
   /** The same without its limit on columns. */
   public Selection withAllColumns() {
-    return new Selection(families, columns, maxVersions, fromMicros, untilMicros, 0);
+    return new Selection(families, columns, maxVersions, fromMicros, untilMicros, 0, tellPicked);
   }
 }

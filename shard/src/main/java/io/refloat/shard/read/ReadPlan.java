@@ -104,6 +104,10 @@ public final class ReadPlan {
     return selection.untilMicros() != 0 && timestamp >= selection.untilMicros();
   }
 
+  boolean tellsPicked() {
+    return selection.tellPicked();
+  }
+
   int maxVersions() {
     return selection.maxVersions() == 0 ? 1 : unsigned(selection.maxVersions());
   }

@@ -180,7 +180,8 @@ final class RowReader {
         taken++;
         if (returnedFrom == RowPosition.WHOLE_COLUMN || cell.timestamp() < returnedFrom) {
           charge(cell);
-          add(new Cell(column, cell.timestamp(), cell.copyValue()));
+          boolean picked = plan.tellsPicked() && cell.isPicked();
+          add(new Cell(column, cell.timestamp(), cell.copyValue(), picked));
         }
       }
       if (versions.isExhausted() || taken == plan.maxVersions()) {
