@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.admin.AdminGrpc;
 import io.refloat.protocol.admin.CancelRequest;
 import io.refloat.protocol.admin.Operation;
@@ -103,6 +104,26 @@ class DrainTest {
 
           cluster.servers.get(1).standIn().failing = _ -> false;
           assertThat(cluster.awaitEnd(drain).getState()).isEqualTo(Operation.State.COMPLETED);
+        });
+  }
+
+  @Test
+  @KnownBug("C35")
+  void aServerWhoseDrainIsCompleteGetsNoShardThatAnotherFailsToOpen() {
+    SimulatedCluster.run(
+        1,
+        1,
+        3,
+        cluster -> {
+          cluster.complete(Ask.drain("s0"));
+          cluster.servers.get(1).standIn().failing = ShardCommand::hasOpen;
+          cluster.servers.get(2).node.kill();
+
+          for (int second = 0; second < 30; second++) {
+            cluster.sleep(Duration.ofSeconds(1));
+            assertThat(cluster.shardCounts().getFirst()).as("shards on the drained one").isZero();
+          }
+          cluster.servers.get(1).standIn().failing = _ -> false;
         });
   }
 
