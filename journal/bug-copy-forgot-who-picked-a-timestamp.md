@@ -20,7 +20,7 @@ We did not choose to mark every imported version. A put at 1000 would then repla
 
 ## The test
 
-`StoreCommandsTest.aPutAtItsMillisecondReplacesTheCopyOfAVersionOnlyIfAServerStampedIt`.
+`StoreCommandsTest.aPutAtItsMillisecondReplacesTheCopyOfAVersionOnlyIfAServerStampedIt`. The program that first showed the bug now loses 0 of 20.
 
 ## What it cost
 

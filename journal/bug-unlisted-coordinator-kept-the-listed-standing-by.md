@@ -24,7 +24,7 @@ We did not choose to let a standby pass on the active one's address. A standby t
 
 ## The test
 
-`UnlistedCoordinatorTest`.
+`UnlistedCoordinatorTest`. In the first case, rerun once with real processes, the listed coordinator took over and no write failed.
 
 ## What it cost
 
