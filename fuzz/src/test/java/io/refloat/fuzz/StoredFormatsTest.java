@@ -11,17 +11,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatsTest {
   @ParameterizedTest
   @CsvSource({
-    "EDIT,               2, 71f1d475",
-    "BLOCK,              2, 9f3b1585",
-    "SORTED_FILE,        2, b6a4addb",
-    "DEDUP_TABLE,        2, e8264628",
-    "MANIFEST,           2, 9c999c05",
-    "LOCATOR,            2, 00268aee",
-    "FRAMES,             2, cdf6962c",
-    "CATALOG_COMMAND,    2, 06968ae3",
-    "CATALOG_SNAPSHOT,   2, f3571939",
-    "PROCEDURE_LOG,      2, b2b4699a",
-    "PROCEDURE_SNAPSHOT, 2, c25e495c",
+    "EDIT,               3, 7a02f03e",
+    "BLOCK,              3, ca66ba06",
+    "SORTED_FILE,        3, 066fd1d9",
+    "DEDUP_TABLE,        3, e8264628",
+    "MANIFEST,           3, 9c999c05",
+    "LOCATOR,            3, 00268aee",
+    "FRAMES,             3, cdf6962c",
+    "CATALOG_COMMAND,    3, 06968ae3",
+    "CATALOG_SNAPSHOT,   3, 5d6183e5",
+    "PROCEDURE_LOG,      3, 608184f6",
+    "PROCEDURE_SNAPSHOT, 3, 905043fc",
   })
   void whatIsStoredChangesOnlyWithTheFormatsNumber(FuzzTargets stored, int format, String checksum)
       throws Exception {

@@ -263,12 +263,12 @@ class HdfsFaultTest {
 
   @Test
   void aStoreOfAnotherFormatIsRefused() throws IOException {
-    tree.delete(folder + "/cluster/format-3");
+    tree.delete(folder + "/cluster/format-4");
     try (SharedStorage later = hdfs.connect(folder)) {
       assertThat(catchThrowable(() -> later.fenceLog(LOG)))
-          .hasMessageContaining("has format 1, and this version of Refloat reads only format 3");
-      tree.mkdir(folder + "/cluster/format-4");
-      assertThat(catchThrowable(later::probe)).hasMessageContaining("has format 4");
+          .hasMessageContaining("has format 1, and this version of Refloat reads only format 4");
+      tree.mkdir(folder + "/cluster/format-5");
+      assertThat(catchThrowable(later::probe)).hasMessageContaining("has format 5");
     }
     assertThat(append(0).join()).isEqualTo(1);
   }

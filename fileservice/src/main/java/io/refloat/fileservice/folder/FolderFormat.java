@@ -22,7 +22,7 @@ public final class FolderFormat {
    * Raise it with every change to anything that is stored: the catalog's log and snapshot, copies,
    * the coordinator's log and snapshot, servers' logs, and sorted files.
    */
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   /** Of the builds that recorded none. */
   private static final int UNNUMBERED = 0;

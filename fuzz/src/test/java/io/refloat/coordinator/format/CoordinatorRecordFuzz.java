@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * unchanged. The procedure log takes any {@link RuntimeException} from a codec for damage.
  */
 public final class CoordinatorRecordFuzz implements FuzzTarget {
-  private static final int TAGS = 100;
+  private static final int TAGS = 128;
 
   private final ClusterDomain domain = new ClusterDomain();
 

@@ -18,7 +18,7 @@ import java.util.List;
  */
 public final class ProcedureLogFuzz implements FuzzTarget {
   private static final int TRANSITION_TAGS = 10;
-  private static final int CHANGE_TAGS = 100;
+  private static final int CHANGE_TAGS = 128;
 
   private final ClusterDomain domain = new ClusterDomain();
 

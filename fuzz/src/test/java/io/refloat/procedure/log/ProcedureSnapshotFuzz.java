@@ -15,7 +15,7 @@ import java.util.List;
 
 /** The input as a coordinator's snapshot, behind the checksums of its {@link Blocks}. */
 public final class ProcedureSnapshotFuzz implements FuzzTarget {
-  private static final int CHANGE_TAGS = 100;
+  private static final int CHANGE_TAGS = 128;
 
   private final ClusterDomain domain = new ClusterDomain();
 

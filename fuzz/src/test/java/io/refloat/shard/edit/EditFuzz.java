@@ -53,7 +53,7 @@ public final class EditFuzz implements FuzzTarget {
             NewCell.deleteFamily(1),
             NewCell.deleteColumn(1, text),
             new NewCell(Kind.PUT, 1, text, 7, false, 0, text),
-            new NewCell(Kind.PUT, 2, text, 9, false, 3, text));
+            new NewCell(Kind.PUT, 2, text, 9, true, 3, text));
     byte[] edit = EditFormat.encode(text, new Sequence(1, 1), receipt, cells);
     return List.of(edit, Arrays.copyOfRange(edit, 1 + Integer.BYTES, edit.length));
   }

@@ -36,6 +36,7 @@ final class SampleCells {
     cell.readRow(in, 1);
     cell.readColumn(number % 2 == 0 ? Kind.PUT : Kind.DELETE_COLUMN, 1, in, 1);
     cell.setVersion(number, 1, number + 1L);
+    cell.readLimitsVersion(number % 4 == 2 ? StoredCell.PICKED : 0, in);
     cell.readValue(in, in.remaining());
     return cell;
   }

@@ -30,7 +30,7 @@ public final class StoreRoot {
   /** A directory holds a million entries, unless the NameNode is told otherwise. */
   static final int BUCKETS = 16;
 
-  private static final String FORMAT = "3";
+  private static final String FORMAT = "4";
   private static final String FORMAT_PREFIX = "format-";
 
   /** Deleting what is still being made would only make its commit fail. */
