@@ -17,7 +17,7 @@ that a server stamped, it replaces the newest of them and takes its timestamp. T
 - A deleted version lends no timestamp.
 - A version whose timestamp a *client* chose is replaced only by a put at exactly that timestamp. [That leaves a case open](bug-put-beneath-a-clients-microseconds.md).
 
-A tester who attacked this found [a retry that replaces an append](bug-retried-put-replaces-a-later-append.md) and [a timestamp from a hidden version](bug-hidden-version-lends-its-timestamp.md). Both are open.
+A tester who attacked this found [a retry that replaces an append](bug-retried-put-replaces-a-later-append.md) and [a timestamp from a hidden version](bug-hidden-version-lends-its-timestamp.md). The first is open, and the second is fixed.
 
 **Tests.** `MutationsTest.aPutAtTheMillisecondOfANativePutReplacesIt` and its three twins fail if the gateway sends plain puts. `PutInPlaceTest` has the rules, through flushes, compactions and replay.
 The program that first showed the bug loses 0 of 50.

@@ -48,7 +48,7 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected, List<Cell
         var plan = new ReadPlan(condition.selection(), schema, now);
         selected = cells(change, plan, scope, "the cells that the condition selects are too large");
       }
-      return new Premises(schema, newest, selected, picked(change, schema, scope));
+      return new Premises(schema, newest, selected, picked(change, schema, now, scope));
     }
 
     /**
@@ -67,7 +67,7 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected, List<Cell
         Row row = contents.row(through, change.row(), () -> plan, lookAheadBytes, scope);
         if (!row.more() || columnsIn(row.cells()) > limit) {
           List<Cell> newest = newest(change, schema, now, scope);
-          var read = new Premises(schema, newest, row.cells(), picked(change, schema, scope));
+          var read = new Premises(schema, newest, row.cells(), picked(change, schema, now, scope));
           return new Early(read, limit, row.more());
         }
         scope.dropResult();
@@ -85,17 +85,26 @@ record Premises(Schema schema, List<Cell> newest, List<Cell> selected, List<Cell
       return cells(change, plan, scope, "the cells to increment are too large to be counters");
     }
 
-    private List<Cell> picked(Change change, Schema schema, ReadScope scope) {
+    private List<Cell> picked(Change change, Schema schema, ClusterInstant now, ReadScope scope) {
       var versions = new PickedVersions(change, schema);
       if (!versions.needsRead()) {
         return List.of();
       }
       ReadStart start = ReadStart.ofRow(change.row());
+      List<Cell> found =
+          contents.read(
+              () -> contents.enter(through),
+              start,
+              scope,
+              (_, cursors) -> versions.read(cursors, start.key(), scope));
+      if (!versions.needsWalk()) {
+        return found;
+      }
       return contents.read(
           () -> contents.enter(through),
           start,
           scope,
-          (_, cursors) -> versions.read(cursors, start.key(), scope));
+          (_, cursors) -> versions.walk(cursors, start.key(), now, scope));
     }
 
     private List<Cell> cells(Change change, ReadPlan plan, ReadScope scope, String ifTooLarge) {

@@ -133,7 +133,6 @@ class PutInPlaceTest {
   }
 
   @Test
-  @KnownBug("G13")
   void itTakesNoTimestampFromAVersionThatAFormerLimitHid() {
     cluster.alter(new Family(1, "f", 1, 0));
     shard.write("r", put("f:a", "hidden"));
@@ -145,6 +144,26 @@ class PutInPlaceTest {
     assertThat(shard.shard().get(bytes("r"), EVERYTHING, 1 << 20).cells())
         .map(Cell::timestampMicros)
         .containsExactly(milli + 5_000, milli);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "file", "compacted", "log"})
+  void itStillReplacesTheVersionsThatAFormerLimitLeft(String where) throws InterruptedException {
+    cluster.alter(new Family(1, "f", 2, 0));
+    shard.write("r", put("f:a", "deleted"), putAt("f:b", "deleted", milli + 9_000));
+    shard.write("r", delete("f:a"), delete("f:b"));
+    shard.write("r", put("f:a", "old"), put("f:b", "old"));
+    shard.write("r", putAt("f:b", "newer", milli + 5_000));
+    cluster.alter(new Family(1, "f", 5, 0, List.of(new FormerLimits(0, 2, 0))));
+    keep(where);
+
+    shard.write(
+        "r",
+        inPlace("f:a", "new", milli),
+        inPlace("f:b", "top", milli + 7_000),
+        inPlace("f:b", "new", milli));
+
+    assertThat(shard.read("r")).containsExactly("f:a=new", "f:b=top", "f:b=newer", "f:b=new");
   }
 
   @Test
