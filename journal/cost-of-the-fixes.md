@@ -57,6 +57,5 @@ No difference shows. Those tables have no limit on age. Tables with one now wait
 ## The fixes after those
 
 - **The file service's format is now 3, and that on HDFS 4, so data of format 2 (on HDFS, 3) is refused**, and there is no upgrade. Every stored cell's tag has [a new bit](bug-put-at-a-shown-timestamp-vanished.md), which older cells lack.
-  The coordinator's log has [a new record](bug-damaged-file-is-given-up-whole.md), and the catalog's log and snapshot say which dead nodes have answered a call.
-  The first two were at first made without raising the numbers: the samples of `StoredFormatsTest` had neither that bit nor any record with a tag from 100 on. Now they have both.
-- `lost abandon` [asks every node that is listed for a file](bug-abandoning-deleted-files-that-could-be-read.md), and takes some seconds longer for each file whose machines are switched off.
+  The coordinator's log has [a new record](bug-damaged-file-is-given-up-whole.md).
+  Both were at first made without raising the numbers: the samples of `StoredFormatsTest` had neither that bit nor any record with a tag from 100 on. Now they have both.
