@@ -59,3 +59,28 @@ No difference shows. Those tables have no limit on age. Tables with one now wait
 - **The file service's format is now 3, and that on HDFS 4, so data of format 2 (on HDFS, 3) is refused**, and there is no upgrade. Every stored cell's tag has [a new bit](bug-put-at-a-shown-timestamp-vanished.md), which older cells lack.
   The coordinator's log has [a new record](bug-damaged-file-is-given-up-whole.md).
   Both were at first made without raising the numbers: the samples of `StoredFormatsTest` had neither that bit nor any record with a tag from 100 on. Now they have both.
+
+### What they cost
+
+They came after `b2953162`. The two commands above were not run again. Each figure is from its bug's page, and was taken on a busy machine when that fix was made.
+
+| fix | what it costs |
+|---|---|
+| [Puts in place](bug-put-at-a-shown-timestamp-vanished.md) | A gateway's put with a timestamp looks at its row first, so it waits for storage on a cold shard. 100,000 took 3.3 to 7.4 s, where puts at the server's time took 2.1 to 3.1 s. Increments and appends [have microseconds again](bug-increment-stamped-below-an-earlier-change.md), and each leaves a version |
+| [Bulky writes take turns](bug-large-writes-were-passed-again-and-again.md) | Requests of 512 KB or more lose up to half of their throughput while a few clients compete for room: 23 MB/s, where it was 44 |
+| [The time's four invariants](cluster-time.md#what-the-invariants-cost) | After a pause of over 2 s a server refuses writes until another machine settles the gap. While a table has a limit on age, a server waits a second at its start, and the loss of the last server outside the coordinator's machine stops such tables for 3 to 20 s more. A cold start needs the catalog to take changes |
+| [One timeout for a wide row](bug-wide-read-outlasted-its-timeout.md) | A row that takes longer than the timeout to fetch fails, where it came late. The largest needs 3.7 MB/s |
+| [A slow spell is no overload](bug-chaos-on-two-cores-has-no-slack.md#a-slow-spell-is-no-longer-taken-for-overload) | If capacity falls for good, a steady client's requests may time out for one or two timeouts before it refuses them at once |
+| [New clients doubt a lone coordinator](bug-coordinator-on-the-wrong-storage.md) | They are refused while half of the coordinators are down and no server has reported, or while one of two waits for another storage |
+| A gateway's [large requests](bug-overloaded-gateway-closes-connections.md), [slow scans](bug-slow-scans-evict-each-other.md) and [deadlines](bug-abandoned-attempt-lands-after-its-retry.md) | Half as many large requests can arrive at once. Scans make more calls while memory is short. A write with a short deadline is turned down sooner |
+| [Damaged files keep their sound blocks](bug-damaged-file-is-given-up-whole.md) | Such a shard opens only after it has read the file twice and written it once, and not on full storage |
+| [The search past damage](bug-search-past-damage-never-ended.md) | Behind a damaged header it can take 0.15 to 0.3 s for each megabyte |
+| HDFS: [slow disks](bug-hdfs-logs-stay-on-a-slow-disk.md) and [cut links](bug-hdfs-cut-between-datanodes-stopped-a-third.md) | With three DataNodes, a log has two copies while one is over a second slower, or cut off from another |
+| HDFS: [full disks](bug-hdfs-filled-up-with-no-refusal.md) and [restarts for an upgrade](bug-hdfs-upgrade-restart-passed-for-current.md) | Puts are refused earlier, by a gigabyte for each volume, and each process lists the volumes every 30 s. A fence makes a few more calls for each segment. [One DataNode, or a `dfs.replication` of 1](bug-hdfs-acknowledged-from-one-disk.md), is refused |
+| [Another format is refused](bug-refused-upgrade-left-two-builds-running.md) | One folder of another format keeps a whole machine from starting |
+| [Calls back to the catalog's leader](bug-catalog-leader-that-nobody-can-call.md), [more relays](bug-file-nodes-found-no-relay-to-the-catalog.md), [names looked up again](bug-connection-outlived-its-name.md), [revocation in clients](bug-clients-stayed-with-a-revoked-node.md) | Two small calls a second from each follower. Connections to a few servers while a peer is silent. One thread. Four small files read every 2.5 s. None was timed |
+
+- **Nodes of `b2953162` and later must not be mixed, gateways included.** `Put` has `in_place`, the mutation `whole_millis` is gone, and a selection may name a qualifier in every family.
+  The time's messages, the command to open, the question "who is active?" and its answer, reads and their cells, the catalog's replies and its followers' calls have new fields, and a server's calls have one more header.
+- Storage has a new folder, `cold-starts/`.
+- In an export, a timestamp that a server picked [ends in `s`](bug-copy-forgot-who-picked-a-timestamp.md), which an older `import` refuses. The client's `Cell` has a fifth component.
