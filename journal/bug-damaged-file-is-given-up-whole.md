@@ -41,7 +41,7 @@ By reading: a node that goes away after the command, and stays away for the whol
 ## What it cost
 
 - Such a shard opens only after it has read the file twice and written it once, and not while storage is too full for that. Each shard that shares a file reads all of it. The copy waits for every live file node that has a copy, as that of a log does.
-- Formats: the coordinator's log has one more kind of record, and a snapshot that is taken while a file is marked has version 10. Nothing else that is stored changes. Protocols: two more fields in the command to open. Upgrade all servers before giving anything up.
+- Formats: the coordinator's log has one more kind of record, and a snapshot that is taken while a file is marked has version 10. [The formats' numbers were raised](cost-of-the-fixes.md#the-fixes-after-those) for that. Protocols: two more fields in the command to open. Upgrade all servers before giving anything up.
 
 ## What is not covered
 

@@ -24,7 +24,7 @@ The program that first showed the bug loses 0 of 50.
 
 **Cost.** A put with a timestamp through a gateway is no longer blind: the server looks at its row first, which on a cold shard means a wait for storage, and fails if the row's file cannot be read.
 On four cores of a busy machine, 100,000 such puts in batches took 3.3 to 7.4 s, where puts at the server's time, which are still blind, took 2.1 to 3.1 s (four runs of each, in turn).
-A client that sees microseconds reads the put back with the timestamp that it took over. Edits and files use one more bit of each cell's tag, which older builds ignore, so the format's number stays. Cells that older builds wrote count as stamped by a client.
+A client that sees microseconds reads the put back with the timestamp that it took over. Edits and files use one more bit of each cell's tag, which older cells lack, so [the formats' numbers were raised](cost-of-the-fixes.md#the-fixes-after-those).
 The protocol's `Put` has a field `in_place`, and the mutation `whole_millis` is gone, so servers and gateways must be upgraded together.
 
 | tried or rejected | why |
