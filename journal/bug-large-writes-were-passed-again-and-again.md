@@ -18,7 +18,7 @@ The same happened among one client's writes: a new one tried again within millis
 Requests of 512 KB or more are *bulky*, and take turns.
 
 - A port notes since when each connection's bulky requests have been refused (`Seniority`). Others make way for one that has waited 2 s longer than they have, until it is in or has not tried for 1.5 s.
-  Nobody makes way for over 5 s, so a caller that has itself refused on purpose cannot keep others out.
+  Nobody makes way for over 5 s. That proved too weak a limit, so [way is now made for only a third of the time](bug-announcements-starved-large-writes.md). The table below is from before that.
 - In a client, bulky changes have a lane of their own. When one finds no room, that lane backs off, and the change keeps its place. Small changes no longer wait behind them.
 
 ## The tests
@@ -36,6 +36,6 @@ These are single runs of 25 to 80 s, with the whole cluster on four cores of a b
 
 ## What it cost
 
-While a few clients compete for that room, it stands empty until the oldest tries again, which took up to half of the throughput above. A hostile caller can delay each of others' bulky requests by 5 s. No format or message changed.
+While a few clients compete for that room, it stands empty until the oldest tries again, which took up to half of the throughput above. No format or message changed.
 
 Among connections that have all waited for over 5 s, it is chance who goes next, as the last row shows. So a server that is offered a minute's work at once can still let some of it time out.

@@ -79,14 +79,25 @@ final class Intake<Q, R> implements ServerCallHandler<Q, R> {
         Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     var claim = new Claim(connection, bytes, StreamGuard.arrivalOfCurrent(), System.nanoTime());
     boolean bulky = bytes >= Limits.BULKY_REQUEST_BYTES;
+    if (fillsTheRoom(connection)) {
+      return refuse(call); // nobody has passed it, so this earns it no seniority
+    }
     ServerCall<Q, R> watched = bulky ? new Turn(call, connection) : call;
     if ((bulky && seniority.mustMakeWay(connection, claim.sinceNanos)) || !tryAdd(claim)) {
-      watched.close(
-          Status.RESOURCE_EXHAUSTED.withDescription("too many large requests are arriving"),
-          new Metadata());
-      return new ServerCall.Listener<>() {};
+      return refuse(watched);
     }
     return new Arrival(handler.startCall(watched, headers), claim);
+  }
+
+  private ServerCall.Listener<Q> refuse(ServerCall<Q, R> call) {
+    call.close(
+        Status.RESOURCE_EXHAUSTED.withDescription("too many large requests are arriving"),
+        new Metadata());
+    return new ServerCall.Listener<>() {};
+  }
+
+  private synchronized boolean fillsTheRoom(Object connection) {
+    return announcedByConnection.getOrDefault(connection, 0L) >= limitBytes;
   }
 
   /** Judged by what came before, so that smaller requests cannot starve the largest. */

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Which connection's bulky request goes next, where there is room for only a few at a time. A
  * caller that is refused backs off, while one that is answered sends its next at once, and would
  * take the room again and again. So newcomers make way for whoever has been refused for longest.
- * Thread-safe.
+ *
+ * <p>Being refused costs a caller nothing, and it may have any number of connections. So whoever
+ * waits, way is made only at the beginning of each round, and the rest is open to all. Thread-safe.
  */
 final class Seniority {
   /** A shorter lead does not count, since the room stands empty until its owner tries again. */
@@ -19,10 +21,13 @@ final class Seniority {
   /** Our client tries again within a second. */
   private static final long AWAITED_NANOS = Duration.ofMillis(1_500).toNanos();
 
-  /**
-   * Being refused costs a caller nothing, so it must not keep others out for as long as it likes.
-   */
   private static final long MOST_YIELDED_NANOS = Limits.CALL_TIMEOUT.toNanos();
+
+  /** Long enough for whoever is awaited to try again. */
+  private static final long RESERVED_NANOS = AWAITED_NANOS;
+
+  /** Leaves two seconds even to one who has backed off for as long as our client does. */
+  private static final long ROUND_NANOS = RESERVED_NANOS + Duration.ofSeconds(3).toNanos();
 
   private record Wait(Object connection, long sinceNanos, long refusedNanos) {}
 
@@ -30,13 +35,22 @@ final class Seniority {
   private final Map<Object, Wait> waits = new LinkedHashMap<>();
 
   private @Nullable Wait longest;
+  private @Nullable Long roundBeganNanos;
 
   synchronized boolean mustMakeWay(Object connection, long nowNanos) {
     long since = waitingSince(connection, nowNanos);
     Wait awaited = awaited(nowNanos);
     return awaited != null
         && since - awaited.sinceNanos > LEAD_NANOS
-        && nowNanos - since < MOST_YIELDED_NANOS;
+        && nowNanos - since < MOST_YIELDED_NANOS
+        && isReserved(nowNanos);
+  }
+
+  private boolean isReserved(long nowNanos) {
+    if (roundBeganNanos == null || nowNanos - roundBeganNanos >= ROUND_NANOS) {
+      roundBeganNanos = nowNanos;
+    }
+    return nowNanos - roundBeganNanos < RESERVED_NANOS;
   }
 
   synchronized void refused(Object connection, long nowNanos) {

@@ -97,6 +97,23 @@ class IntakeTest {
     }
   }
 
+  @Test
+  void nobodyMakesWayForAConnectionThatOnlyItsOwnAnnouncementsKeepOut() {
+    assertThat(send(SMALL)).as("connecting").isEqualTo(Status.Code.OK);
+    network
+        .channel(server.address())
+        .newCall(DataGrpc.getWriteMethod(), CallOptions.DEFAULT)
+        .start(new ClientCall.Listener<>() {}, Intake.announce(LARGE));
+
+    try (var other = new GrpcNetwork()) {
+      long began = System.nanoTime();
+      while (System.nanoTime() - began < Duration.ofSeconds(3).toNanos()) {
+        assertThat(send(LARGE)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(send(other, LARGE)).isEqualTo(Status.Code.OK);
+      }
+    }
+  }
+
   private static CompletableFuture<WriteReply> answer(WriteRequest request) {
     if (request.equals(FINDS_NO_ROOM)) {
       throw Status.RESOURCE_EXHAUSTED.asRuntimeException();

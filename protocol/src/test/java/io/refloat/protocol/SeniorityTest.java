@@ -33,9 +33,26 @@ class SeniorityTest {
     refuseEachSecond("hostile", 0, 9);
     for (int second = 10; second <= 15; second++) {
       seniority.refused("hostile", second * SECOND);
-      assertThat(seniority.mustMakeWay("honest", second * SECOND)).isEqualTo(second < 15);
+      assertThat(seniority.mustMakeWay("honest", second * SECOND)).isEqualTo(second < 12);
       seniority.refused("honest", second * SECOND);
     }
+  }
+
+  @Test
+  void callersWhoAreAlwaysRefusedLeaveOthersMostOfTheTime() {
+    int admitted = 0;
+    for (int tenth = 0; tenth < 600; tenth++) {
+      long now = tenth * SECOND / 10;
+      seniority.refused("hostile" + tenth / 200, now);
+      seniority.refused("hostile" + (tenth / 200 + 1), now);
+      if (seniority.mustMakeWay("honest", now)) {
+        seniority.refused("honest", now);
+      } else {
+        seniority.admitted("honest");
+        admitted++;
+      }
+    }
+    assertThat(admitted).isGreaterThan(380);
   }
 
   private void refuseEachSecond(String connection, int from, int through) {
