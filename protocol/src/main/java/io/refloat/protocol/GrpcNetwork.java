@@ -65,6 +65,7 @@ public final class GrpcNetwork implements Network {
   private final PeerPaths paths;
   private volatile Set<Address> controlPeers = Set.of();
   private volatile boolean portHasOwnLoops;
+  private volatile boolean offersToRelay;
 
   /** With the {@link ProcessCredentials}, and no metrics. */
   public GrpcNetwork() {
@@ -224,6 +225,12 @@ public final class GrpcNetwork implements Network {
   /** Offers the nodes that this one calls to relay for them. Called before the first call. */
   public void offerToRelayAt(Address own) {
     paths.introduceAs(own);
+    offersToRelay = true;
+  }
+
+  @Override
+  public boolean offersToRelay() {
+    return offersToRelay;
   }
 
   private ManagedChannel openChannel(Address socket, Address peer) {

@@ -38,6 +38,11 @@ public interface Network extends AutoCloseable {
     return CompletableFuture.completedFuture(Opinion.REFUSED);
   }
 
+  /** Whether a call tells its callee that this process can relay for it. */
+  default boolean offersToRelay() {
+    return false;
+  }
+
   /** Serves {@code routes} until the result is closed. */
   Listener listen(Address address, Routes routes);
 

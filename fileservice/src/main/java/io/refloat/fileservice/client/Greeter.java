@@ -4,6 +4,7 @@ import io.refloat.environment.Environment;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -22,12 +23,14 @@ final class Greeter implements AutoCloseable {
   private final Environment environment;
   private final Consumer<Node> ping;
   private final Map<String, Greeting> latest = new HashMap<>();
+  private long deadGreetedNanos;
 
   private record Greeting(long boot, long plannedAtNanos, Environment.Alarm alarm) {}
 
   Greeter(Environment environment, Consumer<Node> ping) {
     this.environment = environment;
     this.ping = ping;
+    this.deadGreetedNanos = environment.nanos();
   }
 
   /** Plans a greeting for each of all the {@code nodes} that is due one. */
@@ -41,6 +44,23 @@ final class Greeter implements AutoCloseable {
       if (earlier != null) {
         earlier.alarm.cancel();
       }
+    }
+  }
+
+  /**
+   * A node that has restarted while it is cut off from the catalog is dead to all, and knows of no
+   * relay until one calls it. Most of the dead are really dead, and a call to them sets off a
+   * search for another way, so the more nodes there are, the more seldom each client tries.
+   */
+  void greetOneOfTheDead(Collection<Node> nodes) {
+    Duration pause = BETWEEN_GREETINGS.multipliedBy(nodes.size());
+    if (environment.since(deadGreetedNanos).compareTo(pause) < 0) {
+      return;
+    }
+    deadGreetedNanos = environment.nanos();
+    List<Node> dead = nodes.stream().filter(node -> !node.alive()).toList();
+    if (!dead.isEmpty()) {
+      greetNow(dead.get(environment.random().nextInt(dead.size())));
     }
   }
 

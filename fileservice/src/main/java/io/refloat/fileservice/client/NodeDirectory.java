@@ -240,6 +240,9 @@ final class NodeDirectory implements AutoCloseable {
           environment.sleep(PAUSE_AFTER_FAILURE);
         }
         greeter.greet(view.byName().values());
+        if (network.offersToRelay()) {
+          greeter.greetOneOfTheDead(view.byName().values());
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.environment.Environment;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.LocalFileService;
 import io.refloat.fileservice.LocalNode;
+import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.Routes;
 import io.refloat.protocol.files.CatalogGrpc;
+import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.NodesReply;
 import io.refloat.protocol.files.NodesRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +83,33 @@ class SilentNodesTest extends FaultScenario {
       greeter.greet(List.of(node(0, 1, true), node(1, 2, true), node(21, 1, false)));
       await().atMost(PATIENCE).until(() -> !greeted.isEmpty());
       assertThat(greeted).containsExactly(node(1, 2, true));
+    }
+  }
+
+  @Test
+  void aClientThatCanRelayCallsANodeThatIsSaidToBeDead() {
+    LocalFileService service = start(1, 1);
+    LocalNode node = service.nodes().getFirst();
+    node.close();
+    await().atMost(PATIENCE).until(() -> !isAlive(service));
+    var called = new CompletableFuture<FollowRequest>();
+    Routes cutOff =
+        new Routes()
+            .add(
+                CopiesGrpc.getFollowMethod(),
+                request -> {
+                  called.complete(request);
+                  return CompletableFuture.completedFuture(FollowReply.getDefaultInstance());
+                });
+
+    try (var network = new GrpcNetwork();
+        var _ = network.listen(node.address(), cutOff)) {
+      network.offerToRelayAt(LocalNode.ANY_PORT);
+      try (var _ =
+          FileService.connect(
+              service.catalog().members(), Timeouts.DEFAULT, network, Environment.system())) {
+        assertThat(called).succeedsWithin(PATIENCE);
+      }
     }
   }
 
