@@ -17,4 +17,4 @@ That left such readings too slow if the damage was in the header.
 
 **Test.** `CopyFileTest.theSearchPastADamagedArrayOfSmallNumbersEnds`. Its two cases of such readings behind a damaged header failed with the first fix.
 
-**Cost.** A search past a damaged header takes time in step with the size of such an array, 0.15 to 0.3 s for each megabyte in the test. So behind one of the largest size it can still miss its call on a slow machine.
+**Cost.** A search past a damaged header takes time in step with the size of such an array, 0.15 to 0.3 s for each megabyte in the test. So behind one of the largest size it can still miss its call on a slow machine. [The retry then gets its result](bug-each-retry-began-another-search.md).

@@ -26,12 +26,19 @@ public final class FaultyDisk implements Disk {
   private volatile CountDownLatch awake = new CountDownLatch(0);
   private volatile long capacity = Long.MAX_VALUE;
   private volatile Path folder = Path.of("");
+  private volatile int sparedReadBytes = -1;
   private volatile boolean full;
   private volatile boolean failingSyncs;
 
   /** Every call waits from now until {@link #heal}. */
   public void hang() {
     awake = new CountDownLatch(1);
+  }
+
+  /** The same, but reads of up to {@code bytes} go on. */
+  public void hangSparingReadsOf(int bytes) {
+    sparedReadBytes = bytes;
+    hang();
   }
 
   public void fill() {
@@ -48,6 +55,7 @@ public final class FaultyDisk implements Disk {
   }
 
   public void heal() {
+    sparedReadBytes = -1;
     full = false;
     failingSyncs = false;
     awake.countDown();
@@ -77,7 +85,9 @@ public final class FaultyDisk implements Disk {
 
   @Override
   public int read(FileChannel file, ByteBuffer into, long offset) throws IOException {
-    awaitAwake(file);
+    if (into.remaining() > sparedReadBytes) {
+      awaitAwake(file);
+    }
     return Disk.super.read(file, into, offset);
   }
 

@@ -62,6 +62,7 @@ final class CopiesService implements AutoCloseable {
   private final CopyFolder folder;
   private final Fetcher fetcher;
   private final DiskProbe probe;
+  private final DamageSearches searches;
   private final ReadCalls reads;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
   private final DiskThreads writes;
@@ -84,7 +85,8 @@ final class CopiesService implements AutoCloseable {
     this.folder = folder;
     this.fetcher = fetcher;
     this.probe = probe;
-    this.reads = new ReadCalls(environment, name, folder, scrubber);
+    this.searches = new DamageSearches(environment, store, folder);
+    this.reads = new ReadCalls(environment, name, folder, searches, scrubber);
     this.writes = new DiskThreads(environment, "write", 64);
     this.urgentFetches = new DiskThreads(environment, "fetch", 16);
     this.repairs = new DiskThreads(environment, "repair", 4);
@@ -204,7 +206,7 @@ final class CopiesService implements AutoCloseable {
 
   private RemainsReply remains(RemainsRequest request) throws IOException {
     var reply = RemainsReply.newBuilder();
-    try (CopyFile file = folder.openToRead(SegmentId.of(request.getSegment()))) {
+    try (CopyFile file = searches.open(SegmentId.of(request.getSegment()))) {
       file.remains(request.getLimit())
           .forEach(
               (at, frames) -> reply.addPiecesBuilder().setOffset(at).setFrames(frames.toProto()));

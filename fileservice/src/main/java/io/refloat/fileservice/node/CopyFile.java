@@ -21,11 +21,27 @@ final class CopyFile implements AutoCloseable {
   private final Disk disk;
   private final SegmentId segment;
   private final FileChannel channel;
+  private final Sharing sharing;
+
+  /** Runs a search of a stretch of the copy, or gives what the same search has found before. */
+  interface Sharing {
+    long find(long offset, long end, DiskThreads.Work<Long> search) throws IOException;
+  }
 
   CopyFile(Disk disk, SegmentId segment, FileChannel channel) {
+    this(disk, segment, channel, (_, _, search) -> search.run());
+  }
+
+  private CopyFile(Disk disk, SegmentId segment, FileChannel channel, Sharing sharing) {
     this.disk = disk;
     this.segment = segment;
     this.channel = channel;
+    this.sharing = sharing;
+  }
+
+  /** The same open file, to be used and closed in the place of this. */
+  CopyFile sharing(Sharing searches) {
+    return new CopyFile(disk, segment, channel, searches);
   }
 
   long size() throws IOException {
@@ -117,6 +133,12 @@ final class CopyFile implements AutoCloseable {
         && beginsFrame(afterFirst, end)) {
       return afterFirst; // only a payload is damaged, as is usual
     }
+    long found = sharing.find(offset, end, () -> search(offset, end));
+    // What an earlier search found may have rotted since.
+    return found < 0 || beginsFrame(found, end) ? found : nextValid(found + 1, end);
+  }
+
+  private long search(long offset, long end) throws IOException {
     var checksums = new PrefixChecksums(this::bytesAt, offset);
     int seed = Frames.checksumOf(segment);
     for (long from = offset; from < end; from += SEEK_WINDOW_BYTES) {

@@ -16,10 +16,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where copies lie on the disk: {@code copies-v1/<bucket>/<segment id>}, holding frames and at most
@@ -140,6 +143,15 @@ final class CopyFolder implements AutoCloseable {
   /** The size of a copy; 0 if it is missing. */
   long size(SegmentId segment) {
     return pathOf(segment).toFile().length();
+  }
+
+  /** Differs once a copy has been written to or replaced, as far as the file system shows. */
+  record Version(@Nullable Object file, long size, FileTime modified) {}
+
+  /** Throws {@link NoSuchFileException} if the copy is missing. */
+  Version version(SegmentId segment) throws IOException {
+    BasicFileAttributes found = Files.readAttributes(pathOf(segment), BasicFileAttributes.class);
+    return new Version(found.fileKey(), found.size(), found.lastModifiedTime());
   }
 
   List<SegmentId> list(int bucket) throws IOException {

@@ -32,14 +32,21 @@ final class ReadCalls implements AutoCloseable {
 
   private final String name;
   private final CopyFolder folder;
+  private final DamageSearches searches;
   private final Scrubber scrubber;
   private final DiskThreads threads;
   private final AtomicLong unsentBytes = new AtomicLong();
 
-  ReadCalls(Environment environment, String name, CopyFolder folder, Scrubber scrubber) {
+  ReadCalls(
+      Environment environment,
+      String name,
+      CopyFolder folder,
+      DamageSearches searches,
+      Scrubber scrubber) {
     this.threads = new DiskThreads(environment, "read", 16);
     this.name = name;
     this.folder = folder;
+    this.searches = searches;
     this.scrubber = scrubber;
   }
 
@@ -134,7 +141,8 @@ final class ReadCalls implements AutoCloseable {
 
   private ReadReply read(SegmentId segment, ReadRequest request) throws IOException {
     int maxBytes = Math.clamp(request.getMaxBytes(), 0, MAX_REPLY_BYTES);
-    try (CopyFile file = folder.openToRead(segment)) {
+    try (CopyFile file =
+        request.getSkipBelow() == 0 ? folder.openToRead(segment) : searches.open(segment)) {
       long offset =
           request.getSkipBelow() == 0
               ? request.getOffset()

@@ -14,6 +14,7 @@ import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
+import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeReply.Standing;
 import io.refloat.protocol.files.RevokeRequest;
@@ -23,6 +24,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +70,44 @@ class FileNodeTest {
     await().atMost(PATIENCE).until(() -> stream.call().read().getSynced() == 100 * FRAME_BYTES);
     assertThat(node.disk().syncs() - before).isBetween(1, 2);
     assertThat(calls.read(0, 100 * FRAME_BYTES, 1 << 20)).isEqualTo(calls.frames(0, 100));
+  }
+
+  @Test
+  void aRetriedReadJoinsASlowSearchPastDamageOrGetsItsResult() throws Exception {
+    calls.revoke(calls.fill(3));
+    node.flipBit(SEGMENT, FRAME_BYTES + 6); // in the length of the second frame
+    ReadReply found = assertSearchesOnce(timeout -> calls.readFrom(2, timeout));
+    assertThat(found.getFrames()).isEqualTo(calls.frames(2, 3));
+
+    node.alter(SEGMENT, _ -> calls.frames(0, 4).toByteArray());
+    node.flipBit(SEGMENT, 6);
+    assertThat(calls.readFrom(1, PATIENCE).join().getFrames()).isEqualTo(calls.frames(1, 2));
+  }
+
+  @Test
+  void aRetriedCallForRemainsJoinsASlowSearchOrGetsItsResultUntilTheCopyChanges() throws Exception {
+    calls.revoke(calls.fill(3));
+    node.flipBit(SEGMENT, 6);
+    assertThat(assertSearchesOnce(calls::remains).getPieces(0).getOffset()).isEqualTo(FRAME_BYTES);
+
+    node.flipBit(SEGMENT, 6);
+    assertThat(calls.remains(PATIENCE).join().getPieces(0).getOffset()).isZero();
+  }
+
+  /** In so small a copy, only a search reads more than 32 KB at once. */
+  private <R> R assertSearchesOnce(Function<Duration, CompletableFuture<R>> call) {
+    node.disk().hangSparingReadsOf(32 << 10);
+    CompletableFuture<R> first = call.apply(PATIENCE);
+    await().atMost(PATIENCE).until(() -> node.disk().hanging() > 0);
+    assertThat(call.apply(Duration.ofMillis(500))).failsWithin(PATIENCE);
+    assertThat(node.disk().hanging()).as("searches").isEqualTo(1);
+    node.disk().heal();
+    R found = first.join();
+
+    node.disk().hangSparingReadsOf(32 << 10);
+    assertThat(call.apply(PATIENCE).join()).isEqualTo(found);
+    node.disk().heal();
+    return found;
   }
 
   /** Hazard 15: a sealer's question must itself fence, also an append that is already under way. */

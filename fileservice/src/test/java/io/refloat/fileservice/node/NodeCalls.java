@@ -18,11 +18,15 @@ import io.refloat.protocol.files.FetchReply;
 import io.refloat.protocol.files.FetchRequest;
 import io.refloat.protocol.files.InventoryReply;
 import io.refloat.protocol.files.InventoryRequest;
+import io.refloat.protocol.files.ReadReply;
 import io.refloat.protocol.files.ReadRequest;
+import io.refloat.protocol.files.RemainsReply;
+import io.refloat.protocol.files.RemainsRequest;
 import io.refloat.protocol.files.RevokeReply;
 import io.refloat.protocol.files.RevokeRequest;
 import io.refloat.protocol.files.Source;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +87,21 @@ record NodeCalls(GrpcNetwork network, LocalNode node, SegmentId segment) {
                 .setSegment(segment.toProto())
                 .setToken(token)
                 .build());
+  }
+
+  CompletableFuture<RemainsReply> remains(Duration timeout) {
+    var request =
+        RemainsRequest.newBuilder()
+            .setNode(node.name())
+            .setSegment(segment.toProto())
+            .setLimit(Long.MAX_VALUE);
+    return network.call(node.address(), CopiesGrpc.getRemainsMethod(), request.build(), timeout);
+  }
+
+  CompletableFuture<ReadReply> readFrom(int frame, Duration timeout) {
+    var request = ReadRequest.newBuilder().setNode(node.name()).setSegment(segment.toProto());
+    request.setLimit(Long.MAX_VALUE).setSkipBelow(frame);
+    return network.call(node.address(), CopiesGrpc.getReadMethod(), request.build(), timeout);
   }
 
   ByteString read(long offset, long limit, int maxBytes) throws StatusException {
