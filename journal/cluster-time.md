@@ -45,6 +45,7 @@ A new coordinator takes the time over from the servers. If none remembers it, th
 A monotonic clock stands still while its machine is suspended, and a faulty hypervisor or processor can make it leap. Patches for single incidents [failed](bug-catching-up-expired-a-put.md). Three rules replaced them.
 
 **1. A process counts only time that it saw pass, so the latest copy is the right one.** It looks at its clock four times a second, and leaves out a gap of over 2 s, which may be a pause or a leap.
+Among three machines or more, the limit is 1 s, and late looks in quick succession share it (`Gaps`).
 Whatever befalls its clock, its copy is then behind and not ahead. So servers and coordinators simply catch up with any copy that is over 2 s ahead, and nobody is taken far back. That needs no vote, and no wall clock.
 A smaller lead counts if two machines show it, or one fast clock would drag the time along. A gap counts after all as far as a witness's clock shows it too, so a pause of every process loses no time.
 A coordinator neither gives out nor takes over a time whose gap is still open. If no server can settle it, there is [a cold start](bug-paused-coordinator-stamped-in-the-past.md), so that [nobody bears it out later](bug-late-wakers-aged-new-cells.md).
@@ -81,7 +82,7 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 Fixes for single cases kept leaving a neighbour open. These are what the three rules above must add up to. A *holder* is a machine with a server that has been told the running time since the last cold start, evicted or not.
 
 **1. Nothing is stamped by a time that somebody may yet catch up past.** A machine that was suspended is behind and cannot tell, so one machine's time is never confirmed or copied on its own word.
-- The coordinator's time is *backed* while two machines show it, or while it hears every holder (`Holders`). Otherwise it confirms nothing, and gives the time to no process that has none. A new coordinator does not count itself.
+- The coordinator's time is *backed* while two machines show it, or while it hears every holder (`Holders`). A heartbeat counts as of the answer that it echoes, not of its arrival. Otherwise it confirms nothing, and gives the time to no process that has none. A new coordinator does not count itself.
 - If that lasts, it makes a cold start through which its time simply runs on, and the other holders lose their say. It waits 3 s for that, or 20 s while a silent server has not been evicted.
 - A witness with an open gap confirms nothing. A server gives up its own gap only on the word of two machines, of a backed coordinator that says so twice, or of another machine's wall clock. If no coordinator answers, all of its witnesses will do, however few.
 - The time steps forwards only when no holder can add the same amount by catching up. It need not wait the usual minute if a server's monotonic clock shows what most wall clocks do.
@@ -99,14 +100,14 @@ Fixes for single cases kept leaving a neighbour open. These are what the three r
 - While a table has a limit on age, a server that starts waits a second for the time. When the last server outside the coordinator's machine is lost, or the last of all, such tables are refused for about 3 s more, and new servers wait as long. That becomes 20 s if silent servers are not evicted.
 - A server that was paused for over 2 s refuses writes until the gap is settled. That is one round trip if a witness answers, and otherwise takes a coordinator or a file node's clock.
 - Each cold start writes one name to storage, so it needs the catalog to take changes. Each mark needs a listing.
-- The protocol has six more fields, and storage has the folder `cold-starts/`. A server of the version before does not look there, so the invariants hold once every node is new.
+- The protocol has seven more fields, and storage has the folder `cold-starts/`. A server of the version before does not look there, so the invariants hold once every node is new.
 
 ### What is assumed
 
 One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
 No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster cannot tell that it was suspended while no coordinator answers.
 If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
-A fast clock is outvoted [only if servers are on three machines](bug-fast-clock-among-two-machines.md) and it gains [under 2 s in half a second](bug-quick-small-leaps-add-up.md), and a machine that wakes alone [gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md).
+A fast clock is outvoted [only if servers are on three machines](bug-fast-clock-among-two-machines.md) and it runs [at under about four times its rate](bug-very-fast-clock-is-believed.md), and a machine that wakes alone [gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md).
 
 ## A majority of whom?
 

@@ -2,6 +2,7 @@ package io.refloat.coordinator.time;
 
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Gaps;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.TimeWire;
@@ -74,6 +75,7 @@ final class ClusterClock {
   private final Ballot ballot = new Ballot();
   private final String machine;
   private final Holders holders;
+  private final Gaps looks;
 
   private final Map<String, Newcomer> newcomers = new HashMap<>();
 
@@ -143,6 +145,7 @@ final class ClusterClock {
       boolean trustsAnyMachines) {
     this.machine = machine;
     holders = new Holders(machine, earlier, timeouts);
+    looks = new Gaps(timeouts);
     needsBacking = true;
     reliedOnMicros = record.runningMicros();
     this.environment = environment;
@@ -232,7 +235,9 @@ final class ClusterClock {
     } else {
       String from = TimeWire.machine(host, rack);
       newcomers.remove(server);
-      holders.heard(from, !knowsTime, now);
+      // A server of the version before does not say when.
+      long madeAfter = report.getMadeAfterMicros() == 0 ? now : report.getMadeAfterMicros();
+      holders.heard(from, !knowsTime, madeAfter, now);
       long running = runningMicrosOf(report);
       if (hasTime) {
         follow(new Lead(from, running - now), now, isBeliedByItsWallClock(report, now));
@@ -272,14 +277,18 @@ final class ClusterClock {
     if (marks != Marks.OPEN || (needsBacking && !(hasWaited && holders.backTheTime(now)))) {
       return false;
     }
-    holders.heard(TimeWire.machine(host, rack), false, now);
+    holders.heard(TimeWire.machine(host, rack), false, now, now);
     return true;
   }
 
   /** Whether cells may be stamped by this time on the coordinator's word alone. */
   boolean vouches() {
     long now = monotonicMicros();
-    return hasTime && marks == Marks.OPEN && (holders.backTheTime(now) || !needsBacking);
+    return seemsBacked(now) && (holders.backTheTime(now) || !needsBacking);
+  }
+
+  private boolean seemsBacked(long now) {
+    return hasTime && marks == Marks.OPEN && (holders.seemToBackTheTime(now) || !needsBacking);
   }
 
   /** Whether the server has been told the time since its last step, and may go by it. */
@@ -385,7 +394,7 @@ final class ClusterClock {
     if (!hasTime || record.steps().count() != steps.count()) {
       return ClusterTime.getDefaultInstance();
     }
-    reliedOnMicros = Math.max(reliedOnMicros, vouches() ? record.runningMicros() : 0);
+    reliedOnMicros = Math.max(reliedOnMicros, seemsBacked(now) ? record.runningMicros() : 0);
     return ClusterTime.newBuilder()
         .setMonotonicMicros(now)
         .setOnlyMachine(machines <= 1)
@@ -490,7 +499,7 @@ final class ClusterClock {
    */
   private void startAnewUnlessBacked(long now, boolean isAnySilent) {
     Duration patience = isAnySilent ? timeouts.giveUp().multipliedBy(2) : timeouts.clockCatchUp();
-    if (holders.backTheTime(now) || !needsBacking) {
+    if (holders.seemToBackTheTime(now) || !needsBacking) {
       backedMicros = now;
     } else if (now - backedMicros >= micros(patience)) {
       closeMarks();
@@ -573,7 +582,7 @@ final class ClusterClock {
 
   /** Whether a server may yet add to the running time what a step would add to the shift. */
   private boolean mayBeCaughtUpWith(long now, Consensus most) {
-    return !holders.backTheTime(now)
+    return !holders.seemToBackTheTime(now)
         || claimOf(now, most).filter(it -> it.coldStarts() == steps.coldStarts()).isPresent();
   }
 
@@ -660,14 +669,14 @@ final class ClusterClock {
   }
 
   /**
-   * Leaves a long gap since the last look out of the running time, for it may be a leap of the
-   * clock. If it was a pause, the servers have the time, and until then none is given out. So read
-   * the offset and {@code hasTime} after this, not before.
+   * Leaves a {@linkplain Gaps gap} since the last look out of the running time, for it may be a
+   * leap of the clock. If it was a pause, the servers have the time, and until then none is given
+   * out. So read the offset and {@code hasTime} after this, not before.
    */
   private long monotonicMicros() {
     long now = Math.floorDiv(environment.nanos(), 1_000);
     long gap = now - lookedMicros;
-    if (gap > toleranceMicros) {
+    if (looks.isGap(gap, machines >= 3)) {
       offsetMicros -= gap;
       unwatchedMicros += gap;
       if (hasTime) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The machines whose servers may have a copy of the running time. A machine that was suspended is
@@ -19,6 +20,9 @@ import java.util.Set;
 final class Holders {
   private record Refusal(long offsetMicros, long atMicros) {}
 
+  /** A server's report, which was made at some moment between these two. */
+  private record Word(long madeAfterMicros, long arrivedMicros) {}
+
   private final String own;
   private final long latelyMicros;
   private final long refusalLastsMicros;
@@ -26,8 +30,8 @@ final class Holders {
   /** Since the last cold start. One that was evicted stays, for it may only be asleep. */
   private final Set<String> others = new HashSet<>();
 
-  private final Map<String, Long> showedTime = new HashMap<>();
-  private final Map<String, Long> showedGap = new HashMap<>();
+  private final Map<String, Word> showedTime = new HashMap<>();
+  private final Map<String, Word> showedGap = new HashMap<>();
   private final Map<String, Refusal> refusals = new HashMap<>();
   private long refusalsCountFrom = Long.MIN_VALUE;
 
@@ -44,11 +48,13 @@ final class Holders {
   }
 
   /** A server there has the time, or is being told it. */
-  void heard(String machine, boolean hasOpenGap, long now) {
+  void heard(String machine, boolean hasOpenGap, long madeAfterMicros, long now) {
     if (!machine.equals(own)) {
       others.add(machine);
     }
-    (hasOpenGap ? showedGap : showedTime).put(machine, now);
+    // A moment that is still to come was on another coordinator's clock.
+    long madeAfter = madeAfterMicros <= now ? madeAfterMicros : Long.MIN_VALUE;
+    (hasOpenGap ? showedGap : showedTime).put(machine, new Word(madeAfter, now));
   }
 
   /**
@@ -62,7 +68,10 @@ final class Holders {
     long voters =
         1
             + showedTime.entrySet().stream()
-                .filter(it -> !it.getKey().equals(own) && now - it.getValue() <= refusalLastsMicros)
+                .filter(
+                    it ->
+                        !it.getKey().equals(own)
+                            && now - it.getValue().arrivedMicros() <= refusalLastsMicros)
                 .count();
     return refusals.values().stream()
         .mapToLong(Refusal::offsetMicros)
@@ -98,28 +107,40 @@ final class Holders {
     return others.isEmpty();
   }
 
-  /** Ask only while the coordinator has a time. */
+  /**
+   * Counts only reports that were made lately. One that has just arrived may have waited in the
+   * network for as long as this machine was suspended. Ask only while the coordinator has a time.
+   */
   boolean backTheTime(long now) {
-    long showing =
-        showedTime.entrySet().stream()
-            .filter(it -> now - it.getValue() <= latelyMicros)
-            .filter(it -> !(wasBacked && it.getKey().equals(own)))
-            .limit(2)
-            .count();
-    boolean isBacked = showing + (wasBacked ? 1 : 0) >= 2 || noneCouldKnowBetter(now);
+    boolean isBacked = isBackedBy(it -> it.madeAfterMicros() >= now - latelyMicros);
     wasBacked |= isBacked;
     return isBacked;
   }
 
-  /** One machine's gap never counts unless another bears it out. */
-  private boolean noneCouldKnowBetter(long now) {
-    return others.stream()
-            .allMatch(it -> isRecent(showedTime, it, now) || isRecent(showedGap, it, now))
-        && showedGap.keySet().stream().filter(it -> isRecent(showedGap, it, now)).count() < 2;
+  /** Counts all that have arrived lately, so that slow or lost answers cause no cold start. */
+  boolean seemToBackTheTime(long now) {
+    return isBackedBy(it -> it.arrivedMicros() >= now - latelyMicros);
   }
 
-  private boolean isRecent(Map<String, Long> moments, String machine, long now) {
-    Long moment = moments.get(machine);
-    return moment != null && now - moment <= latelyMicros;
+  private boolean isBackedBy(Predicate<Word> isRecent) {
+    long showing =
+        showedTime.entrySet().stream()
+            .filter(it -> isRecent.test(it.getValue()))
+            .filter(it -> !(wasBacked && it.getKey().equals(own)))
+            .limit(2)
+            .count();
+    return showing + (wasBacked ? 1 : 0) >= 2 || noneCouldKnowBetter(isRecent);
+  }
+
+  /** One machine's gap never counts unless another bears it out. */
+  private boolean noneCouldKnowBetter(Predicate<Word> isRecent) {
+    return others.stream()
+            .allMatch(it -> has(showedTime, it, isRecent) || has(showedGap, it, isRecent))
+        && showedGap.values().stream().filter(isRecent).count() < 2;
+  }
+
+  private static boolean has(Map<String, Word> words, String machine, Predicate<Word> isRecent) {
+    Word word = words.get(machine);
+    return word != null && isRecent.test(word);
   }
 }

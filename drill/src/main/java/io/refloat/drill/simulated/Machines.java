@@ -30,7 +30,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,6 +54,10 @@ final class Machines {
   boolean loseRepliesToHeartbeats;
   Predicate<CommandRequest> lostCommands = _ -> false;
   boolean loseHeartbeats;
+
+  /** The first lost heartbeat of each server. Running one delivers it after all, as TCP may. */
+  final Map<SimulatedNode, Runnable> lateHeartbeats = new HashMap<>();
+
   boolean loseQuestionsToWitnesses;
   boolean storageShowsItsClock;
   long mostColdStartsTold;
@@ -118,6 +124,8 @@ final class Machines {
           return CompletableFuture.failedFuture(Status.DEADLINE_EXCEEDED.asRuntimeException());
         }
         if (loseHeartbeats && request instanceof HeartbeatRequest) {
+          lateHeartbeats.putIfAbsent(
+              node, () -> simulation.driver().network().call(to, method, request, timeout));
           return new CompletableFuture<>();
         }
         if (loseQuestionsToWitnesses && method.equals(HostingGrpc.getWitnessMethod())) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -731,7 +732,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C46")
   void smallLeapsInQuickSuccessionDoNotAddUp() {
     run(
         3,
@@ -742,6 +742,71 @@ class RunningTimeTest {
           for (int leap = 0; leap < 100; leap++) {
             coordinator.leap(Duration.ofMillis(1_500));
             cluster.sleep(Duration.ofMillis(150));
+          }
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void norDoThoseOfAWholeMachine() {
+    for (int machine : List.of(0, 2)) {
+      for (Duration by : List.of(Duration.ofMillis(700), Duration.ofMillis(1_700))) {
+        run(
+            3,
+            ofSeconds(30),
+            cluster -> {
+              cluster.leaveOneCoordinator();
+              cluster.put("r");
+              for (int leap = 0; leap < 100; leap++) {
+                cluster.machines.all.get(machine).processes().forEach(it -> it.leap(by));
+                cluster.sleep(Duration.ofMillis(100));
+              }
+              cluster.sleep(ofSeconds(5));
+
+              assertThat(cluster.errorOfANewTimestamp()).isZero();
+              assertThat(cluster.has("r")).isTrue();
+            });
+      }
+    }
+  }
+
+  @Test
+  void shortPausesOfEveryProcessInQuickSuccessionLoseNoTime() {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          var all = new ArrayList<SimulatedNode>();
+          cluster.machines.all.forEach(it -> all.addAll(it.processes()));
+          for (int pause = 0; pause < 20; pause++) {
+            all.forEach(SimulatedNode::pause);
+            cluster.sleep(Duration.ofMillis(1_200));
+            all.forEach(SimulatedNode::resume);
+            cluster.sleep(Duration.ofMillis(100));
+          }
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  @KnownBug("C48")
+  void aClockThatRunsSmoothlyAtManyTimesItsRateExpiresNothingEarly() {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          cluster.leaveOneCoordinator();
+          cluster.put("r");
+          for (int leap = 0; leap < 2_000; leap++) {
+            cluster
+                .machines
+                .all
+                .getFirst()
+                .processes()
+                .forEach(it -> it.leap(Duration.ofMillis(50)));
+            cluster.sleep(Duration.ofMillis(10));
           }
 
           assertThat(cluster.has("r")).isTrue();
@@ -1167,6 +1232,36 @@ class RunningTimeTest {
                   () ->
                       cluster.simulation.driver().after(Duration.ofMillis(43_500), early::resume));
           cluster.sleep(ofSeconds(1));
+          cluster.put("r");
+          sleepers.forEach(SimulatedNode::resume);
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void norIfTheirLastHeartbeatsArriveWellAfterItHasWoken() {
+    run(
+        4,
+        ofSeconds(40),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.leaveOneCoordinator();
+          cluster.moveTo(all.getFirst());
+          cluster.put("learns where the shard is");
+          List<SimulatedNode> sleepers = all.stream().skip(1).map(Machine::server).toList();
+          all.getFirst().processes().forEach(SimulatedNode::suspend);
+          cluster.machines.loseHeartbeats = true;
+          cluster.sleep(Duration.ofMillis(300));
+          sleepers.forEach(SimulatedNode::pause);
+          cluster.sleep(ofSeconds(45));
+          cluster.machines.loseHeartbeats = false;
+          all.getFirst().processes().forEach(SimulatedNode::resume);
+          for (int i = 0; i < sleepers.size(); i++) {
+            Runnable arrival = requireNonNull(cluster.machines.lateHeartbeats.get(sleepers.get(i)));
+            cluster.simulation.driver().after(Duration.ofMillis(600L * (i + 1)), arrival);
+          }
           cluster.put("r");
           sleepers.forEach(SimulatedNode::resume);
           cluster.sleep(ofSeconds(10));

@@ -2,6 +2,7 @@ package io.refloat.server.life;
 
 import io.refloat.environment.ClusterInstant;
 import io.refloat.environment.Environment;
+import io.refloat.environment.Gaps;
 import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
 import io.refloat.protocol.Address;
@@ -39,6 +40,9 @@ public final class ServerClock {
 
   /** Enough for the coordinator's slewing, and for the drift of a sound clock on top of that. */
   private static final long DRIFT_DIVISOR = 600;
+
+  /** Readers take no lock for this part of the tolerance after a look, so it counts of each gap. */
+  private static final long UNLOCKED_DIVISOR = 64;
 
   /**
    * The running time is the monotonic clock plus an offset, but stands still while below the floor.
@@ -103,7 +107,9 @@ public final class ServerClock {
   private volatile long vouchedMicros;
 
   // Guarded by this.
+  private final Gaps looks;
   private long lastSentNanos;
+  private long lastAnswerMicros;
   private long toldNanos;
   private boolean wallIsOff;
 
@@ -119,6 +125,7 @@ public final class ServerClock {
     this.environment = environment;
     toleranceMicros = micros(timeouts.clockSkew().toNanos());
     unrecordedMicros = micros(timeouts.clockCatchUp().toNanos());
+    looks = new Gaps(timeouts);
     lastSentNanos = environment.nanos();
     long now = micros(lastSentNanos);
     setting = new Setting(environment.wallMicros() - now, 0, TimeSteps.NONE, 0, false, now, 0);
@@ -200,6 +207,7 @@ public final class ServerClock {
         .setShiftMicros(shift)
         .setWallMicros(environment.wallMicros())
         .setUnwatchedMicros(unwatchedMicros)
+        .setMadeAfterMicros(lastAnswerMicros)
         .build();
   }
 
@@ -211,6 +219,9 @@ public final class ServerClock {
   public synchronized void adjust(long sentNanos, ClusterTime time) {
     Setting old = look();
     TimeSteps steps = TimeWire.decode(time.getSteps());
+    if (time.getNowMicros() != 0) {
+      lastAnswerMicros = time.getMonotonicMicros();
+    }
     if (time.getNowMicros() == 0
         || sentNanos - lastSentNanos < 0
         || steps.count() < old.steps().count()) {
@@ -457,15 +468,18 @@ public final class ServerClock {
   }
 
   private boolean isLookDue(Setting given, long nowMicros) {
-    return nowMicros - given.lookedMicros() > toleranceMicros / 8;
+    return nowMicros - given.lookedMicros() > toleranceMicros / UNLOCKED_DIVISOR;
   }
 
   private synchronized Setting look() {
     Setting old = setting;
     long now = micros(environment.nanos());
     long gap = now - old.lookedMicros();
-    // Readers that took no lock may have seen the first eighth of the limit pass.
-    long leftOut = old.told() && gap > toleranceMicros ? gap - toleranceMicros / 8 : 0;
+    // Readers that took no lock may have seen the beginning of the gap pass.
+    long leftOut =
+        old.told() && looks.isGap(gap, witnesses.size() >= 2)
+            ? gap - toleranceMicros / UNLOCKED_DIVISOR
+            : 0;
     if (leftOut > 0) {
       unwatchedMicros += leftOut;
       gaps.incrementAndGet();
