@@ -238,7 +238,11 @@ public final class Timekeeping {
   }
 
   private void readMarks(Transaction<ClusterState, Change, Effect> transaction) {
-    if (transaction.state().time().runningMicros() == 0 || !clock().isUnsettled()) {
+    if (transaction.state().time().runningMicros() == 0) {
+      return;
+    }
+    if (!clock().isUnsettled()) {
+      marksAreOwed = true; // a server has given it the time, but the marks may be later, or closed
       return;
     }
     readMarks(

@@ -1,8 +1,10 @@
 package io.refloat.coordinator.time;
 
 import io.refloat.coordinator.state.Server;
+import io.refloat.protocol.TimeWire;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,11 +48,24 @@ final class WitnessChoice {
 
   private List<String> choose(Server server) {
     List<Server> chosen = inOtherRacks(server);
-    neighbours(server).stream()
+    repeatedMachinesLast(neighbours(server)).stream()
         .filter(it -> !it.address().host().equals(server.address().host()))
         .limit(IN_ITS_RACK)
         .forEach(chosen::add);
-    return chosen.stream().map(it -> it.address().toString()).toList();
+    return repeatedMachinesLast(chosen).stream().map(it -> it.address().toString()).toList();
+  }
+
+  /** Two servers of one machine share a clock, and so outvote nobody. */
+  private static List<Server> repeatedMachinesLast(List<Server> servers) {
+    var machines = new HashSet<String>();
+    var firsts = new ArrayList<Server>();
+    var repeats = new ArrayList<Server>();
+    for (Server server : servers) {
+      boolean isNew = machines.add(TimeWire.machine(server.address().host(), server.rack()));
+      (isNew ? firsts : repeats).add(server);
+    }
+    firsts.addAll(repeats);
+    return firsts;
   }
 
   private List<Server> inOtherRacks(Server server) {

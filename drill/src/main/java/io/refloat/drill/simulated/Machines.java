@@ -11,6 +11,7 @@ import io.refloat.coordinator.CoordinatorSettings;
 import io.refloat.environment.TimeSteps;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.Network;
+import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.protocol.control.CommandRequest;
 import io.refloat.protocol.control.HeartbeatReply;
@@ -24,6 +25,7 @@ import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import io.refloat.storage.ClockReading;
 import io.refloat.storage.SharedStorage;
+import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
 import io.refloat.storage.memory.MemoryStorage;
 import java.lang.reflect.InvocationHandler;
@@ -76,6 +78,12 @@ final class Machines {
     var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
     client = RefloatClient.connect(coordinators, options, driver.network(), driver);
     all.forEach(Machine::start);
+  }
+
+  /** What a coordinator leaves in storage if it dies just as it begins a cold start. */
+  void closeMarks() {
+    storageOf(simulation.driver())
+        .fenceLog(new StoragePath(StorageLayout.coldStart(mostColdStartsTold + 1)));
   }
 
   private MemoryStorage storageOf(SimulatedNode node) {

@@ -1311,6 +1311,44 @@ class RunningTimeTest {
   }
 
   @Test
+  @KnownBug("C50")
+  void serversGoOnThoughTheLastCoordinatorDiedAsItBeganAColdStart() {
+    run(
+        3,
+        ofHours(1),
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.closeMarks();
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void theNextCoordinatorFinishesThatColdStartThoughItCannotReadTheMarksAtFirst() {
+    run(
+        3,
+        ofHours(1),
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.closeMarks();
+          cluster.machines.faultsOfStorage =
+              Faults.on(Faults.Call.LIST, StorageLayout.COLD_STARTS, new Faults.Fate.Refuse());
+          cluster.machines.all.getFirst().startCoordinator();
+          cluster.sleep(ofSeconds(10));
+          cluster.machines.faultsOfStorage = Faults.NONE;
+          cluster.sleep(ofSeconds(10));
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.sleep(ofSeconds(10));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   void serversThatWakeJustAfterAColdStartHideNothingThatComesBack() {
     run(
         3,
