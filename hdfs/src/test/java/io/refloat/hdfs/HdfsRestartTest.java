@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.hdfs.local.LocalDaemons;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.storage.FencedLog;
 import io.refloat.storage.SharedStorage;
 import java.io.IOException;
@@ -248,6 +249,53 @@ class HdfsRestartTest {
       long made = client.getFileInfo(crashed.file()).getModificationTime();
       client.setTimes(crashed.file(), made - Duration.ofDays(1).toMillis(), -1);
     }
+    List<String> holders = stopAllAndUpgradeTheFirstWithAnOldCopy(crashed);
+    try {
+      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
+          .hasMessageContaining("too few sound copies");
+    } finally {
+      hdfs.start(holders.subList(1, 3));
+    }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  /** The segment seems younger than its DataNodes here, as after a clock was set back. */
+  @Test
+  void aCopyThatPassesForCurrentIsNotTakenAloneWhileOthersAnswer() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("clock");
+    hdfs.start(stopAllAndUpgradeTheFirstWithAnOldCopy(crashed).subList(1, 3));
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  /** The same, but the sound copies are out of reach. */
+  @Test
+  @KnownBug("E22")
+  void aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("clock-alone");
+    List<String> holders = stopAllAndUpgradeTheFirstWithAnOldCopy(crashed);
+    try {
+      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
+          .hasMessageContaining("too few sound copies");
+    } finally {
+      hdfs.start(holders.subList(1, 3));
+    }
+  }
+
+  @Test
+  void aRepeatedRenameDoesNotMakeASegmentSeemYounger() throws IOException {
+    TestLog log = new TestLog(hdfs, "repeated/log").write(1);
+    String file = log.files().getLast();
+    try (DFSClient client = hdfs.hadoopClient()) {
+      long made = client.getFileInfo(file).getModificationTime();
+      log.addLastSegmentAgain();
+      assertThat(client.getFileInfo(file).getModificationTime()).isEqualTo(made);
+    } finally {
+      log.crash();
+    }
+  }
+
+  private static List<String> stopAllAndUpgradeTheFirstWithAnOldCopy(Crashed crashed)
+      throws IOException {
     List<String> holders = holdersOf(crashed.block());
     hdfs.stop(holders);
     hdfs.makeLookCrashed(holders.getFirst());
@@ -258,13 +306,7 @@ class HdfsRestartTest {
     Path marker = Path.of(copy.getParent() + ":." + copy.getFileName() + ".restart");
     Files.writeString(marker, Long.toString(Long.MAX_VALUE));
     hdfs.start(holders.subList(0, 1));
-    try {
-      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
-          .hasMessageContaining("too few sound copies");
-    } finally {
-      hdfs.start(holders.subList(1, 3));
-    }
-    crashed.log().assertWholeOnceFenced(storage);
+    return holders;
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.refloat.environment.Environment;
 import io.refloat.hdfs.log.HdfsLogWriter;
 import io.refloat.hdfs.log.LogDirectory;
 import io.refloat.hdfs.log.SegmentRecovery;
+import io.refloat.hdfs.log.TestSegments;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.storage.LogReader;
@@ -71,6 +72,11 @@ final class TestLog {
       return Objects.requireNonNull(
           client.getLocatedBlocks(files().getLast(), 0).getLastLocatedBlock());
     }
+  }
+
+  void addLastSegmentAgain() throws IOException {
+    String open = HdfsTree.pathOf(directory.inode()) + "/open";
+    TestSegments.addAgain(directory, tree.list(open).orElseThrow().getLast());
   }
 
   /** Leaves its segment open. */

@@ -27,12 +27,22 @@ final class CopyQuorum {
    * for now, so it does not vouch for another's.
    */
   synchronized boolean isReached() {
-    long copies =
-        answers.entrySet().stream()
-            .filter(answer -> answer.getValue() != Found.NOTHING)
-            .filter(answer -> pipeline.isEmpty() || pipeline.contains(answer.getKey()))
-            .count();
-    return answers.containsValue(Found.CURRENT) || copies >= 2 || isComplete();
+    return answers.containsValue(Found.CURRENT) || copies() >= 2 || isComplete();
+  }
+
+  /**
+   * Whether the others need not be heard. A copy may only seem current, since that is judged by a
+   * wall clock, so a second is waited for where one dead DataNode would still leave two.
+   */
+  synchronized boolean needsNoMore() {
+    return answers.containsValue(Found.CURRENT) && (copies() >= 2 || pipeline.size() <= 2);
+  }
+
+  private long copies() {
+    return answers.entrySet().stream()
+        .filter(answer -> answer.getValue() != Found.NOTHING)
+        .filter(answer -> pipeline.isEmpty() || pipeline.contains(answer.getKey()))
+        .count();
   }
 
   /** Whether nobody is left to wait for. */

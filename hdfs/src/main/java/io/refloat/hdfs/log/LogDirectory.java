@@ -85,7 +85,7 @@ public record LogDirectory(StoreRoot root, StoragePath name, long inode) {
   void add(SegmentFile segment) throws IOException {
     String place = path(State.OPEN) + "/" + segment.name();
     if (tree().rename(segment.path(), place) != HdfsTree.Renamed.DONE
-        && !tree().syncEditLog(place)) {
+        && !tree().syncEditLogKeepingTime(place)) {
       requireOpen();
       throw new StorageException(Reason.UNAVAILABLE, "a new segment of " + name + " has gone");
     }

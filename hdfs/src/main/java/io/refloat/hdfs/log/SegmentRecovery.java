@@ -110,7 +110,8 @@ public final class SegmentRecovery {
 
   /**
    * When the segment was made, or earlier. Both files were stamped by the NameNode, so no two
-   * clocks are compared. Unknown if that one has been set back.
+   * clocks are compared. If that one has been set back, this is unknown or too late: see
+   * journal/bug-hdfs-clock-set-back-lets-a-short-copy-count.md.
    */
   private OptionalLong nanosWhenBegun(SegmentFile segment, SegmentPipeline spare, long beforeSpare)
       throws IOException {
@@ -197,7 +198,7 @@ public final class SegmentRecovery {
             found = Found.DOUBTFUL;
           }
           quorum.add(SegmentFile.tagOf(copy.node()), found);
-          return found == Found.CURRENT;
+          return quorum.needsNoMore();
         });
   }
 
