@@ -35,6 +35,7 @@ A repeated rename leaves the segment's time as it is.
 
 In `HdfsRestartTest`, `aCopyThatPassesForCurrentIsNotTakenAloneWhileOthersAnswer` found 4 entries of 20 without the fix, and `aRepeatedRenameDoesNotMakeASegmentSeemYounger` failed too.
 `aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay` shows what is left, and is marked as a known bug.
+With the fix, the tester's script found 300 rows of 300.
 
 ## What it cost
 
