@@ -27,7 +27,7 @@ The hunt's reproduction `AbandonGoodLog` holds, but only because its log can now
 ## What it cost, and what is still given up
 
 Entries *after* a gap were still given up, even if a live disk had them, and so was the tail that follows lost runs. That has [been cured since](bug-some-losses-cost-more-than-was-lost.md).
-A node whose disk counts as dead is not asked, even if the disk can still be read.
+A node that counted as dead was not asked, [as it now is](bug-abandoning-deleted-files-that-could-be-read.md).
 The operation waits while a live node does not answer; stop that node to go on without it. `lost list` does not say how much would be kept. The procedure has one more step. On HDFS nothing changes.
 
 ## Attempts to break it

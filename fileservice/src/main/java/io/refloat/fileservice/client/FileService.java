@@ -201,13 +201,8 @@ public final class FileService implements SharedStorage {
     if (lost.isEmpty()) {
       return SharedStorage.super.salvageFile(path);
     }
-    Remains left = Remains.ofFile(lost.getFirst(), nodes);
-    // A node that has only just died is waited for, and the file is then no longer lost.
-    if (!lostSegmentsOf(path).equals(lost)) {
-      throw Remains.unanswered(lost.getFirst());
-    }
-    return left.stretchesOf(
-        new ReplicatedFileReader(nodes, lookups, retries, path, lost.getFirst()));
+    var file = new ReplicatedFileReader(nodes, lookups, retries, path, lost.getFirst());
+    return Remains.of(path, lost.getFirst(), nodes, names).stretchesOf(file);
   }
 
   @Override
@@ -315,7 +310,7 @@ public final class FileService implements SharedStorage {
             0,
             it ->
                 lostIds.contains(it.getId())
-                    ? Remains.of(it, nodes).frames()
+                    ? Remains.of(path, it, nodes, names).frames()
                     : List.of(SegmentChain.framesOf(it)));
   }
 

@@ -79,6 +79,12 @@ record Names(CatalogClient catalog, Duration patience) {
     return call(CatalogGrpc.getListLostMethod(), request.build()).getNamesList();
   }
 
+  /** The file nodes that have given the catalog no sign of life for the whole wait. */
+  List<String> silentNodes() {
+    var request = ListRequest.newBuilder().setLimit(1).build();
+    return call(CatalogGrpc.getListLostMethod(), request).getSilentList();
+  }
+
   void commitFile(StoragePath path, Segment file) {
     var request = CommitFileRequest.newBuilder().setPath(path.name()).setFile(file);
     check(path, call(CatalogGrpc.getCommitFileMethod(), request.build()).getOutcome());

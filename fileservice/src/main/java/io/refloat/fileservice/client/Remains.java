@@ -4,6 +4,8 @@ import io.refloat.fileservice.client.Answers.Answer;
 import io.refloat.fileservice.segment.FrameRange;
 import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CopiesGrpc;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.RemainsReply;
 import io.refloat.protocol.files.RemainsReply.Piece;
 import io.refloat.protocol.files.RemainsRequest;
@@ -12,14 +14,17 @@ import io.refloat.storage.FileReader;
 import io.refloat.storage.FileRemains;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * All the frames that live disks still have of a lost segment.
+ * All the frames that disks still have of a lost segment. Whatever it lacks is given up for good,
+ * so this is where that is judged: a byte is left out only if each node that is listed for the
+ * segment has just answered without it, or has been silent for the whole wait and still is.
  *
  * @param pieces in order of offset. Those of different copies may overlap
  * @param holders the nodes that have any
@@ -28,56 +33,63 @@ record Remains(List<Piece> pieces, List<Node> holders) {
   /** A node reads the whole of its copy before it answers, and a file may have gigabytes. */
   private static final long SLOWEST_BYTES_PER_SECOND = 10 << 20;
 
-  /** Every live node that is listed for it must answer. */
-  static Remains of(Segment segment, NodeDirectory nodes) {
-    return of(segment, nodes, Node::alive);
-  }
-
-  /** The dead are asked too, since one may just be cut off from the catalog. */
-  static Remains ofFile(Segment segment, NodeDirectory nodes) {
-    return of(segment, nodes, _ -> true);
-  }
-
-  private static Remains of(Segment segment, NodeDirectory nodes, Predicate<Node> asked) {
-    long limit = segment.hasSealed() ? segment.getSealed().getLength() : Long.MAX_VALUE;
-    Duration timeout =
-        nodes
-            .timeouts()
-            .diskCall()
-            .plusSeconds(segment.getSealed().getLength() / SLOWEST_BYTES_PER_SECOND);
+  /** Fails as {@code UNAVAILABLE} while a node that is still awaited may have more. */
+  static Remains of(StoragePath path, Segment segment, NodeDirectory nodes, Names names) {
     var answers = new Answers<Node, RemainsReply>(nodes.environment());
     for (Node node : nodes.holding(segment.getCopiesList())) {
-      if (asked.test(node)) {
-        var request =
-            RemainsRequest.newBuilder()
-                .setNode(node.name())
-                .setSegment(segment.getId())
-                .setLimit(limit)
-                .build();
-        answers.expect(node, nodes.call(node, CopiesGrpc.getRemainsMethod(), request, timeout));
-      }
+      answers.expect(node, ask(node, segment, nodes));
     }
     var pieces = new ArrayList<Piece>();
     var holders = new ArrayList<Node>();
+    var heard = new ArrayList<Node>();
     while (!answers.isExhausted()) {
       Answer<Node, RemainsReply> answer = answers.next();
       RemainsReply reply = answer.reply();
-      if (reply == null && answer.from().alive()) {
-        throw unanswered(segment);
+      if (reply != null) {
+        heard.add(answer.from());
+        if (pieces.addAll(reply.getPiecesList())) {
+          holders.add(answer.from());
+        }
       }
-      if (reply != null && pieces.addAll(reply.getPiecesList())) {
-        holders.add(answer.from());
-      }
+    }
+    // Only now, since anything that the catalog said before the answers may be out of date.
+    requireOthersSilent(segment, heard, names);
+    EntryReply now = names.lookUp(path);
+    if (!now.getFile().equals(segment) && !now.getLog().getSegmentsList().contains(segment)) {
+      throw new StorageException(Reason.UNAVAILABLE, "the copies of " + path + " have moved");
     }
     pieces.sort(Comparator.comparingLong(Piece::getOffset));
     return new Remains(pieces, holders);
   }
 
-  static StorageException unanswered(Segment segment) {
-    return new StorageException(
-        Reason.UNAVAILABLE,
-        "a live node that may have segment %s does not answer"
-            .formatted(SegmentId.of(segment.getId())));
+  static void requireOthersSilent(Segment segment, List<Node> heard, Names names) {
+    var awaited = new ArrayList<>(segment.getCopiesList().stream().map(Copy::getNode).toList());
+    awaited.removeAll(heard.stream().map(Node::name).toList());
+    if (!awaited.isEmpty()) {
+      awaited.removeAll(names.silentNodes());
+    }
+    if (!awaited.isEmpty()) {
+      throw new StorageException(
+          Reason.UNAVAILABLE,
+          "no answer from %s, which may have segment %s"
+              .formatted(String.join(" and ", awaited), SegmentId.of(segment.getId())));
+    }
+  }
+
+  /** The ping spares a long wait for a machine that is switched off. */
+  private static CompletableFuture<RemainsReply> ask(
+      Node node, Segment segment, NodeDirectory nodes) {
+    long length = segment.getSealed().getLength();
+    Duration timeout = nodes.timeouts().diskCall().plusSeconds(length / SLOWEST_BYTES_PER_SECOND);
+    var request =
+        RemainsRequest.newBuilder()
+            .setNode(node.name())
+            .setSegment(segment.getId())
+            .setLimit(segment.hasSealed() ? length : Long.MAX_VALUE)
+            .build();
+    return nodes
+        .ping(node, nodes.timeouts().call())
+        .thenCompose(_ -> nodes.call(node, CopiesGrpc.getRemainsMethod(), request, timeout));
   }
 
   List<FrameRange> frames() {

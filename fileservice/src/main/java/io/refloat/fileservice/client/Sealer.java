@@ -45,17 +45,20 @@ final class Sealer {
     return seal(log, open, this::close);
   }
 
-  /** The same, but each of {@code lost} is ended at the last frame that a live copy has. */
+  /** The same, but each of {@code lost} is ended at the last frame that any copy has. */
   Optional<SegmentChain> salvage(LogRef log, List<Segment> open, List<Segment> lost) {
-    return seal(log, open, it -> lost.contains(it) ? closeAtLongest(it) : close(it));
+    return seal(log, open, it -> lost.contains(it) ? closeAtLongest(log, it) : close(it));
   }
 
   /** Whether every live copy answers, and all that they say is too little for a seal. */
   boolean isBeyondSealing(Segment open) {
-    return !open.getUnused()
-        && hearLiveCopies(open)
-            .filter(heard -> SealChoice.from(heard, open.getCopiesCount()).isEmpty())
-            .isPresent();
+    if (open.getUnused()) {
+      return false;
+    }
+    Answers<Node, RevokeReply> answers = revoke(open, Node::alive);
+    int asked = answers.awaited().size();
+    List<Testimony> heard = hearAll(answers);
+    return heard.size() == asked && SealChoice.from(heard, open.getCopiesCount()).isEmpty();
   }
 
   private Optional<SegmentChain> seal(
@@ -112,28 +115,25 @@ final class Sealer {
   }
 
   /** Repair makes the other copies, so that a lack of nodes cannot stop this. */
-  private Segment closeAtLongest(Segment segment) {
+  private Segment closeAtLongest(LogRef log, Segment segment) {
     // That ends the writer's tokens, and makes the copies durable.
-    if (hearLiveCopies(segment).isEmpty()) {
-      throw Remains.unanswered(segment);
-    }
-    Remains left = Remains.of(segment, nodes);
+    List<Node> revoked = hearAll(revoke(segment, _ -> true)).stream().map(Testimony::node).toList();
+    Remains.requireOthersSilent(segment, revoked, names);
+    Remains left = Remains.of(log.path(), segment, nodes, names);
     return OpenSegment.sealed(SegmentId.of(segment.getId()), left.extent(), left.holders());
   }
 
-  /** Empty if one of them does not answer. */
-  private Optional<List<Testimony>> hearLiveCopies(Segment segment) {
-    Answers<Node, RevokeReply> answers = revoke(segment, Node::alive);
+  /** Of those that answer. */
+  private static List<Testimony> hearAll(Answers<Node, RevokeReply> answers) {
     var heard = new ArrayList<Testimony>();
     while (!answers.isExhausted()) {
       Answer<Node, RevokeReply> answer = answers.next();
       RevokeReply reply = answer.reply();
-      if (reply == null) {
-        return Optional.empty();
+      if (reply != null) {
+        heard.add(testimonyOf(answer.from(), reply));
       }
-      heard.add(testimonyOf(answer.from(), reply));
     }
-    return Optional.of(heard);
+    return heard;
   }
 
   private static Testimony testimonyOf(Node node, RevokeReply reply) {

@@ -41,14 +41,14 @@ record Diagnosis(Sealed segment, Fleet fleet, Evidence evidence) {
   }
 
   /**
-   * Whether each node that might have it has been given up, or has itself said that it has no good
-   * copy. That a live node does not answer proves nothing.
+   * Whether each node that might have it has been silent for the whole wait, or has itself said
+   * that it has no good copy. That a live node does not answer proves nothing.
    */
   boolean isLost() {
     return !segment.frames().isEmpty()
-        && evidence.lacking().containsAll(strays())
-        && fleet.named(segment.nodes()).stream()
-            .allMatch(node -> fleet.isGivenUp(node.name()) || evidence.lacking().contains(node));
+        && Stream.of(segment.nodes(), List.copyOf(evidence.strays()))
+            .flatMap(names -> fleet.named(names).stream())
+            .allMatch(node -> fleet.isSilent(node.name()) || evidence.lacking().contains(node));
   }
 
   /** Nothing if all is well, or if nothing can be done until the fleet changes. */

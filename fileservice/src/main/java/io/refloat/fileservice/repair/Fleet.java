@@ -11,6 +11,7 @@ import java.util.Set;
  * The file nodes at one moment.
  *
  * @param givenUp the names of those that have been dead for as long as any node is waited for
+ * @param silent those of them that have not answered a call for as long either
  * @param targets those that can take new copies
  * @param isWaiting whether any node is dead but not yet gone
  */
@@ -18,23 +19,30 @@ record Fleet(
     NodeTable table,
     Copysets copysets,
     Set<String> givenUp,
+    Set<String> silent,
     List<NodeRecord> targets,
     boolean isWaiting) {
-  static Fleet of(NodeTable table, Copysets copysets, Set<String> givenUp) {
+  static Fleet of(NodeTable table, Copysets copysets, Set<String> givenUp, Set<String> silent) {
     return new Fleet(
         table,
         copysets,
         givenUp,
+        silent,
         table.all().stream().filter(NodeRecord::takesCopies).toList(),
         table.all().stream()
             .anyMatch(
                 node -> !node.alive() && !node.isLeaving() && !givenUp.contains(node.name())));
   }
 
-  boolean isSameAs(NodeTable otherTable, Copysets otherCopysets, Set<String> otherGivenUp) {
+  boolean isSameAs(
+      NodeTable otherTable,
+      Copysets otherCopysets,
+      Set<String> otherGivenUp,
+      Set<String> otherSilent) {
     return table.version() == otherTable.version()
         && copysets.version() == otherCopysets.version()
-        && givenUp.equals(otherGivenUp);
+        && givenUp.equals(otherGivenUp)
+        && silent.equals(otherSilent);
   }
 
   List<NodeRecord> named(List<String> names) {
@@ -44,12 +52,12 @@ record Fleet(
   /** Whether it is dead, and repair does not wait for it, as it never does for one that retires. */
   boolean isGone(String name) {
     NodeRecord node = table.named(name);
-    return isGivenUp(name) || (node != null && !node.alive() && node.isLeaving());
+    return node == null || givenUp.contains(name) || (!node.alive() && node.isLeaving());
   }
 
-  /** Whether it has been dead for so long that its copies may be called lost. */
-  boolean isGivenUp(String name) {
-    return givenUp.contains(name) || table.named(name) == null;
+  /** Whether it has been silent for so long that its copies may be called lost. */
+  boolean isSilent(String name) {
+    return silent.contains(name) || table.named(name) == null;
   }
 
   /** Whether its copies belong elsewhere, because it is gone or is retiring. */

@@ -6,11 +6,14 @@ import io.refloat.fileservice.catalog.state.CatalogState;
 import io.refloat.fileservice.catalog.state.NodeRecord;
 import io.refloat.fileservice.catalog.state.NodeTable;
 import io.refloat.fileservice.copysets.Copysets;
+import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.group.Command;
 import io.refloat.protocol.files.group.CountAbsence;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Adds time to what the catalog knows of the file nodes. Thread-safe. */
@@ -22,6 +25,7 @@ final class FleetWatch {
   private final CatalogState state;
   private final Duration replaceAfter;
   private final Environment environment;
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
   private Fleet fleet;
   private List<NodeRecord> dead;
   private long quietSinceNanos;
@@ -31,7 +35,7 @@ final class FleetWatch {
     this.state = leadership.state();
     this.replaceAfter = replaceAfter;
     this.environment = environment;
-    this.fleet = Fleet.of(state.nodes(), state.copysets(), Set.of());
+    this.fleet = Fleet.of(state.nodes(), state.copysets(), Set.of(), Set.of());
     this.dead = deadIn(fleet.table());
     // A death that the last leader saw just before its own may still be being recovered from.
     boolean lately =
@@ -53,21 +57,38 @@ final class FleetWatch {
     if (table.version() != fleet.table().version()) {
       noteDeaths(deadIn(table));
     }
-    Set<String> givenUp =
-        dead.stream().filter(this::isGivenUp).map(NodeRecord::name).collect(Collectors.toSet());
+    Set<String> givenUp = deadThat(this::isGivenUp);
+    Set<String> silent = deadThat(this::isSilent);
     Copysets copysets = state.copysets();
-    if (!fleet.isSameAs(table, copysets, givenUp)) {
-      fleet = Fleet.of(table, copysets, givenUp);
+    if (!fleet.isSameAs(table, copysets, givenUp, silent)) {
+      fleet = Fleet.of(table, copysets, givenUp, silent);
     }
     return fleet;
   }
 
-  /** Logs that time has passed, if any dead node has yet to be given up. */
+  /**
+   * A node that cannot call out sends no heartbeat, and may yet serve its copies. One whose disk is
+   * dead would answer for ever, and one that has retired has no copies.
+   */
+  void callTheDead(NodeCalls calls) {
+    for (NodeRecord node : deadIn(state.nodes())) {
+      if (!node.diskDead() && node.retirement() != Retirement.RETIRED) {
+        calls.ping(node).thenRun(() -> answered.add(node.name()));
+      }
+    }
+  }
+
+  /** Logs that time has passed and who has answered, unless all the dead have long been silent. */
   void countAbsence(Duration passed) {
-    if (state.nodes().all().stream().anyMatch(node -> !node.alive() && !isGivenUp(node))) {
+    List<String> heard = answered.stream().sorted().toList();
+    heard.forEach(answered::remove);
+    if (!heard.isEmpty() || !deadIn(state.nodes()).stream().allMatch(this::isSilent)) {
       leadership.submit(
           Command.newBuilder()
-              .setCountAbsence(CountAbsence.newBuilder().setMillis((int) passed.toMillis())));
+              .setCountAbsence(
+                  CountAbsence.newBuilder()
+                      .setMillis((int) passed.toMillis())
+                      .addAllAnswered(heard)));
     }
   }
 
@@ -78,6 +99,14 @@ final class FleetWatch {
 
   private boolean isGivenUp(NodeRecord node) {
     return state.absenceOf(node.name()).compareTo(waitFor()) >= 0;
+  }
+
+  private boolean isSilent(NodeRecord node) {
+    return state.silenceOf(node.name()).compareTo(waitFor()) >= 0;
+  }
+
+  private Set<String> deadThat(Predicate<NodeRecord> wanted) {
+    return dead.stream().filter(wanted).map(NodeRecord::name).collect(Collectors.toSet());
   }
 
   private void noteDeaths(List<NodeRecord> deadNow) {

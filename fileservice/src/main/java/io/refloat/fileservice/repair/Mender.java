@@ -171,7 +171,7 @@ final class Mender {
 
   private void noticeFleet() {
     Fleet now = watch.current();
-    sweepAgain |= !fleet.isSameAs(now.table(), now.copysets(), now.givenUp());
+    sweepAgain |= !fleet.isSameAs(now.table(), now.copysets(), now.givenUp(), now.silent());
     fleet = now;
   }
 

@@ -9,6 +9,8 @@ import io.refloat.protocol.files.DeleteCopiesReply;
 import io.refloat.protocol.files.DeleteCopiesRequest;
 import io.refloat.protocol.files.FetchReply;
 import io.refloat.protocol.files.FetchRequest;
+import io.refloat.protocol.files.FollowReply;
+import io.refloat.protocol.files.FollowRequest;
 import io.refloat.protocol.files.InventoryReply;
 import io.refloat.protocol.files.InventoryRequest;
 import java.time.Duration;
@@ -36,6 +38,12 @@ record NodeCalls(Network network, Duration timeout) {
     Duration limit = timeout.plusSeconds(charged / SLOWEST_FETCH_BYTES_PER_SECOND);
     return network.call(
         remedy.target().address(), CopiesGrpc.getFetchMethod(), request.build(), limit);
+  }
+
+  /** Completes if that very node is there. */
+  CompletableFuture<FollowReply> ping(NodeRecord node) {
+    var nothing = FollowRequest.newBuilder().setNode(node.name()).build();
+    return network.call(node.address(), CopiesGrpc.getFollowMethod(), nothing, timeout);
   }
 
   CompletableFuture<InventoryReply> inventory(NodeRecord node, int page) {

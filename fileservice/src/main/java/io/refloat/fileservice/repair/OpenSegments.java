@@ -98,7 +98,7 @@ final class OpenSegments {
     Fleet fleet = watch.current();
     boolean awaited =
         fleet.named(segment.nodes()).stream()
-            .anyMatch(it -> !it.alive() && !fleet.isGivenUp(it.name()));
+            .anyMatch(it -> !it.alive() && !fleet.isSilent(it.name()));
     if (!awaited
         && namespace.segment(segment.id()) instanceof Open
         && files.isBeyondSealing(Wire.of(segment))) {

@@ -20,6 +20,7 @@ import io.refloat.protocol.files.RepairStatus;
 import io.refloat.protocol.files.Retirement;
 import io.refloat.protocol.files.group.Command;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +99,7 @@ public final class Repair implements AutoCloseable {
     repeat("inventory", Duration.ofMillis(100), new Signal(environment), inventories::takeDue);
     repeat("surplus", SECOND, new Signal(environment), inventories::deleteSurplus);
     repeat("open-segments", SECOND, new Signal(environment), openSegments::sealStuck);
+    repeat("dead-nodes", SECOND, new Signal(environment), () -> fleet.callTheDead(nodes));
     repeat("garbage", Duration.ofMillis(200), new Signal(environment), garbage::deleteSome);
   }
 
@@ -147,7 +149,8 @@ public final class Repair implements AutoCloseable {
   }
 
   public ListLostReply listLost(String after, int limit) {
-    return lost.list(after, limit);
+    List<String> silent = fleet.current().silent().stream().sorted().toList();
+    return lost.list(after, limit).toBuilder().addAllSilent(silent).build();
   }
 
   /** What balancing has planned, and not yet done. */

@@ -66,7 +66,11 @@ class DiagnosisTest {
       nodes.put(node.name(), node);
     }
     Fleet fleet =
-        Fleet.of(new NodeTable(1, nodes), Copysets.NONE, Set.copyOf(marked(holders, "x")));
+        Fleet.of(
+            new NodeTable(1, nodes),
+            Copysets.NONE,
+            Set.copyOf(marked(holders, "x")),
+            Set.copyOf(marked(holders, "x")));
     var segment = new Sealed(new SegmentId(1, 1), marked(holders, ""), new FrameRange(100, 0, 1));
 
     Optional<Remedy> remedy =

@@ -4,10 +4,7 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.knownbug.KnownBug;
-import io.refloat.protocol.files.CatalogGrpc;
-import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.NodeInfo;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
@@ -99,20 +96,28 @@ class LostSegmentsTest {
         });
   }
 
-  /** The catalog may just be cut off from them, and an operator would give up sound files. */
+  /** They send no heartbeat, but they answer, and an operator would give up sound files. */
   @Test
-  @KnownBug("F13")
-  void nothingIsLostWhileNoNodeAtAllIsHeard() {
+  void nothingIsLostWhileItsNodesOnlyCannotCallOut() {
     RepairScenario.run(
         scratch,
         3,
         3,
         it -> {
           it.write(1, 1_000);
-          it.service.fileNodes.forEach(node -> node.process().pause());
+          it.startLog(new StoragePath("log"), 5);
+          it.service.fileNodes.forEach(node -> it.ignoreCallsFrom(node.name));
 
-          it.assertNothingLostFor(RepairScenario.SECOND.multipliedBy(70));
+          it.assertNothingLostFor(SECOND.multipliedBy(70));
+          assertThat(it.status().getFileNodesList()).noneMatch(NodeInfo::getAlive);
+
+          // Their wait begins when they fall silent, and the next leader knows when that was.
+          it.service.fileNodes.forEach(node -> node.process().pause());
+          it.restartLeader();
+          it.assertNothingLostFor(RepairScenario.WAIT.dividedBy(2));
+          it.await(20, status -> status.getRepair().getLost() > 0);
           it.service.fileNodes.forEach(node -> node.process().resume());
+          it.await(10, status -> status.getRepair().getLost() == 0);
         });
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.client.FileService;
+import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.Copy;
@@ -95,6 +96,12 @@ final class RepairScenario {
         .toList();
   }
 
+  SegmentId segmentOf(StoragePath file) {
+    var request = LookupRequest.newBuilder().setPath(file.name()).build();
+    return SegmentId.of(
+        service.catalog.call(CatalogGrpc.getLookupMethod(), request, WAIT).getFile().getId());
+  }
+
   /** Has a client of its own append some entries to a new log, and lets its spares be made. */
   LogWriter startLog(StoragePath path, int entries) throws InterruptedException {
     LogWriter writer = service.connect().createLog(path);
@@ -139,6 +146,23 @@ final class RepairScenario {
         .filter(node -> node.name.equals(name))
         .findAny()
         .orElseThrow();
+  }
+
+  /** The catalog hears no heartbeat of it, but can still call it. */
+  void ignoreCallsFrom(String node) {
+    service
+        .consensus
+        .members()
+        .forEach(member -> service.simulation.links().ignore(node, member.name));
+  }
+
+  /** Neither can call the other. Clients reach both. */
+  void cutOffFromCatalog(String node) {
+    ignoreCallsFrom(node);
+    service
+        .consensus
+        .members()
+        .forEach(member -> service.simulation.links().ignore(member.name, node));
   }
 
   void restartLeader() throws IOException, InterruptedException {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.refloat.drill.simulated.files.SimulatedDisk.Condition;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.FencedLog;
+import io.refloat.storage.FileRemains;
 import io.refloat.storage.LogReader;
 import io.refloat.storage.LogWriter;
 import io.refloat.storage.StorageException;
@@ -16,12 +18,13 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What an operator gets on giving up a lost log: all that any live disk has of it. */
+/** What an operator gets on giving up a lost log or file: all that any disk has of it. */
 class SalvageTest {
   private static final StoragePath LOG = new StoragePath("log");
 
@@ -129,6 +132,80 @@ class SalvageTest {
 
           assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("0234");
         });
+  }
+
+  @Test
+  void nodesThatOnlyTheCatalogCannotReachGiveAllThatTheyHave() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 100_000);
+          var sealed = new StoragePath("sealed");
+          it.startLog(sealed, 5);
+          it.client.fenceLog(sealed);
+          it.startLog(LOG, 5);
+          it.service.clients.getLast().kill();
+          it.service.fileNodes.forEach(node -> it.cutOffFromCatalog(node.name));
+          it.await(90, _ -> it.client.listLost("", 9).size() == 3);
+
+          assertThat(bytesIn(it.client.salvageFile(it.files.getFirst()))).isEqualTo(100_000);
+          assertThat(entriesOf(it, it.client.salvageLog(sealed))).isEqualTo("01234");
+          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
+        });
+  }
+
+  /** The catalog takes it for dead while it is being asked. */
+  @Test
+  void theLastCopyOfAFileIsWaitedForThoughItsNodeStandsStill() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 100_000);
+          StoragePath file = it.files.removeFirst();
+          it.node("file-node-1").kill();
+          it.node("file-node-2").kill();
+          FileNodeHost last = it.node("file-node-3");
+          Path copy = last.pathOf(it.segmentOf(file));
+          byte[] bytes = Files.readAllBytes(copy);
+          bytes[50_000] ^= 1;
+          Files.write(copy, bytes);
+          assertThatThrownBy(() -> it.client.openFile(file).read(0, 100_000))
+              .isInstanceOf(StorageException.class);
+          it.await(60, status -> status.getRepair().getLost() == 1);
+
+          last.process().pause();
+          it.driver.after(RepairScenario.SECOND.multipliedBy(15), last.process()::resume);
+
+          assertThat(bytesIn(it.client.salvageFile(file))).isGreaterThan(90_000);
+        });
+  }
+
+  @Test
+  void soIsTheLastCopyOfALog() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          loseTwoNodesAndRestartTheThird(it);
+          it.node("file-node-3").kill();
+          // For a moment the verdict outlasts the node.
+          while (it.status().getFileNodesList().stream().anyMatch(NodeInfo::getAlive)) {
+            it.driver.sleep(RepairScenario.SECOND.dividedBy(10));
+          }
+          it.driver.sleep(RepairScenario.SECOND.dividedBy(4));
+          it.driver.after(RepairScenario.SECOND.multipliedBy(5), it.node("file-node-3")::start);
+
+          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
+        });
+  }
+
+  private static long bytesIn(List<FileRemains> remains) {
+    return remains.stream().mapToLong(it -> it.end() - it.start()).sum();
   }
 
   private static void spoil(RepairScenario it, String node, int... offsets) throws IOException {

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class CatalogState {
   private final Namespace namespace;
   private final Map<String, Generation> generations = new ConcurrentHashMap<>();
-  private final Map<String, Duration> absences = new ConcurrentHashMap<>();
+  private final Map<String, Absence> absences = new ConcurrentHashMap<>();
   private volatile NodeTable nodes;
   private volatile Copysets copysets = Copysets.NONE;
   private volatile RepairPolicy repairPolicy = RepairPolicy.DEFAULT;
@@ -49,7 +49,13 @@ public final class CatalogState {
    * log, so it needs no clock, goes on under the next one, and stands still in a power cut.
    */
   public Duration absenceOf(String node) {
-    return absences.getOrDefault(node, Duration.ZERO);
+    return absence(node).length();
+  }
+
+  /** The last part of its absence, in which it has not answered the leader's calls either. */
+  public Duration silenceOf(String node) {
+    Absence absence = absence(node);
+    return absence.length().minus(absence.answeredAt());
   }
 
   public long generation(String counter) {
@@ -93,8 +99,19 @@ public final class CatalogState {
   }
 
   void addAbsence(String node, Duration more) {
-    absences.merge(node, more, Duration::plus);
+    Absence known = absence(node);
+    absences.put(node, new Absence(known.length().plus(more), known.answeredAt()));
   }
+
+  void endSilence(String node) {
+    absences.computeIfPresent(node, (_, known) -> new Absence(known.length(), known.length()));
+  }
+
+  private Absence absence(String node) {
+    return absences.getOrDefault(node, new Absence(Duration.ZERO, Duration.ZERO));
+  }
+
+  private record Absence(Duration length, Duration answeredAt) {}
 
   /** A counter's value, and who raised it to that. */
   record Generation(long value, long winner) {}

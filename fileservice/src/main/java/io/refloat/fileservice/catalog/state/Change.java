@@ -187,6 +187,7 @@ public interface Change {
       state.nodes().all().stream()
           .filter(node -> !node.alive())
           .forEach(node -> state.addAbsence(node.name(), passed));
+      request.getAnsweredList().forEach(state::endSilence);
       return reply(Outcome.OK);
     };
   }

@@ -98,7 +98,11 @@ public final class FrozenState implements AutoCloseable {
       totals.addNodes(Wire.of(node));
       Duration absence = state.absenceOf(node.name());
       if (absence.isPositive()) {
-        totals.addAbsencesBuilder().setNode(node.name()).setMillis(absence.toMillis());
+        totals
+            .addAbsencesBuilder()
+            .setNode(node.name())
+            .setMillis(absence.toMillis())
+            .setAnsweredAt(absence.minus(state.silenceOf(node.name())).toMillis());
       }
     }
     state
@@ -128,7 +132,10 @@ public final class FrozenState implements AutoCloseable {
     state.setCopysets(new Copysets(totals.getCopysets()));
     state.setRepair(totals.getRepair());
     for (SnapshotBlock.Absence absence : totals.getAbsencesList()) {
-      state.addAbsence(absence.getNode(), Duration.ofMillis(absence.getMillis()));
+      state.addAbsence(absence.getNode(), Duration.ofMillis(absence.getAnsweredAt()));
+      state.endSilence(absence.getNode());
+      state.addAbsence(
+          absence.getNode(), Duration.ofMillis(absence.getMillis() - absence.getAnsweredAt()));
     }
     return state;
   }

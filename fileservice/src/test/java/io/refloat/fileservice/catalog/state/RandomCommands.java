@@ -26,7 +26,8 @@ public record RandomCommands(Random random, int era) {
       case 6 -> command.getDeleteBuilder().setPath(path).setId(log);
       case 7 -> command.getAdvanceGenerationBuilder().setCounter(path).setCaller(random.nextLong());
       case 8 -> command.getSetRepairBuilder().setWaitMillis(number);
-      case 9 -> command.getCountAbsenceBuilder().setMillis(number);
+      case 9 ->
+          command.getCountAbsenceBuilder().setMillis(number).addAnswered("node-" + number % 500);
       case 10 ->
           command.getRetireBuilder().addNodes("node-" + number % 500).setCancel(number % 3 == 0);
       case 11 ->
