@@ -18,4 +18,4 @@ The verdict "lost" was fetched once, before the retries. After 2 s of silence th
 
 ## The test
 
-`SalvageTest.theLastCopyOfAFileIsWaitedForThoughItsNodeStandsStill` was seen to fail without the fix. `soIsTheLastCopyOfALog` tries the same on a log.
+`SalvageTest.theLastCopyOfAFileIsWaitedForThoughItsNodeStandsStill` was seen to fail without the fix. `soIsTheLastCopyOfALog` tries the same on a log, and `LostSegmentsTest.whatIsLeftOfAFileIsNotNothingWhileItsNodesStandStill` with all three nodes.

@@ -35,8 +35,7 @@ What was in the lost blocks is still gone, deletes included, so **cells that tho
 ## Attempts to break it
 
 A tester, with real processes, lost a whole file in two ways. The node with the last copy was paused for some seconds during the copy, and so counted as dead and was not asked. Or the file's nodes could be called, but could not call the catalog.
-Now every node that is listed for the file is asked, dead or not, and the catalog must still call the file lost after the answers have come. `LostSegmentsTest.whatIsLeftOfAFileIsNotNothingWhileItsNodesStandStill` has the first case. It failed without that. The second has no test. Both scripts held in one run each, with 19,926 rows of 20,000 and 1,000 of 1,000.
-By reading: a node that goes away after the command, and stays away for the whole wait of a minute before the copy is made, is still given up with its blocks. Logs are salvaged as before, from live nodes alone.
+Both are cured: see [the first](bug-abandoning-dropped-a-file-whose-node-paused.md) and [the second](bug-abandoning-deleted-files-that-could-be-read.md).
 
 ## What it cost
 

@@ -130,11 +130,8 @@ class LostSegmentsTest {
         it -> {
           it.write(1, 20_000);
           StoragePath file = it.files.removeFirst();
-          var lookup = LookupRequest.newBuilder().setPath(file.name()).build();
-          var entry =
-              it.service.catalog.call(CatalogGrpc.getLookupMethod(), lookup, RepairScenario.WAIT);
           for (FileNodeHost node : it.service.fileNodes) {
-            Path copy = node.pathOf(SegmentId.of(entry.getFile().getId()));
+            Path copy = node.pathOf(it.segmentOf(file));
             byte[] bytes = Files.readAllBytes(copy);
             bytes[100] ^= 1;
             Files.write(copy, bytes);
