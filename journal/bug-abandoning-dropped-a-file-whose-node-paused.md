@@ -18,4 +18,5 @@ The verdict "lost" was fetched once, before the retries. After 2 s of silence th
 
 ## The test
 
-`SalvageTest.theLastCopyOfAFileIsWaitedForThoughItsNodeStandsStill` was seen to fail without the fix. `soIsTheLastCopyOfALog` tries the same on a log, and `LostSegmentsTest.whatIsLeftOfAFileIsNotNothingWhileItsNodesStandStill` with all three nodes.
+`SalvageTest.theLastCopyOfAFileIsWaitedForThoughItsNodeStandsStill` was seen to fail without the fix. `soIsTheLastCopyOfALog` tries the same on a log, but misses the narrow moment, and also passes without the fix. The tester's script now keeps 19,926 rows, as its control does.
+The file's case is also in `LostSegmentsTest.whatIsLeftOfAFileIsNotNothingWhileItsNodesStandStill` with all three nodes.
