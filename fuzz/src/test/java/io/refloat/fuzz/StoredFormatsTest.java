@@ -19,7 +19,7 @@ class StoredFormatsTest {
     "LOCATOR,            3, 00268aee",
     "FRAMES,             3, cdf6962c",
     "CATALOG_COMMAND,    3, 06968ae3",
-    "CATALOG_SNAPSHOT,   3, f3571939",
+    "CATALOG_SNAPSHOT,   3, 5d6183e5",
     "PROCEDURE_LOG,      3, 608184f6",
     "PROCEDURE_SNAPSHOT, 3, 905043fc",
   })

@@ -251,7 +251,7 @@ public final class GrpcNetwork implements Network {
         // The handshake has no time limit of its own, and no call exists until it has ended.
         .keepAliveWithoutCalls(true)
         .keepAliveTimeout(KEEP_ALIVE.toSeconds(), TimeUnit.SECONDS);
-    return NameWatch.build(builder, socket.host());
+    return NameWatch.build(socket.host(), builder::addTransportFilter, builder::build);
   }
 
   private static NettyChannelBuilder channelFor(Address address, Optional<TlsCredentials> tls) {

@@ -5,7 +5,6 @@ import io.grpc.Attributes;
 import io.grpc.ClientTransportFilter;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
-import io.grpc.netty.NettyChannelBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,12 +50,14 @@ public final class NameWatch extends ClientTransportFilter {
   }
 
   /** Builds the channel to {@code host}, and watches it unless that is a number. */
-  static ManagedChannel build(NettyChannelBuilder builder, String host) {
+  static ManagedChannel build(
+      String host, Consumer<ClientTransportFilter> addFilter, Supplier<ManagedChannel> build) {
     if (isNumber(host)) {
-      return builder.build();
+      return build.get();
     }
     var watch = new NameWatch(host);
-    ManagedChannel channel = builder.addTransportFilter(watch).build();
+    addFilter.accept(watch);
+    ManagedChannel channel = build.get();
     watch.channel.complete(channel);
     return channel;
   }

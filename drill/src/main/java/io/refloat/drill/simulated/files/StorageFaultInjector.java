@@ -158,8 +158,9 @@ final class StorageFaultInjector {
   private void leaveARackDown(List<StorageHost> all, Meanwhile meanwhile)
       throws IOException, InterruptedException {
     var path = new StoragePath("outside/" + service.clients.size());
-    service.connect().createLog(path).append(new byte[1]).join();
-    SimulatedNode writer = service.clients.getLast();
+    FileService client = service.connect();
+    SimulatedNode writer = service.clients.getLast(); // before anybody else can connect
+    client.createLog(path).append(new byte[1]).join();
     linger();
     writer.kill();
     List<StorageHost> late = service.inRack(any(service.fileNodes).rack);
