@@ -168,17 +168,18 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 |---|---|---|
 | C1, C4, C5, C6 (what is left of them) | [Without a majority of right clocks, timestamps are wrong](bug-timestamps-without-right-clocks.md) | open |
 | C31 | [The servers that are left may not hold every shard](bug-survivors-cannot-hold-every-shard.md) | open |
+| C35 | [A drained server gets shards that every other server has failed to open](bug-drained-server-gets-shards-that-others-fail-to-open.md) | open |
 | C44 | [A machine that wakes from a suspension gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md) | open |
 | C45 | [With servers on fewer than three machines, a fast clock expires cells early](bug-fast-clock-among-two-machines.md) | open |
-| C46 | [Small leaps in quick succession still expire cells early](bug-quick-small-leaps-add-up.md) | open |
+| C48 | [A monotonic clock that runs at several times its rate expires cells early](bug-very-fast-clock-is-believed.md) | open |
+| C50 | [If the last coordinator dies as it begins a cold start, tables with a limit on age stop](bug-unfinished-cold-start-stops-tables-with-an-age.md) | open |
 | E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | open |
+| E22 | [On HDFS, a clock that is set back lets a short copy of a log count alone](bug-hdfs-clock-set-back-lets-a-short-copy-count.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
-| F13 | [A catalog that hears no file node calls every file lost](bug-catalog-gave-up-every-node.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | open |
 | G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | open |
 | G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | open |
-| G13 | [A version that a former limit hid can lend its timestamp to a gateway's put](bug-hidden-version-lends-its-timestamp.md) | open |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
@@ -221,7 +222,11 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C41 | [Servers that wake after a cold start hide cells that come back](bug-late-wakers-hide-cells-that-come-back.md) | fixed |
 | C42 | [A leap of the only machine of servers expires cells if the active coordinator is there too](bug-leap-of-the-only-machine-of-servers.md) | fixed |
 | C43 | [A server that is cut off while both of its clocks leap stamps cells in the future](bug-cut-off-server-stamps-by-a-leapt-clock.md) | fixed |
+| C46 | [Small leaps in quick succession expired cells early](bug-quick-small-leaps-add-up.md) | fixed |
 | C47 | [The return of a second machine stopped tables with a limit on age for some seconds](bug-a-join-caused-a-cold-start.md) | fixed |
+| C49 | [Heartbeats that arrived late backed a woken coordinator's time](bug-late-heartbeats-back-a-woken-coordinator.md) | fixed |
+| C51 | [A coordinator that had failed to read the marks of the time did not try again](bug-marks-were-not-read-again.md) | fixed |
+| C52 | [A server's first two witnesses could share a machine](bug-two-witnesses-on-one-machine.md) | fixed |
 | E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
 | E2 | [On HDFS, writes were acknowledged from one rack](bug-hdfs-acknowledges-from-one-rack.md) | fixed |
 | E4 | [A queued alteration undid the one before it](bug-queued-alter-undid-the-one-before.md) | fixed |
@@ -240,6 +245,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | E18 | [HDFS filled up, and puts were not refused](bug-hdfs-filled-up-with-no-refusal.md) | fixed |
 | E20 | [On HDFS, a cut between two DataNodes stopped the logs of a third machine](bug-hdfs-cut-between-datanodes-stopped-a-third.md) | fixed |
 | E21 | [On HDFS, a copy that was restarted for an upgrade passed for current](bug-hdfs-upgrade-restart-passed-for-current.md) | fixed |
+| E23 | [With `dfs.replication` at 1, writes were acknowledged from one disk](bug-hdfs-acknowledged-from-one-disk.md) | fixed |
+| E24 | [Empty archive volumes hid that HDFS was full](bug-hdfs-counted-volumes-of-other-types.md) | fixed |
 | F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
 | F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |
@@ -252,7 +259,12 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F10 | [A writer moved to two copies, of which one was on a hung disk](bug-writer-moved-onto-a-hung-disk.md) | fixed |
 | F11 | [An upgrade that was refused left two builds running](bug-refused-upgrade-left-two-builds-running.md) | fixed |
 | F12 | [A leader of the catalog that nobody could call led for ever](bug-catalog-leader-that-nobody-can-call.md) | fixed |
+| F13 | [A catalog that hears no file node calls every file lost](bug-catalog-gave-up-every-node.md) | fixed |
+| F17 | [Retiring was refused after it had ended](bug-retiring-was-refused-after-it-had-ended.md) | fixed |
 | F20 | [The search past a damaged entry took hours](bug-search-past-damage-never-ended.md) | fixed |
+| F21 | [`lost abandon` dropped a whole file because its last node stood still for a moment](bug-abandoning-dropped-a-file-whose-node-paused.md) | fixed |
+| F22 | [`lost abandon` deleted files that servers were reading](bug-abandoning-deleted-files-that-could-be-read.md) | fixed |
+| F30 | [Each retry began another search past a damaged entry](bug-each-retry-began-another-search.md) | fixed |
 | G1 | [A gateway's resets made scans end early, with no error](bug-node-scans-ended-early-with-no-error.md) | fixed |
 | G2 | [Long text came back spoilt through Google's Node client](bug-text-was-cut-inside-a-character.md) | fixed |
 | G3 | [Some regular expressions matched the wrong rows](bug-regex-confused-upper-and-lower-case.md) | fixed |
@@ -261,6 +273,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G7 | [A gateway's increment could be stamped just below an earlier change to its row](bug-increment-stamped-below-an-earlier-change.md) | fixed |
 | G8 | [Many slow scans through a gateway evicted each other](bug-slow-scans-evict-each-other.md) | fixed |
 | G9 | [A gateway that was overloaded with large values closed whole connections](bug-overloaded-gateway-closes-connections.md) | fixed |
+| G13 | [A version that a former limit hid can lend its timestamp to a gateway's put](bug-hidden-version-lends-its-timestamp.md) | fixed |
+| G14 | [On a copy of a table, a put at the timestamp that HBase's API shows vanished](bug-copy-forgot-who-picked-a-timestamp.md) | fixed |
 | K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](bug-rejecting-firewall-took-the-cluster-down.md) | fixed |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed |
@@ -289,6 +303,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | O11 | [`machine up` saved some bad options of the JVM](bug-some-jvm-options-are-saved-unchecked.md) | fixed |
 | O12 | [Two machines swapped addresses, and their callers never found them again](bug-connection-outlived-its-name.md) | fixed |
 | O13 | [The documented way to copy a table dropped its older versions and its timestamps](bug-documented-copy-dropped-versions.md) | fixed |
+| O14 | [A coordinator that nobody could find kept the listed ones standing by](bug-unlisted-coordinator-kept-the-listed-standing-by.md) | fixed |
+| O15 | [A relay went on carrying a client to the wrong server](bug-tunnel-outlived-its-name.md) | fixed |
 | R1, X6 | [A stranger's handshakes took a node's processor and memory](bug-strangers-handshakes-starved-nodes.md) | fixed |
 | R2, K33 | [One start on older data left it unreadable to both builds](bug-one-start-spoiled-older-data.md) | fixed |
 | S1, K5 | [Reads that waited kept flushed memory tables alive, and the server ran out of heap](bug-waiting-reads-fill-the-heap.md) | fixed |
@@ -309,6 +325,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | S19 | [A read of a wide row went on long after its timeout](bug-wide-read-outlasted-its-timeout.md) | fixed |
 | S21 | [A large write was passed by newer ones again and again](bug-large-writes-were-passed-again-and-again.md) | fixed |
 | T2, K20 | [An overload outlasted its cause by more than 10 s](bug-overload-outlasted-its-cause.md) | fixed |
+| T10 | [The file service's simulation killed the wrong client, and then never ended](bug-simulation-killed-the-wrong-client.md) | fixed |
 | X1 | [One ping halted any node](bug-one-ping-halted-any-node.md) | fixed |
 | X2, X4 | [A silent caller kept others' requests out](bug-silent-callers-kept-others-out.md) | fixed |
 | X3 | [A few small reads hung a gateway, long after their caller had left](bug-regex-on-empty-values-hung-a-gateway.md) | fixed |
@@ -318,6 +335,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | X9 | [Replacing the authority cut off every running client](bug-new-authority-cut-off-clients.md) | fixed |
 | X10 | [Large writes left a server's log no network buffers](bug-callers-buffers-starved-the-log.md) | fixed |
 | X11 | [A cut between all file nodes and the catalog stopped all writes](bug-file-nodes-found-no-relay-to-the-catalog.md) | fixed |
+| X12 | [A caller that only announced requests starved others' large writes](bug-announcements-starved-large-writes.md) | fixed |
+| X13 | [File nodes that restarted while cut off from the catalog found no relay](bug-restarted-file-nodes-found-no-relay.md) | fixed |
 | none (a fault of a test) | [The simulated months failed by chance](bug-months-test-failed-by-chance.md) | fixed |
 | none (a fault of the harness) | [A drill's pause waited for a process that was not its own](bug-pause-waited-for-a-stranger.md) | fixed |
 | none (the end of the hunt's notes on the coordinator) | [One exception would have stopped the coordinator's tick for good](bug-tick-stopped-for-good.md) | fixed |

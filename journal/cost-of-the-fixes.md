@@ -77,6 +77,10 @@ They came after `b2953162`. The two commands above were not run again. Each figu
 | [The search past damage](bug-search-past-damage-never-ended.md) | Behind a damaged header it can take 0.15 to 0.3 s for each megabyte |
 | HDFS: [slow disks](bug-hdfs-logs-stay-on-a-slow-disk.md) and [cut links](bug-hdfs-cut-between-datanodes-stopped-a-third.md) | With three DataNodes, a log has two copies while one is over a second slower, or cut off from another |
 | HDFS: [full disks](bug-hdfs-filled-up-with-no-refusal.md) and [restarts for an upgrade](bug-hdfs-upgrade-restart-passed-for-current.md) | Puts are refused earlier, by a gigabyte for each volume, and each process lists the volumes every 30 s. A fence makes a few more calls for each segment. [One DataNode, or a `dfs.replication` of 1](bug-hdfs-acknowledged-from-one-disk.md), is refused |
+| [Quick small leaps are gaps](bug-quick-small-leaps-add-up.md), and [heartbeats are dated by what they echo](bug-late-heartbeats-back-a-woken-coordinator.md) | With three machines or more, a pause of 1 to 2 s counts as a gap too, and costs a round of witnesses. While a table has a limit on age and all heartbeats take over 0.5 s, new servers wait for the time |
+| [Dead file nodes are called](bug-catalog-gave-up-every-node.md), also [by servers](bug-restarted-file-nodes-found-no-relay.md) | A call a second from the catalog's leader to each dead node, and about one from each server. Data is called lost only after the whole wait with no answer. Not timed |
+| [A port makes way only a third of the time](bug-announcements-starved-large-writes.md) | Bulky writes are served less fairly than the row above was measured with |
+| [A second copy on HDFS](bug-hdfs-clock-set-back-lets-a-short-copy-count.md) | A fence waits for the second quickest copy, and up to 10 s a segment if two of three are silent |
 | [Another format is refused](bug-refused-upgrade-left-two-builds-running.md) | One folder of another format keeps a whole machine from starting |
 | [Calls back to the catalog's leader](bug-catalog-leader-that-nobody-can-call.md), [more relays](bug-file-nodes-found-no-relay-to-the-catalog.md), [names looked up again](bug-connection-outlived-its-name.md), [revocation in clients](bug-clients-stayed-with-a-revoked-node.md) | Two small calls a second from each follower. Connections to a few servers while a peer is silent. One thread. Four small files read every 2.5 s. None was timed |
 

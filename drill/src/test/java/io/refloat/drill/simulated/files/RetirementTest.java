@@ -3,6 +3,7 @@ package io.refloat.drill.simulated.files;
 import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static io.refloat.drill.simulated.files.RepairScenario.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.refloat.protocol.files.CatalogGrpc;
@@ -156,6 +157,23 @@ class RetirementTest {
           }
           assertThat(it.status().getFileNodesList())
               .allMatch(node -> node.getRetirement() == Retirement.IN_SERVICE);
+        });
+  }
+
+  @Test
+  void aRetirementThatHasBegunIsNotRefusedLaterForWantOfNodes() {
+    RepairScenario.run(
+        scratch,
+        3,
+        4,
+        it -> {
+          List<String> leaving = List.of("file-node-4");
+          it.service.catalog.retire(leaving, false, WAIT);
+          it.service.fileNodes.get(1).kill();
+          it.service.simulation.driver().sleep(WAIT);
+
+          assertThatCode(() -> it.service.catalog.retire(leaving, false, WAIT))
+              .doesNotThrowAnyException();
         });
   }
 

@@ -16,7 +16,11 @@ record Retirements(CatalogState state) {
 
   /** Changes nothing if it gives a reason why not. */
   Optional<String> begin(List<String> names) {
-    Optional<String> refusal = unknownAmong(names).or(() -> tooFewWithout(names));
+    Optional<String> refusal = unknownAmong(names);
+    // Asked again, it changes nothing, and so has nothing to refuse.
+    if (refusal.isEmpty() && !named(names).stream().allMatch(NodeRecord::isLeaving)) {
+      refusal = tooFewWithout(names);
+    }
     if (refusal.isEmpty()) {
       named(names).stream()
           .filter(node -> !node.isLeaving())
