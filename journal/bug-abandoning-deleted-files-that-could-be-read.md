@@ -35,6 +35,6 @@ The list of what is lost also names the silent nodes.
 ## What is not covered
 
 - The rule is applied as the copy of the remains begins. A disk that returns later, even during the copy, is too late.
-- The order stands until it is carried out. If the copy must wait, say for room, and the last node meanwhile falls silent for the whole wait, its bytes are given up too.
+- The order stands until it is carried out. If the copy must wait, say for room, and the last node meanwhile falls silent for the whole wait, [its bytes are given up too](bug-order-to-abandon-outlives-what-was-shown.md).
 - Only the catalog counts silence. If it has no path to a node for the whole wait, and the node then also fails to answer whoever makes the copy, that node counts as silent.
 - A copy that is no longer listed counts only once the catalog's leader has seen it in that node's inventory.

@@ -8,10 +8,13 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.MoreCollectors;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.catalog.disk.RaftFolder;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.files.CatalogGrpc;
 import io.refloat.protocol.files.LookupRequest;
+import io.refloat.protocol.files.group.CatalogPeerGrpc;
 import io.refloat.protocol.files.group.LogPosition;
+import io.refloat.protocol.files.group.TermRequest;
 import io.refloat.storage.StorageException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -104,6 +107,30 @@ class CatalogGroupTest {
 
       catalog.create("under-the-next-leader");
     }
+  }
+
+  /** The bug shows within seconds. The long watch is for a busy machine. */
+  @Test
+  @KnownBug("F14")
+  void aLeaderThatClientsCanCallStaysThoughItsFollowersCannotCallOut() throws InterruptedException {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address leader = catalog.leader();
+      long term = termOf(catalog, leader);
+      List<Address> followers = catalog.membersOtherThan(leader);
+      catalog.cables().refuse((from, _, _) -> followers.contains(from));
+
+      for (int look = 0; look < 900; look++) {
+        Thread.sleep(200);
+        assertThat(termOf(catalog, leader)).as("the term, at look %d", look).isEqualTo(term);
+      }
+    }
+  }
+
+  private static long termOf(LocalCatalog catalog, Address member) {
+    return catalog
+        .callAt(member, CatalogPeerGrpc.getTermMethod(), TermRequest.getDefaultInstance())
+        .join()
+        .getTerm();
   }
 
   /** The network takes a refusal for a death, and so looks for no other way. */

@@ -18,6 +18,7 @@ import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
@@ -122,6 +123,64 @@ class AbandonDamagedLogTest {
             assertThat(store.storage().listLost("", 1)).isEmpty();
           }
         });
+  }
+
+  /** The operator was shown one damaged block. The copy must wait, since no server runs. */
+  @Test
+  @KnownBug("F15")
+  void soundBlocksAreKeptThoughTheirLastNodeIsAwayForLongAfterTheOrder() {
+    Simulation.run(
+        1,
+        simulation -> {
+          try (var store = new StoreOnFileService(simulation, Timeouts.DEFAULT, 1_000, scratch)) {
+            store.start();
+            RefloatClient client = store.connect(ClientOptions.DEFAULT);
+            Admin admin = client.admin();
+            admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
+            Table table = client.table("t");
+            Map<String, ByteString> rows = write(table);
+            admin.run(OperationRequest.flushTable("t"));
+            StoragePath file = store.storage().list(StorageLayout.SORTED_FILES, "", 9).getLast();
+            damage(file, 100_000, store.files());
+            FileNodeHost last = deleteAllCopiesButOne(file, store.files());
+            store.host(ownerOf(admin).getName()).kill();
+            assertThatThrownBy(() -> rows.keySet().forEach(table::get))
+                .isInstanceOf(RefloatException.class);
+            simulation.driver().sleep(WAIT);
+            var servers = new ArrayList<StorageHost>();
+            for (int number = 1; number <= StoreOnFileService.RACKS; number++) {
+              servers.add(store.host("server-" + number));
+              servers.getLast().kill();
+            }
+
+            admin.submit(OperationRequest.abandonLost(List.of(file.name())));
+            simulation.driver().sleep(SECOND.multipliedBy(5));
+            last.kill();
+            simulation.driver().sleep(SECOND.multipliedBy(70));
+            servers.forEach(StorageHost::start);
+            simulation.driver().sleep(WAIT);
+            last.start();
+            simulation.driver().sleep(WAIT);
+
+            assertThat(read(table).keySet()).hasSizeBetween(82, 99);
+          }
+        });
+  }
+
+  private static FileNodeHost deleteAllCopiesButOne(StoragePath file, SimulatedFileService files)
+      throws IOException {
+    var lookup = LookupRequest.newBuilder().setPath(file.name()).build();
+    SegmentId id =
+        SegmentId.of(
+            files.catalog.call(CatalogGrpc.getLookupMethod(), lookup, WAIT).getFile().getId());
+    List<FileNodeHost> holders =
+        files.fileNodes.stream().filter(node -> Files.exists(node.pathOf(id))).toList();
+    for (FileNodeHost node : holders.subList(1, holders.size())) {
+      node.kill();
+      Files.delete(node.pathOf(id));
+      node.start();
+    }
+    return holders.getFirst();
   }
 
   /** The end of a file of runs has its manifest. The log no longer has the edits. */
