@@ -15,7 +15,7 @@ A file passes from one DataNode of its pipeline to the next. The writer's own co
 
 ## The fix
 
-When [the disks of a slow pipeline](bug-hdfs-one-hung-disk-of-three-stops-every-log.md) are all quick, `HungDisks` tries each pair of them. If one pair syncs and another does not, the process avoids the DataNode that the good pair lacks, until the bad pair is quick again. The pair must meet the rule of two racks.
+When [the disks of a slow pipeline](bug-hdfs-one-hung-disk-of-three-stops-every-log.md) are all quick, `HungDisks` tries each pair of them. If one pair syncs and another does not, the process avoids the DataNode that the good pair lacks, until the bad pair is quick again or [its other DataNode is away](bug-hdfs-avoided-datanode-outlived-its-cut.md). The pair must meet the rule of two racks.
 
 `HdfsDefaultsTest.aLogLeavesADataNodeThatTheOthersCannotReach` failed without the fix. In the tester's script, with a cut of 50 s and Hadoop's default, no request took over 4 s and nobody was evicted (one run).
 

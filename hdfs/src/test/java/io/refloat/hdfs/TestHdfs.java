@@ -9,6 +9,7 @@ import io.refloat.storage.HdfsPlugin.Daemon;
 import io.refloat.storage.SharedStorage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.reflect.Field;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -164,6 +166,40 @@ final class TestHdfs implements AutoCloseable {
     return () -> {
       DataNodeFaultInjector.set(new DataNodeFaultInjector());
       healed.complete(null);
+    };
+  }
+
+  /** Packets between the two racks wait until the result is closed, or their DataNode stops. */
+  Closeable cutBetweenRacks(char one, char other) throws ReflectiveOperationException {
+    var rackOfThreads = new HashMap<Object, Character>();
+    var rackOfAddress = new HashMap<String, Character>();
+    for (var node : dataNodes.entrySet()) {
+      char rack = node.getKey().charAt(0);
+      if (rack == one || rack == other) {
+        rackOfThreads.put(fieldOf(node.getValue(), "threadGroup"), rack);
+        rackOfAddress.put(node.getValue().getDatanodeId().getXferAddr(), rack);
+      }
+    }
+    var healed = new CountDownLatch(1);
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void stopSendingPacketDownstream(@Nullable String next) throws IOException {
+            Character from = rackOfThreads.get(Thread.currentThread().getThreadGroup());
+            Character to = rackOfAddress.get(next);
+            if (from != null && to != null && !from.equals(to)) {
+              try {
+                healed.await();
+              } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("at a cut link");
+              }
+            }
+          }
+        });
+    return () -> {
+      DataNodeFaultInjector.set(new DataNodeFaultInjector());
+      healed.countDown();
     };
   }
 

@@ -90,6 +90,12 @@ public final class HungDisks {
     return mark != null;
   }
 
+  /** Nobody is avoided for its link to a DataNode that is away: no probe could ever clear it. */
+  void forgetLinksTo(DatanodeInfo away) {
+    hung.entrySet()
+        .removeIf(it -> !it.getKey().equals(away) && it.getValue().route().contains(away));
+  }
+
   private void compare(List<DatanodeInfo> pipeline, StoreRoot root) {
     // A pipeline may be short because it avoids a disk, which may be the better one by now.
     List<DatanodeInfo> nodes =

@@ -2,6 +2,7 @@ package io.refloat.hdfs.names;
 
 import io.refloat.environment.Environment;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -118,7 +119,11 @@ final class SilentDataNodes {
       }
       return true;
     } catch (IOException | RuntimeException e) {
-      return !(e instanceof SocketTimeoutException || e instanceof NoRouteToHostException);
+      boolean silent = e instanceof SocketTimeoutException || e instanceof NoRouteToHostException;
+      if (silent || e instanceof ConnectException) {
+        disks.forgetLinksTo(node);
+      }
+      return !silent;
     }
   }
 }
