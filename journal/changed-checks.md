@@ -143,3 +143,24 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `NewOwnerTest`, a shard that opens just in time | A known bug (T1) | Must pass. The same with values of 4 KB is the known bug | Stricter: the same scene and limit |
 | `CopyFileTest`, `StoredFormatsTest`, `HdfsFaultTest`'s other format, and the fixtures of the shard | | One more case; the formats' new numbers, with the same checksums; signatures | As strict |
 | `HdfsDefaultsTest`, a hung disk of three (E15) | A known bug. Each disk hung in turn, and an append had 5 s | Must pass. One disk hangs and an append has 15 s, with Hadoop's own timeout on the DataNodes. The log must then regain three copies, and be whole | **Weaker in time and in cases,** and stricter afterwards. The old check was not shown to be wrong: 15 s is still before Hadoop gives up, but a fix that took 14 s would pass, where it takes about three. By reading only; the old one was not run against the fix |
+| **Since `b2953162`** | | | |
+| `MutationsTest`, a put at the millisecond that is shown (three tests, one of them the known bug G4) | One put. The only cell had the new value, at the put's own timestamp | Two puts in turn. The only cell has the new value, at the timestamp of the version that it replaced. All must pass | The change follows [a changed behaviour](bug-put-at-a-shown-timestamp-vanished.md), and is as exact. Stricter by the second put. **It demands less in one respect, and the old check was not wrong:** a put is no longer read back at the timestamp that its client gave, but up to 999 microseconds later. So G4's old test would still fail, on the timestamp alone. The manual says so, and G12 and G13 came with it |
+| `MutationsTest`, an append over a timestamp in the future | It replaced that version | A new version, one microsecond later | The change. It is again what it was before G4's first fix, which is undone. As exact |
+| `DataModelTest`, the known bug G7 | An increment in whole milliseconds was not stamped below an earlier put to its row | Gone. `MutationsTest` demands the same through a gateway, twenty times, and that increments are not rounded | The change: the old check used a mutation that no longer exists. At first only the rounding was checked. The order is put back, and must pass |
+| `MutationsTest`, a predicate on a small cell of a large row | A known bug (G6) | Must pass, with the same row and filter. The same with a pattern is the known bug | Stricter |
+| `CallMemoryTest`, scans that are being read | A known bug (G8). Scans stalled and woke, and took nothing | Must pass. At each waking a scan takes 64 KB | The change. The old scene could not be told from a caller that takes a byte now and then, which must be evicted and now has a test. The same assertions. **Narrower:** 64 KB is exactly what the fix asks for, and comes every 0.1 s, so no slower reader is tried |
+| `AbandonDamagedLogTest`, a damaged file | A known bug (S14). After damage at its start the first row failed, and once the file was given up the last row was there | Must pass, with damage at the start, middle and end. Some row fails, and then 82 to 99 of 100 are there with the right values, also after a crash, and a deleted row stays deleted | Stricter in cases, values and number. At first it named no row, so any 18 could be missing. The old check was not wrong: we ran it, and it passed. The last row is put back |
+| `AbandonedWriteTest`, a write that waits in the client behind one of 3 MB (two tests) | It was small | It has 3 MB too | The change. A small write now rightly passes a bulky one, so the old scenes no longer had a write that waits. We ran them: one fails, and the other passes without staging its case. The same assertions, and `OverloadTest` checks who may pass whom |
+| `HdfsDefaultsTest`, a hung disk of three (E15) | One disk hung, and an append had 15 s | Each hangs in turn, and an append has 5 s, for a new writer and for one that lives through all three | Stricter. The first form is back, and the checks of copies and entries stay |
+| The coordinator's simulated servers | Called coordinators as a new client does | Are bound to their storage's cluster first | The change, which followed a failure of `FailureDetectionTest.aCoordinatorThatNoServerCanRejoinGivesWay` under the fix for K39. The stand-in was wrong: a real server binds itself before it joins. The same assertions and limits |
+| `Watchdog`, what is left in storage | Nothing but named files and live logs | Also the one marker of the latest cold start | The change. That marker is new, and must stay. As strict: an earlier or later one is still a stray |
+| `Machines`, the clock of storage | Shown only to servers | To coordinators too, as in a real cluster | As strict. The two older tests that show it have killed every coordinator by then |
+| `LostSegmentsTest`, the known bug F13 | With every file node paused, nothing was lost for 70 s | Must pass. With nodes that answer but cannot call out, nothing is lost for 70 s. Once they are paused it must be lost, but not before half of the wait, and be found again when they resume | The old check was wrong: paused nodes look like dead ones, whose data another test demands to be called lost. The same 70 s, and stricter by a log and a new leader. **It demands less:** nodes that the catalog cannot reach either way are still called lost. `SalvageTest` demands that giving their files up then keeps every byte |
+| `StoredFormatsTest`, the catalog's snapshot | One checksum for format 3 | Another, for the same number | **The old check was right by its own rule:** the snapshot gained a field with the fix for F13, and the number stayed. By reading it does no harm, since a missing field means what it did before, and format 3 was itself new. A build from between the two would not be refused, and would ignore the field |
+| `StoredFormatsTest`'s other lines, `HdfsFaultTest`'s other format, and the fuzzers' samples | Formats 2 and 3. The samples lacked a cell's new bit and the newest tags | Formats 3 and 4. The samples have both | Stricter. The old samples had let two changes of format pass with no new number |
+| `SeniorityTest`, a caller that has itself refused on purpose | Kept another out for exactly 5 s | For exactly 2 s | The change, which follows the fix for X12. As exact, and stricter on the hostile caller. One that waits honestly is also given way for less time, but `IntakeTest` still demands that it gets in |
+| The file service's simulation, a rack that stays down | Killed the client that had connected last | Kills the one that wrote | [The old check was wrong](bug-simulation-killed-the-wrong-client.md): it could kill the workload's client and spare the writer. Stricter, with the same seeds and limits |
+| `StoreCommandsTest`'s export, `RandomCommands` | A limit of 3 versions; no node answered | The largest limit; some answer | As strict. The same assertions |
+| `StrangersTest` (K39, K40), `RunningTimeTest` (C22, C29, C42, C46), `MachineCommandsTest` (O11), `PutInPlaceTest` (G13) | Known bugs | Must pass, with the same bodies. Those of C42 and O11 have one more assertion | Stricter. What is left of K39 has a new marked test. No test that had to pass has become a known bug |
+| `drill simulation`, `CopyFileTest` | | Also run stopped clocks; two more cases | Stricter. The old runs have the same seeds |
+| `ClusterClockTest`, `ExcessTest`, `SparePipelinesTest`, `IntakeTest`, `OverloadTest`, `PushdownTest`, `DiagnosisTest`, `HdfsSpaceTest`, `HdfsRestartTest`, `NameWatchTest`, `FaultyDisk`, `RepairScenario`, `TestLog`, `HeldStream`, `SimulatedGateways`, `ScriptedCluster`, `StandIn`, `TestHdfs`, `ToyTable`, and the fixtures of the shard | | Follow signatures, or can stage more | As strict. No assertion went, and nothing differs by default |

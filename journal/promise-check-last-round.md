@@ -10,7 +10,7 @@ It uses none of the project's checkers. The kinds of request and fault that it l
 
 **At `d4d8bdc4`, 14 of the 15 scenarios held, and promise 21 is broken.** No run after the cure for wrong clocks lost a write, applied one twice, gave a stale read, expired a cell early or kept a shard away for over 60 s.
 Seven scenarios were run again at `3199c45a`, after more fixes, with the same result.
-Another reviewer ran eight at `d81606af`, after the fixes to failure detection, handshakes and the time, and all held. `few-clocks` was not among them. [Later commits](#the-check-again-from-6dd0d7a9) have runs of their own.
+Another reviewer ran eight at `d81606af`, after the fixes to failure detection, handshakes and the time, and all held. `few-clocks` was not among them. [Later commits](#the-check-again-from-6dd0d7a9) have runs of their own, and so have [the latest](#the-check-again-from-b2953162).
 
 - **Timestamps are behind while most right clocks are missing (21).** In `few-clocks`, after a power cut, two of five machines have wrong clocks and a third stays away. Timestamps were then up to 15.9 s behind,
   and 11.6 s in the second run. All such answers came between that start and half a second after the clocks were mended. It is [an open bug](bug-timestamps-without-right-clocks.md). The check calls 22 broken whenever 21 is, but nothing expired early.
@@ -139,6 +139,42 @@ The first reviewer also ran programs of their own at `6dd0d7a9`, with real proce
 | A busy wide row, in two sizes | **broke 6 and 15**: [it could not be read](bug-compactions-made-a-wide-row-unreadable.md). A third, larger one was stopped with a get unanswered for 150 s |
 | A hung disk, a pause of 1.0 or 1.5 s, and a restart, on three racks | **broke 5, 38 and 39**, by the same bug as chaos above. It held with a pause of 0.5 s, and with none |
 | Logs of odd shapes, twice | held 2 and 37. The second was stopped after four shapes. It shared its cores with the model, and one change took 61 s |
+
+## The check again, from `b2953162`
+
+A tester made the runs at `b2953162`, and added five scenarios for faults that the check lacked: `wild`, `suspend`, `fullheirs`, `long` (one fault that lasts) and `rejects` (a firewall, on three racks). Somebody else made the later runs. Neither wrote the code.
+
+| commit | scenario | seed | writes | longest outage | verdict |
+|---|---|---|---|---|---|
+| `b2953162` | `wild` | 144203490 | 87,229 | 13.6 s | held |
+| `b2953162` | `fullheirs` | 430355151 | 63,800 | 18.7 s | **broke 1, 4, 16, 19, 21** |
+| `b2953162` | `suspend` | 381809467 | 98,380 | 10.5 s | held |
+| `b2953162` | `rejects` | 951125982 | 56,658 | 85.8 s | **broke 5** |
+| `b2953162` | `long` | 113005205 | 100,074 | 9.0 s | **broke 30** |
+| `b2953162` | `big` | 327649374 | 37,685 | 28.7 s | held |
+| `b2953162` | `long` | 381878552 | 75,816 | 10.4 s | held |
+| `b2953162` | `fullheirs` | 329149356 | 45,994 | 9.2 s | held |
+| `b2953162` | `disks` | 181233613 | 105,921 | 33.8 s | held |
+| `b2953162` | `racks` | 367357658 | 109,575 | 29.8 s | held |
+| `3ddd2685` | `clocks` | 983843803 | 114,852 | 24.7 s | held |
+| `3ddd2685` | `power` | 326295808 | 103,709 | 24.8 s | held |
+| `3ddd2685` | `rejects` | 951125982 | 98,345 | 7.2 s | held |
+| `3ddd2685` | `long` | 113005205 | 98,617 | 7.5 s | held |
+| `3ddd2685` | `gateway` | 580108144 | 92,351 | 40.6 s | held |
+| `706ad976` | `partitions` | 374029764 | 125,513 | 7.0 s | held |
+| `706ad976` | `one-host` | 683608824 | 145,439 | 13.6 s | held |
+| `706ad976` | `full` | 922614645 | 80,728 | 29.2 s | held |
+| `706ad976` | `big` | 665902610 | 46,118 | 43.2 s | held |
+| `706ad976` | `disks` | 125876940 | 135,266 | 5.8 s | **broke 41** |
+| `ab8336b3` | `mixed` | 308473335 | 114,870 | 35.7 s | held |
+| `ab8336b3` | `few-clocks` | 697061106 | 129,760 | 28.2 s | **broke 21, 22** |
+| `ab8336b3` | `heirs` | 300854055 | 133,273 | 13.4 s | held |
+
+- `rejects` broke 5 by [F12](bug-catalog-leader-that-nobody-can-call.md), and `long` broke 30 by [X11](bug-file-nodes-found-no-relay-to-the-catalog.md) and [F13](bug-catalog-gave-up-every-node.md). Both seeds held after the fixes for the first two.
+- `disks` broke 41 by [F17](bug-retiring-was-refused-after-it-had-ended.md), which has since been fixed.
+- `few-clocks` broke 21, and with it 22, by [the open bug](bug-timestamps-without-right-clocks.md): timestamps were up to 11.5 s behind.
+- In `fullheirs` with seed 430355151 the machine's own wall clock jumped, so the checker's true time was 10 s behind. Every missing cell was in the family with a limit on age, and the one that the tester worked through had rightly expired. The tester counts that run as void. The others were not worked through.
+- None of the later runs exercised 3, 10 to 13, 26, 31, 33 to 36, 43 to 49 or 51 to 58.
 
 ## What the list misses
 
