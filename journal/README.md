@@ -175,7 +175,11 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C50 | [If the last coordinator dies as it begins a cold start, tables with a limit on age stop](bug-unfinished-cold-start-stops-tables-with-an-age.md) | open |
 | E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | open |
 | E22 | [On HDFS, a clock that is set back lets a short copy of a log count alone](bug-hdfs-clock-set-back-lets-a-short-copy-count.md) | open |
+| E26 | [On HDFS with many DataNodes, finding one cut link forgets another](bug-hdfs-cut-links-undo-each-other.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
+| F14 | [A good leader of the catalog is unseated while most members cannot call out](bug-good-catalog-leader-is-unseated.md) | open |
+| F15 | [`lost abandon` gives up more than was shown if the last node goes away after the order](bug-order-to-abandon-outlives-what-was-shown.md) | open |
+| F16 | [A file node that restarts at a new address while cut off from the catalog stays dead](bug-moved-file-node-finds-no-relay.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | open |
 | G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | open |
@@ -247,6 +251,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | E21 | [On HDFS, a copy that was restarted for an upgrade passed for current](bug-hdfs-upgrade-restart-passed-for-current.md) | fixed |
 | E23 | [With `dfs.replication` at 1, writes were acknowledged from one disk](bug-hdfs-acknowledged-from-one-disk.md) | fixed |
 | E24 | [Empty archive volumes hid that HDFS was full](bug-hdfs-counted-volumes-of-other-types.md) | fixed |
+| E25 | [On HDFS, a healthy DataNode stayed avoided after the other end of its cut link died](bug-hdfs-avoided-datanode-outlived-its-cut.md) | fixed |
 | F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
 | F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |
