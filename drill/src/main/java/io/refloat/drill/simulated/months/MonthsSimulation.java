@@ -101,6 +101,8 @@ public final class MonthsSimulation implements Drill {
                 opened.register(
                     new StoreOnFileService(simulation, TIMEOUTS, SNAPSHOT_EVERY, scratch));
             store.start();
+            // Once a table has a limit on age, a server that joins waits for half of LIMIT.
+            simulation.driver().sleep(Duration.ofSeconds(10));
             try (RefloatClient operator = store.connect(CLIENT);
                 SharedStorage storage = store.storage()) {
               use.createTables(operator.admin());
