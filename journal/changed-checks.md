@@ -164,3 +164,4 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `StrangersTest` (K39, K40), `RunningTimeTest` (C22, C29, C42, C46), `MachineCommandsTest` (O11), `PutInPlaceTest` (G13) | Known bugs | Must pass, with the same bodies. Those of C42 and O11 have one more assertion | Stricter. What is left of K39 has a new marked test. No test that had to pass has become a known bug |
 | `drill simulation`, `CopyFileTest` | | Also run stopped clocks; two more cases | Stricter. The old runs have the same seeds |
 | `ClusterClockTest`, `ExcessTest`, `SparePipelinesTest`, `IntakeTest`, `OverloadTest`, `PushdownTest`, `DiagnosisTest`, `HdfsSpaceTest`, `HdfsRestartTest`, `NameWatchTest`, `FaultyDisk`, `RepairScenario`, `TestLog`, `HeldStream`, `SimulatedGateways`, `ScriptedCluster`, `StandIn`, `TestHdfs`, `ToyTable`, and the fixtures of the shard | | Follow signatures, or can stage more | As strict. No assertion went, and nothing differs by default |
+| `MonthsSimulationTest` | Created its tables while the servers joined | Waits 10 s first | The old check was wrong. Its limits are an hour, so [a new server's wait for the time](cluster-time.md#what-the-invariants-cost) took 37 minutes whenever the table came first, which a new schedule brought about. With the shipped limits, 40 seeds of 40 opened the table within about 1.4 s. As strict about growth: the same seed, limits, load and assertions. It no longer meets that race, and no other test was added for it |

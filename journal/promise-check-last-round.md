@@ -169,9 +169,10 @@ A tester made the runs at `b2953162`, and added five scenarios for faults that t
 | `ab8336b3` | `mixed` | 308473335 | 114,870 | 35.7 s | held |
 | `ab8336b3` | `few-clocks` | 697061106 | 129,760 | 28.2 s | **broke 21, 22** |
 | `ab8336b3` | `heirs` | 300854055 | 133,273 | 13.4 s | held |
+| `a0df6649` | `disks` | 125876940 | 129,074 | 25.5 s | held |
 
 - `rejects` broke 5 by [F12](bug-catalog-leader-that-nobody-can-call.md), and `long` broke 30 by [X11](bug-file-nodes-found-no-relay-to-the-catalog.md) and [F13](bug-catalog-gave-up-every-node.md). Both seeds held after the fixes for the first two.
-- `disks` broke 41 by [F17](bug-retiring-was-refused-after-it-had-ended.md), which has since been fixed.
+- `disks` broke 41 by [F17](bug-retiring-was-refused-after-it-had-ended.md), and held with the same seed after the fix.
 - `few-clocks` broke 21, and with it 22, by [the open bug](bug-timestamps-without-right-clocks.md): timestamps were up to 11.5 s behind.
 - In `fullheirs` with seed 430355151 the machine's own wall clock jumped, so the checker's true time was 10 s behind. Every missing cell was in the family with a limit on age, and the one that the tester worked through had rightly expired. The tester counts that run as void. The others were not worked through.
 - None of the later runs exercised 3, 10 to 13, 26, 31, 33 to 36, 43 to 49 or 51 to 58.
