@@ -13,7 +13,7 @@ go into `targets_missed`, as does a cluster that was not as old as intended. The
 **The files of an old shard are made, not waited for.** Size tiers leave one large file and several ever smaller ones, so the data comes in seven ever smaller fills with a `table flush` after each.
 At first each fill wrote all over the table. Small heaps then flushed each shard many times and compacted it all again: 4 GB took over seven minutes, and left 3.5 files a shard. The fills now go in order of key.
 
-**One machine gets 8 orphans for each heir, not Tidewell's 29.** With 29, a shard had 3 MB, and files that small are soon merged. A cluster on separate machines gets 29.
+**These runs had 8 orphans for each heir, not Tidewell's 29.** With 29, a shard had 3 MB, and files that small are soon merged. That lightened a check after it had failed, so the drill has 29 again.
 
 ## Every run
 

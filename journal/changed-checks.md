@@ -26,7 +26,7 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `ReadScopeTest`, a read that can never fit | Stopped in three cases, then in one | Stopped in four: large values and small columns, each in memory and in files | The old check. Every old case has its counterpart again, and they pass. **Weaker in size:** it stopped a read at 96 KB, and any read may now have 32 MB, which a value of 10 MB on the smallest heap needs |
 | The gateway's `HostileCallerTest`, a costly read | Had to end at its deadline, and then could also be refused | Alone it must end at its deadline and give its memory back. Amid a flood it may be refused | Both. A full gateway may rightly refuse, so the old check was wrong amid a flood. The case alone is as strict, and also checks the memory |
 | `drill lifetime`'s targets | A miss was listed, and failed nothing | A miss fails the run | The hunt. Stricter. Both recorded runs missed targets, it has not been run since, and no test runs it. By reading, the tiny example in its help now fails, since 20 MB are not twenty caches |
-| `drill lifetime`'s orphans for each heir | 29 | 8 on one machine, 29 on several | **Weaker on one machine, and the old check was not wrong.** The load was lightened after two runs that were slow, and missed the five files a shard. With 8 that target was still missed. Not put back, since we could not run it: it needs sixteen cores |
+| `drill lifetime`'s orphans for each heir | 29 | 29 again. For a while it was 8 on one machine | The old check. The load had been lightened after two runs that were slow, and missed the five files a shard. With 8 that target was still missed. It is put back |
 | `ReadBacklogTest`, 800 cold gets | Done in 2.3 s, and some *had* to be refused | Done in 5.1 s, and all must be answered | The old check was wrong to demand that gets with time left be refused. **Stricter on answers, weaker on time:** they take 3.6 s, so the old limit fails, and the new one has a wave of reads to spare. `SchedulingTest` holds gets to their deadlines |
 | `NewOwnerTest`, an unanswered backlog | Widened its window in 3 s | In 18 s | **Weaker.** It follows a window that was made to widen more slowly, [on measurements that were within the noise](starved-restart.md). The old check fails: 124 changes are sent, not 800. The slow start was a part of [T1](bug-chaos-on-two-cores-has-no-slack.md), and has since been removed |
 | `ClusterClockTest`, a machine that starts first with its clock ahead | Outvoted in 1 s | In 3 s | **Weaker, by 2 s** in which the time is an hour ahead. The old check fails. It cannot hold together with `reportsThatWaitedForABusyCoordinatorDoNotSetTheTimeBack`, which came with the change and shows a real bug |

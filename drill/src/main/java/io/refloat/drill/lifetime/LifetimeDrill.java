@@ -75,9 +75,7 @@ public final class LifetimeDrill implements Drill {
     if (!outside.isEmpty()) {
       Remote remote = outside.getFirst().cluster();
       List<String> racks = outside.stream().map(Outside::rack).toList();
-      LoadPlan load =
-          plan.load(
-              run.seed(), remote.servers(), racks.size(), LifetimePlan.TIDEWELLS_ORPHANS_PER_HEIR);
+      LoadPlan load = plan.load(run.seed(), remote.servers(), racks.size());
       return remote.perform(
           run,
           load,
@@ -93,12 +91,7 @@ public final class LifetimeDrill implements Drill {
     LocalCluster cluster = run.startCluster(run.shapeOr(plan::cluster), plan.tuning());
     Layout layout = cluster.layout();
     List<String> racks = layout.withRole(Role.SERVER).stream().map(Node::rack).distinct().toList();
-    LoadPlan load =
-        plan.load(
-            run.seed(),
-            layout.shape().servers(),
-            racks.size(),
-            LifetimePlan.ORPHANS_PER_HEIR_ON_ONE_MACHINE);
+    LoadPlan load = plan.load(run.seed(), layout.shape().servers(), racks.size());
     try (var stage = new Stage(run, cluster, load)) {
       Saboteur saboteur = rack -> RackOutage.cause(run, stage, rack, plan.warmUp());
       return play(run, new Venue(stage, load, layout.catalog(), racks, saboteur));

@@ -29,10 +29,7 @@ public record LifetimePlan(
   private static final int LEAST_RACKS = 5;
   private static final int MOST_LOSSES = 100;
 
-  static final int TIDEWELLS_ORPHANS_PER_HEIR = 29;
-
-  /** With more, shards that fit one disk together would be too small to keep five files each. */
-  static final int ORPHANS_PER_HEIR_ON_ONE_MACHINE = 8;
+  private static final int TIDEWELLS_ORPHANS_PER_HEIR = 29;
 
   /** A quarter of the reads are scans, which meet old rows in every file. */
   private static final int WRITES_PER_READ = 10;
@@ -55,10 +52,10 @@ public record LifetimePlan(
     return new ClusterShape(racks, servers, servers, 2);
   }
 
-  /** With as many shards as give each heir that share of a lost rack. */
-  LoadPlan load(long seed, int servers, int racks, int orphansPerHeir) {
+  /** With as many shards as give each heir Tidewell's share of a lost rack. */
+  LoadPlan load(long seed, int servers, int racks) {
     LoadPlan usual = shape.load(seed, servers);
-    int shards = orphansPerHeir * servers * (racks - 1);
+    int shards = TIDEWELLS_ORPHANS_PER_HEIR * servers * (racks - 1);
     return LoadPlan.of(seed, shards, writesPerSecond.orElse(usual.writesPerSecond()))
         .withRowBytes(usual.rowBytes())
         .withWritesPerRead(WRITES_PER_READ)
