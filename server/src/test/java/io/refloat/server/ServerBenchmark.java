@@ -21,6 +21,7 @@ import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Put;
 import io.refloat.protocol.data.WriteRequest;
 import io.refloat.protocol.table.KeyRange;
+import io.refloat.server.ahead.AheadPace;
 import io.refloat.server.upkeep.FlushThresholds;
 import io.refloat.storage.StoragePath;
 import io.refloat.storage.memory.Faults;
@@ -73,10 +74,12 @@ class ServerBenchmark {
     }
   }
 
+  /** It neither flushes nor splits ahead, so that its whole log is left for the heir to replay. */
   private StorageServer start(String name) {
     var settings =
         ServerSettings.of(new Identity(name, "rack", ANY_PORT), List.of(coordinator.address))
-            .withFlush(new FlushThresholds(1 << 30, 1 << 30, 1 << 30, Testbed.NEVER));
+            .withFlush(new FlushThresholds(1 << 30, 1 << 30, 1 << 30, Testbed.NEVER))
+            .withAhead(AheadPace.OFF);
     StorageServer server = StorageServer.start(settings, environment, network, storage);
     await().until(() -> coordinator.incarnationOf(name) > 0);
     return server;
