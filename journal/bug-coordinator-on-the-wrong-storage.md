@@ -10,6 +10,7 @@ It is cured unless the stray has servers of its own *and* none of the right coor
 
 If a coordinator *and a server* were started with another cluster's storage, as by one wrong file on their machine, and no other coordinator in a *new* client's list answers within a second, that client uses the other cluster without an error.
 So does one whose list is mostly of such coordinators. Give each coordinator the `--cluster-id` that `status` shows: it then refuses to start on any other storage.
+Keep that id apart from the storage's address, as on the command line. If both are in one file, and the whole file is another cluster's, they agree.
 
 ## How it showed
 
@@ -40,4 +41,7 @@ A server's list of coordinators is a second opinion, since a server reports only
 
 Take a client that is given the addresses a and b. In one history a is down and b is its sound standby, which has taken over. In the other a is down and b was started on the wrong storage, with a server beside it. The client sees the same, and in the first it must be served.
 Nor can b tell: the address of its storage is all that it was given. Calls from another cluster's servers prove nothing to it either, or one stray server could stop a sound coordinator.
+A note of its cluster on b's own disk would catch a file that is changed later, but not a first start or a new machine, where b has no note in either history.
+Nor does it help if the storage remembers its coordinators: a coordinator may be replaced by one at a new address, and in the second history b looks like that.
+A client could refuse until most of its list has answered, but then one dead coordinator of two would keep every new client out, until a human came.
 Somebody must name the cluster a second time, which is what `--cluster-id` does. `StrangersTest.norWhenTheStrayAloneAnswersAndHasAServer` shows it, and is expected to fail.

@@ -36,4 +36,14 @@ While a hostile writer sends one shard changes under thousands of client ids, an
 Stop that writer, or with TLS revoke its name.
 
 `RetryMemoryTest.aWriterWithManyIdsAndHighStampsPushesOutNoOtherClientsOutcome` shows it, and is expected to fail. The memory of outcomes is bounded, and knows callers only by the ids that they choose.
-Forgetting the hostile outcomes first would raise the horizon above every honest stamp. A cure needs a horizon for each certificate, in the log and the checkpoints, and was not tried.
+
+## Why it is open
+
+When that memory is full, a shard can forget an outcome or refuse a change, and it cannot tell a thousand honest clients from one caller with a thousand ids. Each small change that we considered is no better, or worse:
+
+- *Forget the highest stamps first.* The horizon would rise above every honest stamp, which is the first half of this bug again.
+- *Refuse stamps that are far ahead.* The same flood with true stamps pushes out the oldest outcome just as well. And honest clients whose clocks are wrong would be refused.
+- *Refuse changes while the memory is full of recent outcomes.* The hostile writer would then stop all of the shard's writes, where now it makes a rare one end as unknown.
+
+A cure needs a share of the memory and a horizon for each certificate, in the log and the checkpoints. That changes both formats and the rule that keeps a change from being applied twice, and does nothing without TLS.
+"Unknown" is a true answer, and a mistake in that rule would give false ones, so it was not tried.

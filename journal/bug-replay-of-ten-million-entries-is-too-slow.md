@@ -22,6 +22,8 @@ Keep a standby, which has read the log already; give coordinators processors of 
 The last run was not profiled. [An earlier profile](coordinator-restart.md#replay-is-bound-by-cache-misses) put 82% of the time in applying changes, on one thread, and 2% in fetching the log.
 The changes that it suggested were made then, and the figures above are from after them. No further fix has been tried.
 
+## Why it is open
+
 A quicker replay would only move the limit. The fault is that nothing bounds the log: while snapshots fail, the coordinator warns and goes on.
 It could refuse new operations then, but half of the entries are servers' flushes, and to refuse those would stop writes. We judged a slow restart to be the lesser harm.
 

@@ -20,7 +20,18 @@ The documents named only the server's limit, and the manual said without a limit
 ## Why it is open
 
 Those limits are what brings a dead server's shards back within 60 s. Without them, a server that died during a long absence of coordinators would leave a log of any length, and one heir would have to replay all of a shard's part.
-The brief promises the 60 s, so we kept the limits. A cure must let the next owner find flushed files without the coordinator's record, as by noting them in the log. That changes who decides which files a shard has, and was not tried.
+The brief promises the 60 s, so we kept the limits. Small heirs have [needed 25 s for 400 MB](recovery-memory.md#what-we-measured) of log that was not split ahead, and none is split ahead without a coordinator either.
+
+Two smaller changes were considered, and neither is a cure:
+
+- *Count only the edits that are in no file.* That is two lines, and writes would go on. But the log could not be trimmed, since only recorded files stand in for it. It would grow until the disks were full, and so would the next recovery.
+  A refusal that ends as soon as a coordinator starts would become an outage that goes on after it has started.
+- *Drop only the shard's limit.* Writes would stop all the same, at the server's limit, and then one busy shard would have stopped every other shard of its server.
+
+A cure must let the next owner find flushed files without the coordinator's record, as by noting them in the log. That changes who decides which files a shard has, and which files the sweep may delete.
+A mistake there loses acknowledged writes, and this bug loses none, so it was not tried.
+
+It breaks the promise that [reads and writes go on while there is no coordinator](../docs/promises.md#promises-that-other-evidence-must-show).
 
 ## The test
 

@@ -36,7 +36,7 @@ The largest cost in that profile was not here at all: 32% of samples were key co
 ## Figures
 
 `./dev mvn -q -pl server -am test -Dtest=ServerBenchmark`: one server, 400 shards, 109 bytes of log for each edit, gRPC
-on loopback, storage in memory with 1 ms for an append, clients in the same JVM. The 32 cores were shared with builds
+on loopback, storage in memory with 1 ms for an append, clients in the same JVM, [no splitting ahead](bug-server-benchmark-replayed-a-trimmed-log.md). The 32 cores were shared with builds
 and drills throughout, so these say little about the server's limit. Every run is listed.
 
 | load average | queue | batches of 1,000, changes/s | 64 single writers, /s | a lone write, ms | split, replay of 2.1 million edits, s |

@@ -209,6 +209,23 @@ class FailureDetectionTest {
         });
   }
 
+  /** Until they wake, they look just like three whose machines are gone. */
+  @Test
+  @KnownBug("C70")
+  void nobodyIsEvictedWhenMostServersPauseForNinetySeconds() {
+    SimulatedCluster.run(
+        1,
+        1,
+        4,
+        cluster -> {
+          List<SimulatedServer> paused = cluster.servers.subList(0, 3);
+          paused.forEach(server -> server.node.pause());
+          cluster.sleep(Duration.ofSeconds(90));
+          paused.forEach(server -> server.node.resume());
+          assertThat(cluster.recoveries()).isEmpty();
+        });
+  }
+
   /** Hazard 34: such a server can report neither a stalled log nor a flush. */
   @Test
   void aServerThatAnswersButNeverHeartbeatsIsEvicted() {
