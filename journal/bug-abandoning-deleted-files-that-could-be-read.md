@@ -20,6 +20,8 @@ One rule, in one place (`Remains.of`), for sorted files, runs and logs: **a byte
 2. Only after the answers is the catalog asked whether those that gave none have been silent for the whole wait, and whether the copies are still listed where they were.
 3. If not, all is tried again, from the question whether the file is lost at all. The operation waits meanwhile.
 
+Since then the rule has become stricter: [the node must have been silent when the order was given](bug-order-to-abandon-outlives-what-was-shown.md).
+
 The same rule cures [the node that stood still for a moment](bug-abandoning-dropped-a-file-whose-node-paused.md).
 A twin: a node that is known to have a whole copy which is no longer listed was forgotten after two seconds of silence. It now has the whole wait too.
 
@@ -35,6 +37,5 @@ The list of what is lost also names the silent nodes.
 ## What is not covered
 
 - The rule is applied as the copy of the remains begins. A disk that returns later, even during the copy, is too late.
-- The order stands until it is carried out. If the copy must wait, say for room, and the last node meanwhile falls silent for the whole wait, [its bytes are given up too](bug-order-to-abandon-outlives-what-was-shown.md).
 - Only the catalog counts silence. If it has no path to a node for the whole wait, and the node then also fails to answer whoever makes the copy, that node counts as silent.
 - A copy that is no longer listed counts only once the catalog's leader has seen it in that node's inventory.

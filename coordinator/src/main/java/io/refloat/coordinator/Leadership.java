@@ -85,7 +85,7 @@ final class Leadership implements Leader<ClusterState, Change, Effect> {
             term, settings.balancer(), loads, assignments::isFit, detector::isClusterBehind);
     deadLogs = new DeadLogs(term, leases, loads);
     membership = new MembershipService(term.engine(), detector, evictions, loads, time);
-    checks = new CheckService(term, deadLogs::troubleWith);
+    checks = new CheckService(term, deadLogs::troubleWith, deadLogs::isBeingGivenUp);
     admin = new AdminService(term.engine(), term.storage(), loads, balancer, checks);
     inspection = new InspectionService(term, admin, detector, evictions, loads, offlineHistory);
     maps = new MapService(term.engine(), term.environment());

@@ -1,6 +1,7 @@
 package io.refloat.storage;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -99,6 +100,13 @@ public interface SharedStorage extends AutoCloseable {
   default List<LostData> listLost(String after, int limit) {
     return List.of();
   }
+
+  /**
+   * Records, durably, that an operator gives up the nodes which hold {@linkplain #listLost lost}
+   * parts of those paths and are no longer waited for just now. Salvage passes over no other node:
+   * it fails until that one answers, or a later call gives it up too.
+   */
+  default void acceptLoss(Set<StoragePath> paths) {}
 
   /**
    * Fences a {@linkplain #listLost lost} log as well as can be, and returns all of it that live

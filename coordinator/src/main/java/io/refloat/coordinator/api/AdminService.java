@@ -10,6 +10,7 @@ import io.refloat.coordinator.operations.Refusal;
 import io.refloat.coordinator.placement.Loads;
 import io.refloat.coordinator.state.Change;
 import io.refloat.coordinator.state.ClusterState;
+import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.RowKey;
 import io.refloat.coordinator.state.Table;
 import io.refloat.procedure.Engine;
@@ -32,6 +33,7 @@ import io.refloat.protocol.admin.SubmitReply;
 import io.refloat.protocol.admin.SubmitRequest;
 import io.refloat.storage.SharedStorage;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -112,7 +114,7 @@ public final class AdminService {
     Token token = Requests.token(request);
     Duration deadline = Requests.deadline(request);
     String submitter = Requests.submitter(request);
-    return operationOf(request)
+    return operationOf(request, token)
         .thenCompose(
             operation ->
                 engine.transact(
@@ -131,11 +133,23 @@ public final class AdminService {
         .thenApply(Submission::reply);
   }
 
-  /** Only storage can say what is lost, and the core's thread must not wait for it. */
-  private CompletableFuture<Refusable> operationOf(SubmitRequest request) {
-    return request.hasAbandonLost()
-        ? checks.lossesAmong(Requests.lostPaths(request)).thenApply(AbandonLost::new)
-        : CompletableFuture.completedFuture(Requests.operation(request));
+  /**
+   * Only storage can say what is lost, and the core's thread must not wait for it. A retry is no
+   * new order, and must not give up what has been lost since.
+   */
+  private CompletableFuture<Refusable> operationOf(SubmitRequest request, Token token) {
+    if (!request.hasAbandonLost()) {
+      return CompletableFuture.completedFuture(Requests.operation(request));
+    }
+    List<String> paths = Requests.lostPaths(request);
+    return engine
+        .transact(view -> view.submitted(token).isPresent())
+        .thenCompose(
+            retry ->
+                retry
+                    ? CompletableFuture.completedFuture(List.<Loss>of())
+                    : checks.acceptLossesAmong(paths))
+        .thenApply(AbandonLost::new);
   }
 
   public CompletableFuture<Operation> getOperation(GetOperationRequest request) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +35,17 @@ public final class CheckService {
   private @Nullable CompletableFuture<ListLossesReply> latestGlance;
   private @Nullable CompletableFuture<CheckReply> latest;
 
-  /** {@code fenceTrouble} says why a dead server's log could not be fenced, if so. */
-  public CheckService(Term term, Function<Incarnation, Optional<String>> fenceTrouble) {
+  /**
+   * {@code fenceTrouble} says why a dead server's log could not be fenced, if so, and {@code
+   * isBeingGivenUp} whether an operator's order to give it up is under way.
+   */
+  public CheckService(
+      Term term,
+      Function<Incarnation, Optional<String>> fenceTrouble,
+      Predicate<Incarnation> isBeingGivenUp) {
     this.fenceTrouble = fenceTrouble;
     this.term = term;
-    this.losses = new LossSurvey(term);
+    this.losses = new LossSurvey(term, isBeingGivenUp);
   }
 
   /** Callers who come while a check runs share it, so a retry does not begin it again. */
@@ -62,9 +69,9 @@ public final class CheckService {
     return latestGlance.copy();
   }
 
-  /** Those of the paths that are lost just now. */
-  CompletableFuture<List<Loss>> lossesAmong(List<String> paths) {
-    return inBackground(() -> losses.among(Set.copyOf(paths)));
+  /** Those of the paths that are lost just now, which an operator is giving up. */
+  CompletableFuture<List<Loss>> acceptLossesAmong(List<String> paths) {
+    return inBackground(() -> losses.acceptAmong(Set.copyOf(paths)));
   }
 
   private CheckReply verify(Moment moment) {

@@ -18,6 +18,7 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,13 @@ import java.util.stream.Collectors;
 /**
  * Finds what shards need and shared storage has lost. Its methods block, and fail with a {@link
  * StorageException}; they ask of the core's thread only an image or two.
+ *
+ * <p>What has been given up stays listed while it holds up a shard, since its salvage may be
+ * waiting for a file node which only another order can give up.
+ *
+ * @param isBeingGivenUp whether an operator's order to give up a server's log is under way
  */
-record LossSurvey(Term term) {
+record LossSurvey(Term term, Predicate<Incarnation> isBeingGivenUp) {
   private static final int PAGE = 4096;
 
   /** The losses from which some shard of the image suffers. */
@@ -53,8 +59,21 @@ record LossSurvey(Term term) {
     return findingsIn(image(), lost, this::lacksLastSpan);
   }
 
-  /** Those of the paths that are lost. */
-  List<Loss> among(Set<String> paths) {
+  /** Those of the paths that are lost, once storage has recorded what is given up with them. */
+  List<Loss> acceptAmong(Set<String> paths) {
+    List<Loss> losses = among(paths);
+    var salvaged = new HashSet<StoragePath>();
+    for (Loss loss : losses) {
+      salvaged.add(new StoragePath(loss.path()));
+      if (loss.kind() == Loss.Kind.RUNS) { // whose edits are then sought in the log
+        salvaged.add(new StoragePath(StorageLayout.serverLog(loss.server().value())));
+      }
+    }
+    term.storage().acceptLoss(salvaged);
+    return losses;
+  }
+
+  private List<Loss> among(Set<String> paths) {
     Set<String> unlisted = neededBy(image());
     unlisted.retainAll(paths);
     unlisted.removeAll(unreadable().keySet());
@@ -112,12 +131,13 @@ record LossSurvey(Term term) {
     return lost;
   }
 
-  private static Findings findingsIn(
+  private Findings findingsIn(
       Image image, Map<String, List<Entries>> lost, Predicate<DeadLog> lacksLastSpan) {
     var losses = new ArrayList<Loss>();
     for (Incarnation server : unfenced(image)) {
       String path = StorageLayout.serverLog(server.value());
-      if (lost.getOrDefault(path, List.of()).contains(Entries.ALL)) {
+      List<Entries> parts = lost.get(path);
+      if (parts != null && (parts.contains(Entries.ALL) || isBeingGivenUp.test(server))) {
         losses.add(new Loss(Loss.Kind.LOG, path, server));
       }
     }
@@ -126,11 +146,10 @@ record LossSurvey(Term term) {
         losses.add(new Loss(Loss.Kind.LOG, log.path(), log.server()));
       }
     }
-    Set<String> givenUp = givenUpRuns(image);
     for (Manifest manifest : image.manifests()) {
       manifest
           .paths()
-          .filter(path -> lost.containsKey(path) && !givenUp.contains(path))
+          .filter(lost::containsKey)
           .forEach(path -> losses.add(new Loss(Loss.Kind.RUNS, path, manifest.server())));
     }
     lost.keySet().stream()
@@ -138,9 +157,13 @@ record LossSurvey(Term term) {
         .sorted()
         .forEach(path -> losses.add(new Loss(Loss.Kind.SORTED_FILE, path, Incarnation.NONE)));
     var index = new LossIndex(losses);
+    Set<String> givenUp = givenUpRuns(image);
     Set<Loss> felt =
         image.shards().stream()
-            .flatMap(shard -> index.hitsOn(shard).stream())
+            .flatMap(
+                shard ->
+                    index.hitsOn(shard).stream()
+                        .filter(hit -> shard.isMissed() || !givenUp.contains(hit.loss().path())))
             .map(LossIndex.Hit::loss)
             .collect(Collectors.toSet());
     return new Findings(image, losses.stream().filter(felt::contains).toList());

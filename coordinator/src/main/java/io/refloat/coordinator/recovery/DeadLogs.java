@@ -19,7 +19,6 @@ import io.refloat.storage.FencedLog.Span;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,8 +38,7 @@ public final class DeadLogs {
   private final Leases leases;
   private final Loads loads;
   private final Map<Incarnation, String> troubles = new ConcurrentHashMap<>();
-
-  private final Set<Effect.SalvageLog> salvaging = new HashSet<>();
+  private final Set<Effect.SalvageLog> salvaging = ConcurrentHashMap.newKeySet();
 
   public DeadLogs(Term term, Leases leases, Loads loads) {
     this.term = term;
@@ -51,6 +49,11 @@ public final class DeadLogs {
   /** Why the last attempt to fence its log failed, unless that is missing. For any thread. */
   public Optional<String> troubleWith(Incarnation server) {
     return Optional.ofNullable(troubles.get(server));
+  }
+
+  /** Whether an order that names its log is still to be carried out. For any thread. */
+  public boolean isBeingGivenUp(Incarnation server) {
+    return salvaging.stream().anyMatch(it -> it.server().equals(server) && it.tailGivenUp());
   }
 
   /** Fences the log, and records that it has. */

@@ -187,6 +187,11 @@ public final class FileService implements SharedStorage {
   }
 
   @Override
+  public void acceptLoss(Set<StoragePath> paths) {
+    new GivenUpNodes(names).record(paths, () -> nodes.newId().random());
+  }
+
+  @Override
   public FencedLog salvageLog(StoragePath path) {
     return retries.call(() -> salvageOnce(path));
   }

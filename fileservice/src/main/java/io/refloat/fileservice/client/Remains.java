@@ -2,9 +2,7 @@ package io.refloat.fileservice.client;
 
 import io.refloat.fileservice.client.Answers.Answer;
 import io.refloat.fileservice.segment.FrameRange;
-import io.refloat.fileservice.segment.SegmentId;
 import io.refloat.protocol.files.CopiesGrpc;
-import io.refloat.protocol.files.Copy;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.RemainsReply;
 import io.refloat.protocol.files.RemainsReply.Piece;
@@ -24,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * All the frames that disks still have of a lost segment. Whatever it lacks is given up for good,
  * so this is where that is judged: a byte is left out only if each node that is listed for the
- * segment has just answered without it, or has been silent for the whole wait and still is.
+ * segment has just answered without it, or is one of the {@link GivenUpNodes} and still silent.
  *
  * @param pieces in order of offset. Those of different copies may overlap
  * @param holders the nodes that have any
@@ -53,27 +51,13 @@ record Remains(List<Piece> pieces, List<Node> holders) {
       }
     }
     // Only now, since anything that the catalog said before the answers may be out of date.
-    requireOthersSilent(segment, heard, names);
+    new GivenUpNodes(names).requireAllBut(heard, segment);
     EntryReply now = names.lookUp(path);
     if (!now.getFile().equals(segment) && !now.getLog().getSegmentsList().contains(segment)) {
       throw new StorageException(Reason.UNAVAILABLE, "the copies of " + path + " have moved");
     }
     pieces.sort(Comparator.comparingLong(Piece::getOffset));
     return new Remains(pieces, holders);
-  }
-
-  static void requireOthersSilent(Segment segment, List<Node> heard, Names names) {
-    var awaited = new ArrayList<>(segment.getCopiesList().stream().map(Copy::getNode).toList());
-    awaited.removeAll(heard.stream().map(Node::name).toList());
-    if (!awaited.isEmpty()) {
-      awaited.removeAll(names.silentNodes());
-    }
-    if (!awaited.isEmpty()) {
-      throw new StorageException(
-          Reason.UNAVAILABLE,
-          "no answer from %s, which may have segment %s"
-              .formatted(String.join(" and ", awaited), SegmentId.of(segment.getId())));
-    }
   }
 
   /** The ping spares a long wait for a machine that is switched off. */

@@ -118,7 +118,7 @@ final class Sealer {
   private Segment closeAtLongest(LogRef log, Segment segment) {
     // That ends the writer's tokens, and makes the copies durable.
     List<Node> revoked = hearAll(revoke(segment, _ -> true)).stream().map(Testimony::node).toList();
-    Remains.requireOthersSilent(segment, revoked, names);
+    new GivenUpNodes(names).requireAllBut(revoked, segment);
     Remains left = Remains.of(log.path(), segment, nodes, names);
     return OpenSegment.sealed(SegmentId.of(segment.getId()), left.extent(), left.holders());
   }

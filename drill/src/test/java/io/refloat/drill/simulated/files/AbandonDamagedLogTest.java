@@ -18,7 +18,6 @@ import io.refloat.client.Scan;
 import io.refloat.client.Table;
 import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.segment.SegmentId;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.LostFile;
 import io.refloat.protocol.admin.ServerLocation;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,9 +126,47 @@ class AbandonDamagedLogTest {
   }
 
   /** The operator was shown one damaged block. The copy must wait, since no server runs. */
-  @Test
-  @KnownBug("F15")
-  void soundBlocksAreKeptThoughTheirLastNodeIsAwayForLongAfterTheOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soundBlocksAreKeptThoughTheirLastNodeIsAwayForLongAfterTheOrder(boolean ofRuns) {
+    lastNodeGoesAwayAfterTheOrder(
+        ofRuns,
+        it -> {
+          it.admin.submit(it.order); // a retry, by its token
+          it.store.files().simulation.driver().sleep(WAIT);
+          it.last.start();
+          it.store.files().simulation.driver().sleep(WAIT);
+
+          assertThat(read(it.table).keySet()).hasSizeBetween(82, 99);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherOrderGivesUpThatNodeToo(boolean ofRuns) {
+    lastNodeGoesAwayAfterTheOrder(
+        ofRuns,
+        it -> {
+          assertThat(it.admin.losses(true).getFirstList())
+              .map(LostFile::getPath)
+              .contains(it.file.name());
+
+          it.admin.run(OperationRequest.abandonLost(List.of(it.file.name())));
+
+          assertThat(read(it.table)).isEmpty();
+          assertThat(it.admin.losses(true).getFirstList()).isEmpty();
+        });
+  }
+
+  private record Pending(
+      StoreOnFileService store,
+      Admin admin,
+      Table table,
+      StoragePath file,
+      OperationRequest order,
+      FileNodeHost last) {}
+
+  private void lastNodeGoesAwayAfterTheOrder(boolean ofRuns, ThrowingConsumer<Pending> then) {
     Simulation.run(
         1,
         simulation -> {
@@ -139,8 +177,7 @@ class AbandonDamagedLogTest {
             admin.run(OperationRequest.createTable("t", List.of(Family.named("f")), List.of()));
             Table table = client.table("t");
             Map<String, ByteString> rows = write(table);
-            admin.run(OperationRequest.flushTable("t"));
-            StoragePath file = store.storage().list(StorageLayout.SORTED_FILES, "", 9).getLast();
+            StoragePath file = ofRuns ? onlyInRuns(store, admin) : flushed(store, admin);
             damage(file, 100_000, store.files());
             FileNodeHost last = deleteAllCopiesButOne(file, store.files());
             store.host(ownerOf(admin).getName()).kill();
@@ -153,18 +190,32 @@ class AbandonDamagedLogTest {
               servers.getLast().kill();
             }
 
-            admin.submit(OperationRequest.abandonLost(List.of(file.name())));
+            var order = OperationRequest.abandonLost(List.of(file.name())).withToken("once");
+            admin.submit(order);
             simulation.driver().sleep(SECOND.multipliedBy(5));
             last.kill();
             simulation.driver().sleep(SECOND.multipliedBy(70));
             servers.forEach(StorageHost::start);
             simulation.driver().sleep(WAIT);
-            last.start();
-            simulation.driver().sleep(WAIT);
-
-            assertThat(read(table).keySet()).hasSizeBetween(82, 99);
+            then.accept(new Pending(store, admin, table, file, order, last));
           }
         });
+  }
+
+  private static StoragePath flushed(StoreOnFileService store, Admin admin) {
+    admin.run(OperationRequest.flushTable("t"));
+    return store.storage().list(StorageLayout.SORTED_FILES, "", 9).getLast();
+  }
+
+  /** The writer leaves the segment, which is deleted once the run has its edits. */
+  private static StoragePath onlyInRuns(StoreOnFileService store, Admin admin)
+      throws IOException, InterruptedException {
+    long owner = ownerOf(admin).getIncarnation();
+    FileNodeHost holder = rot("r100", StorageLayout.serverLog(owner), store.files()).getFirst();
+    holder.kill();
+    holder.start();
+    store.files().simulation.driver().sleep(SECOND.multipliedBy(65));
+    return store.storage().list(StorageLayout.aheadFolder(owner), "", 9).getFirst();
   }
 
   private static FileNodeHost deleteAllCopiesButOne(StoragePath file, SimulatedFileService files)

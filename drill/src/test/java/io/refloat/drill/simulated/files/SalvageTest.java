@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +178,7 @@ class SalvageTest {
               .isInstanceOf(StorageException.class);
           it.await(60, status -> status.getRepair().getLost() == 1);
 
+          it.client.acceptLoss(Set.of(file));
           last.process().pause();
           it.driver.after(RepairScenario.SECOND.multipliedBy(15), last.process()::resume);
 
@@ -200,6 +202,33 @@ class SalvageTest {
           it.driver.sleep(RepairScenario.SECOND.dividedBy(4));
           it.driver.after(RepairScenario.SECOND.multipliedBy(5), it.node("file-node-3")::start);
 
+          assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
+        });
+  }
+
+  @Test
+  void aNodeThatFallsSilentAfterTheOrderIsWaitedForThoughAnEarlierOrderGaveItUp() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          loseTwoNodesAndRestartTheThird(it);
+          FileNodeHost last = it.node("file-node-3");
+          last.kill();
+          it.driver.sleep(RepairScenario.WAIT.multipliedBy(2));
+          it.client.acceptLoss(Set.of(LOG));
+          last.start();
+          it.driver.sleep(RepairScenario.WAIT);
+
+          it.client.acceptLoss(Set.of(LOG));
+          last.kill();
+          it.driver.sleep(RepairScenario.WAIT.multipliedBy(2));
+
+          assertThatThrownBy(() -> it.client.salvageLog(LOG))
+              .hasMessageContaining("no answer from file-node-3,");
+          last.start();
+          it.driver.sleep(RepairScenario.WAIT);
           assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
         });
   }
@@ -239,5 +268,6 @@ class SalvageTest {
     }
     it.node("file-node-3").start();
     it.await(40, status -> status.getRepair().getLost() > 0);
+    it.client.acceptLoss(Set.of(LOG));
   }
 }

@@ -1,0 +1,77 @@
+package io.refloat.fileservice.client;
+
+import io.refloat.fileservice.segment.SegmentId;
+import io.refloat.protocol.files.Copy;
+import io.refloat.protocol.files.ListLostReply;
+import io.refloat.protocol.files.Segment;
+import io.refloat.storage.StorageException;
+import io.refloat.storage.StorageException.Reason;
+import io.refloat.storage.StoragePath;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+
+/**
+ * The file nodes that were silent when an operator last gave up something that they held. The order
+ * may be carried out much later, and must not then take in a node that has gone away since.
+ *
+ * <p>The catalog has a counter for each such node, which is odd while the node is given up.
+ */
+record GivenUpNodes(Names names) {
+  private static final int PAGE = 4096;
+
+  /** Gives up the silent nodes of whatever is lost among {@code paths}, and takes back the rest. */
+  void record(Set<StoragePath> paths, LongSupplier callers) {
+    List<String> silent = names.silentNodes();
+    for (String node : holdersOfLost(paths)) {
+      long parity = silent.contains(node) ? 1 : 0;
+      for (long value = valueOf(node); value % 2 != parity; value = valueOf(node)) {
+        names.advanceGeneration(counterOf(node), value, callers.getAsLong());
+      }
+    }
+  }
+
+  /** Fails as {@code UNAVAILABLE} unless each node not heard was given up, and still is silent. */
+  void requireAllBut(List<Node> heard, Segment segment) {
+    var awaited = new ArrayList<>(segment.getCopiesList().stream().map(Copy::getNode).toList());
+    awaited.removeAll(heard.stream().map(Node::name).toList());
+    if (!awaited.isEmpty()) {
+      List<String> silent = names.silentNodes();
+      awaited.removeIf(node -> silent.contains(node) && valueOf(node) % 2 == 1);
+    }
+    if (!awaited.isEmpty()) {
+      throw new StorageException(
+          Reason.UNAVAILABLE,
+          ("no answer from %s, which may have segment %s. Start it, or if it is gone for good,"
+                  + " repeat 'refloat lost abandon' once it has been silent for the whole wait")
+              .formatted(String.join(" and ", awaited), SegmentId.of(segment.getId())));
+    }
+  }
+
+  private Set<String> holdersOfLost(Set<StoragePath> paths) {
+    var holders = new TreeSet<String>();
+    List<ListLostReply.Name> page = names.listLost("", PAGE);
+    while (!page.isEmpty()) {
+      page.stream()
+          .filter(lost -> paths.contains(new StoragePath(lost.getPath())))
+          .flatMap(lost -> lost.getSegmentsList().stream())
+          .flatMap(segment -> segment.getCopiesList().stream())
+          .forEach(copy -> holders.add(copy.getNode()));
+      page = names.listLost(page.getLast().getPath(), PAGE);
+    }
+    return holders;
+  }
+
+  private long valueOf(String node) {
+    return names.generation(counterOf(node));
+  }
+
+  /** A node's name may be as long as a counter's. */
+  private static String counterOf(String node) {
+    return "given-up/" + UUID.nameUUIDFromBytes(node.getBytes(StandardCharsets.UTF_8));
+  }
+}
