@@ -60,6 +60,7 @@ class HdfsRestartTest {
     ONE_IS_EMPTY,
     ONE_IS_GONE,
     TWO_ARE_GONE,
+    TWO_ARE_OLD,
     EACH_HAS_ANOTHER_BAD_CHUNK,
     ALL_ARE_EMPTY_AND_HDFS_CLOSES_IT,
     ALL_END_IN_ZEROS,
@@ -240,6 +241,24 @@ class HdfsRestartTest {
     crashed.log().assertWholeOnceFenced(storage);
   }
 
+  /** The next segment says where this one must end, however many copies agree on less. */
+  @Test
+  void oldCopiesDoNotReplaceASegmentThatIsKnownToBeLonger() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("known-end");
+    crashed.log().addEmptySegment();
+    List<String> holders = holdersOf(crashed.block());
+    hdfs.stop(holders);
+    inflict(Harm.TWO_ARE_OLD, crashed.block());
+    hdfs.start(holders.subList(0, 2));
+    try {
+      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
+          .hasMessageContaining("too few sound copies");
+    } finally {
+      hdfs.start(holders.subList(2, 3));
+    }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
   /** It then shows its copy as still being written. */
   @Test
   void aCopyIsNotCurrentIfItsDataNodeHasRestartedForAnUpgrade() throws IOException {
@@ -354,8 +373,8 @@ class HdfsRestartTest {
 
     void suffer(Harm harm, int place) throws IOException {
       switch (harm) {
-        case ONE_IS_OLD, ONE_IS_OLD_AND_HDFS_CLOSES_IT -> {
-          if (place == 0) {
+        case ONE_IS_OLD, ONE_IS_OLD_AND_HDFS_CLOSES_IT, TWO_ARE_OLD -> {
+          if (place < (harm == Harm.TWO_ARE_OLD ? 2 : 1)) {
             cut(bytes, 5 * CHUNK_BYTES);
             cut(checksums, HEADER_OF_CHECKSUMS + 5 * Integer.BYTES);
           }

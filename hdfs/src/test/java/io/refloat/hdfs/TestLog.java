@@ -79,6 +79,13 @@ final class TestLog {
     TestSegments.addAgain(directory, tree.list(open).orElseThrow().getLast());
   }
 
+  /** As if the writer had moved on from its first segment, and had closed only the second. */
+  void addEmptySegment() throws IOException {
+    try (HdfsTree other = hdfs.tree()) {
+      TestSegments.addEmpty(other, HdfsTree.pathOf(directory.inode()) + "/open", appended);
+    }
+  }
+
   /** Leaves its segment open. */
   void crash() throws IOException {
     tree.segmentClient().closeAllFilesBeingWritten(true);

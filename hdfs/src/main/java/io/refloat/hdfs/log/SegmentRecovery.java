@@ -166,12 +166,16 @@ public final class SegmentRecovery {
     if (end == UNKNOWN_END && LeaseRecovery.hasBegun(tree, segment)) {
       throw closedByHdfs(log, segment);
     }
-    if (found && reached && !whole.followed()) {
+    // Where the end is known and was not reached, acknowledged entries are missing.
+    boolean mayBeAll = end == UNKNOWN_END || end == segment.first();
+    if (found && reached && !whole.followed() && mayBeAll) {
       return whole.bytes();
     }
     if (complete) {
       throw new StorageException(
-          Reason.CORRUPT, "no copy of the segment " + segment.name() + " is whole");
+          Reason.CORRUPT,
+          "no copy of the segment %s is whole. If no disk with a better one can be had, %s"
+              .formatted(segment.name(), log.howToAcceptLoss()));
     }
     throw new IOException(
         ("too few sound copies of the segment %s can be read to know where it ends. If its other"
