@@ -1,6 +1,7 @@
 package io.refloat.cli.data;
 
 import com.google.protobuf.ByteString;
+import io.refloat.cli.frame.Escapes;
 import io.refloat.client.Cells;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,7 @@ record ColumnName(String family, @Nullable ByteString qualifier) {
     int colon = text.indexOf(':');
     return colon < 0
         ? new ColumnName(text, null)
-        : new ColumnName(
-            text.substring(0, colon), ByteString.copyFromUtf8(text.substring(colon + 1)));
+        : new ColumnName(text.substring(0, colon), Escapes.argument(text.substring(colon + 1)));
   }
 
   ByteString requireQualifier() {

@@ -23,7 +23,7 @@ public final class PutCommand extends RowCommand {
   @Parameters(index = "2", paramLabel = "F:Q", description = "Family and qualifier.")
   private String column;
 
-  @Parameters(index = "3", paramLabel = "VALUE")
+  @Parameters(index = "3", paramLabel = "VALUE", description = "Stored as given, with no escapes.")
   private String value;
 
   @Option(names = "--if-value", paramLabel = "OLD", description = "Only if the cell holds this.")

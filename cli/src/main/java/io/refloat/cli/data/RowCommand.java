@@ -2,6 +2,7 @@ package io.refloat.cli.data;
 
 import com.google.protobuf.ByteString;
 import io.refloat.cli.frame.ClientCommand;
+import io.refloat.cli.frame.Escapes;
 import io.refloat.client.RefloatClient;
 import io.refloat.client.Table;
 import picocli.CommandLine.Parameters;
@@ -11,13 +12,17 @@ abstract class RowCommand extends ClientCommand {
   @Parameters(index = "0", paramLabel = "TABLE")
   private String table;
 
-  @Parameters(index = "1", paramLabel = "ROW", description = "The row's key.")
+  @Parameters(
+      index = "1",
+      paramLabel = "ROW",
+      description =
+          "The row's key. Write keys and qualifiers as 'scan' prints them: \\\\ for a backslash, \\xNN for any byte.")
   private String row;
 
   abstract void run(Table table, ByteString row);
 
   @Override
   protected final void run(RefloatClient client) {
-    run(client.table(table), ByteString.copyFromUtf8(row));
+    run(client.table(table), Escapes.argument(row));
   }
 }

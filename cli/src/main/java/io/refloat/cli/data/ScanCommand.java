@@ -1,6 +1,6 @@
 package io.refloat.cli.data;
 
-import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.cli.frame.Escapes.argument;
 
 import io.refloat.cli.frame.ClientCommand;
 import io.refloat.cli.frame.CommandFailure;
@@ -43,7 +43,9 @@ public final class ScanCommand extends ClientCommand {
       throw new CommandFailure("give either --prefix, or --start and --end");
     }
     Scan scan =
-        prefix.isEmpty() ? Scan.range(copyFromUtf8(start), copyFromUtf8(end)) : Scan.prefix(prefix);
+        prefix.isEmpty()
+            ? Scan.range(argument(start), argument(end))
+            : Scan.prefix(argument(prefix));
     reading.print(client.table(table), scan.limit(limit), output());
   }
 }

@@ -37,6 +37,11 @@ public final class Escapes {
     return escaped.toString();
   }
 
+  /** A key or qualifier on the command line, which is written as every command prints it. */
+  public static ByteString argument(String text) {
+    return unescape(ByteString.copyFromUtf8(text).toString(ISO_8859_1));
+  }
+
   /** Undoes {@link #escape} on text that was read as ISO 8859-1, a character for each byte. */
   public static ByteString unescape(String raw) {
     var bytes = new byte[raw.length()];

@@ -1,6 +1,6 @@
 package io.refloat.cli.operations;
 
-import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.refloat.cli.frame.Escapes.argument;
 import static io.refloat.cli.frame.Escapes.escape;
 
 import io.refloat.cli.frame.ByteSizes;
@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
 /** {@code refloat shard}. */
 @Command(
     name = "shard",
-    description = "List, split, merge and move shards. A shard is named by any key in it.",
+    description =
+        "List, split, merge and move shards. A shard is named by any key in it, written as the list prints it.",
     footer = "refloat shard list metrics",
     subcommands = {
       ShardCommand.ListAll.class,
@@ -113,7 +114,7 @@ public final class ShardCommand {
 
     @Override
     OperationRequest request(String table, Admin admin) {
-      return OperationRequest.splitShard(table, copyFromUtf8(key));
+      return OperationRequest.splitShard(table, argument(key));
     }
   }
 
@@ -127,7 +128,7 @@ public final class ShardCommand {
 
     @Override
     OperationRequest request(String table, Admin admin) {
-      return OperationRequest.mergeShards(table, copyFromUtf8(key));
+      return OperationRequest.mergeShards(table, argument(key));
     }
   }
 
@@ -144,7 +145,7 @@ public final class ShardCommand {
 
     @Override
     OperationRequest request(String table, Admin admin) {
-      return OperationRequest.moveShard(table, copyFromUtf8(key), server);
+      return OperationRequest.moveShard(table, argument(key), server);
     }
   }
 }

@@ -89,6 +89,35 @@ class StoreCommandsTest {
   }
 
   @Test
+  void theKeyThatShardListPrintsNamesThatShard() throws IOException {
+    Path splits = Files.writeString(folder.resolve("splits"), "\\x01\nA\n\\x80\n\\xf0\n");
+    succeed("table create binary --family m --splits " + splits);
+
+    succeed("shard merge binary \\x01");
+    succeed("shard split binary \\xc0");
+    String owner = shards("binary").get(2).get("server").asText();
+    succeed("shard move binary \\x80 " + (owner.equals("server-1") ? "server-2" : "server-1"));
+
+    assertThat(shards("binary").findValuesAsText("start"))
+        .containsExactly("", "\\x01", "\\x80", "\\xc0", "\\xf0");
+    assertThat(shards("binary").get(2).get("server").asText()).isNotEqualTo(owner);
+    fail("shard split binary a\\b", "a backslash must begin");
+  }
+
+  @Test
+  void theKeyAndColumnThatScanPrintsNameThatCell() {
+    succeed("table create pasted --family m");
+    String cell = "é\\\\\tm:\\xff\tv\n";
+    assertThat(importInto("pasted", cell).exitCode()).isZero();
+
+    assertThat(succeed("get pasted é\\\\ --column m:\\xff --tsv").out()).isEqualTo(cell);
+    assertThat(succeed("scan pasted --prefix é\\\\ --tsv").out()).isEqualTo(cell);
+    assertThat(succeed("scan pasted --start é\\\\ --end \\xff --tsv").out()).isEqualTo(cell);
+    succeed("delete pasted é\\\\ m:\\xff");
+    assertThat(succeed("scan pasted --tsv").out()).isEmpty();
+  }
+
+  @Test
   void aCopyOfSeveralVersionsHasThemAllWithTheirTimestamps() {
     succeed("table create original --family m,versions=3");
     for (String value : List.of("oldest", "middle", "newest")) {
