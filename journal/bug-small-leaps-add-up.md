@@ -23,5 +23,5 @@ It tells the coordinator when it has refused an answer as ahead, which no wait i
 
 `RunningTimeTest.smallLeapsOfTheActiveCoordinatorDoNotAddUp`, which was marked as a known bug. `StoppedClocksRun` makes any one machine's clock up to twice as fast, with coordinators and without.
 
-**Limits.** It takes servers on three machines. [With fewer](bug-fast-clock-among-two-machines.md), a fast clock is still believed (C45). So is one that gains less than one part in 600, and one that runs [at several times its rate](bug-very-fast-clock-is-believed.md) (C48). [Leaps in quick succession](bug-quick-small-leaps-add-up.md) (C46) needed a fix of their own.
+**Limits.** It takes servers on three machines. [With fewer](bug-fast-clock-among-two-machines.md), a fast clock is still believed (C45). So is one that gains less than one part in 600, and one that runs [at over ten times its rate](bug-very-fast-clock-is-believed.md) (C48). [Leaps in quick succession](bug-quick-small-leaps-add-up.md) (C46) needed a fix of their own.
 A leap of under 2 s may count once if a cold start follows within a second, or while a table's limit on age has lately been raised.

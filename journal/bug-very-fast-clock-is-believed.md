@@ -1,4 +1,4 @@
-# A monotonic clock that runs at several times its rate expires cells early
+# A monotonic clock that runs at over ten times its rate expires cells early
 
 Id: C48. Status: open.
 
@@ -6,18 +6,21 @@ Found by: the developer, in virtual time, while attacking the fix of [C46](bug-q
 
 ## What a user sees
 
-One machine's monotonic clock gains over 2 s within about half a second, smoothly or in leaps of under half a second. Cells with a limit on age then expire early on every server, and timestamps are as far ahead.
-In virtual time, three times the true rate cost nothing. Five times, for 20 s, cost up to 48 s. It takes a faulty hypervisor or processor. Stop that machine.
+One machine's monotonic clock gains over 2 s within about a quarter of a second, smoothly or in leaps of under half a second. Cells with a limit on age then expire early on every server, and timestamps are as far ahead.
+In virtual time, ten times the true rate cost nothing. Twelve times, for 20 s, cost 5 s on the coordinator's machine, and fifteen times cost 140 s on another. If the machine's timers do not speed up with its clock, five times can be enough.
+It takes a faulty hypervisor or processor. Stop that machine.
 
 ## Cause
 
-No look at the clock is late, so the process sees no gap. Outvoting it takes one or two heartbeats, and by then its lead is over 2 s. Such a lead is believed on one machine's word.
+No look at the clock is late, so the process sees no gap. Outvoting it takes a timer and a round trip, and by then its lead is over 2 s. Such a lead is believed on one machine's word.
 
 ## What was tried
 
-The fix of C46 leaves out what a process did not see pass. Here the process sees all of it pass, so that fix does not reach this case.
+A coordinator now asks witnesses at the pace of its own clock, as servers do. That [cured rates up to ten](bug-fast-coordinator-outran-the-heartbeats.md) (C60). No pace is enough for every rate.
 
-Believing a far lead only from two machines was weighed, and not built. Of three machines, one that gains 3 s shows the same readings as two that were suspended for 3 s, as two virtual machines of one host can be.
-Today those two catch up with the third. Under that rule they would outvote it, and cells that it had hidden would come back. That fault seems the likelier one.
+We then built the rule that a far lead counts only from two machines, and that two witnesses take back a lead of any size. This page's test passed with it, and `twoMachinesOfThreeThatWereSuspendedTogetherDoNotOutvoteTheCoordinator` failed: timestamps were behind. It was undone.
 
-**Test.** `RunningTimeTest.aClockThatRunsSmoothlyAtManyTimesItsRateExpiresNothingEarly` is expected to fail.
+No rule passes both. Of three machines, one that gains 3 s between two messages shows the same readings as two that were suspended for 3 s, as two virtual machines of one host can be.
+Either the two catch up with the third, or they outvote it. We keep what is right after the suspension, which is the likelier fault.
+
+**Test.** `RunningTimeTest.norDoesOneAtSixtyTimesItsRate` is expected to fail.

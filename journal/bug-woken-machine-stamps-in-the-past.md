@@ -10,12 +10,16 @@ The machine with the active coordinator and a server is suspended, so that its c
 That lasts until a few seconds after a paused server is back, or until most wall clocks have been ahead for a minute. Nothing expires early, but such a put can stay hidden behind an older one that a client stamped.
 
 In a table with no limit on age, any server that was suspended does the same until it next hears a coordinator or a witness, which usually takes under a second.
+That needs its wall clock to have stood still too: one that shows the suspension [makes it ask first](bug-woken-server-stamped-plain-tables-in-the-past.md) (C61).
 
 ## Why it stays
 
 Take two runs. In one, this machine was suspended for 45 s, and the others stopped meanwhile. In the other, the others have just stopped, and the wall clocks have jumped ahead by 45 s for a moment. The machine sees the same in both.
 To follow the wall clocks at once would be right in the first. In the second it would put timestamps ahead, which is promised not to happen and [does not heal](bug-timestamps-without-right-clocks.md). To refuse for the minute that tells them apart would break the promise of 60 s.
 
-The second case could be cured by a round of witnesses for every write, as tables with a limit on age have. That has not been built: no table could then be written while [nobody confirms the time](bug-last-server-refuses-tables-with-an-age.md).
+The monotonic clocks of file nodes could tell the two runs apart. They are not asked, and HDFS shows none.
+
+For the second case we tried a round of witnesses before every write, which goes on even if nobody answers. In virtual time it doubled the time of each put, from 1.1 to 2.2 ms.
+On a server that had lost its witnesses and the coordinators, each put took 4 s instead of 1 ms, and this page's test still failed. That all but stops plain tables after ordinary crashes, so it was undone.
 
 **Test.** `RunningTimeTest.aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps` is expected to fail.

@@ -73,7 +73,7 @@ If that is before it took a shard over, or before it caught up, it refuses inste
   one thread made about 420 gets a second of such a table and 620 of another. 64 threads made 9,000 to 10,000, against 10,000 to 17,000.
 - A server that reaches no witness, no coordinator and no wall clock that agrees [refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md). If it reaches only the coordinator, each request to them takes a second or two. The servers of a cluster that has them all on one machine wait 100 ms for each while no coordinator runs.
 - While neither a coordinator nor the catalog can record the time, expiry stands still. A server that is paused or suspended then refuses those tables until one of them is back.
-- Other tables wait for one round after their server was paused for over 2 s.
+- Other tables wait for one round after their server was paused for over 2 s, and writes to them after [its wall clock has jumped](bug-woken-server-stamped-plain-tables-in-the-past.md).
 - If the only processes that know the time are paused, and no witness bears their gap out, it counts as time off: expiry is late by that much.
 - The protocol has a new call, `Witness`, on servers and coordinators, and three more fields. Nothing that is stored has changed.
 
@@ -92,6 +92,7 @@ Fixes for single cases kept leaving a neighbour open. These are what the three r
 **3. No one machine's clock makes the time run fast.**
 - A gap is borne out only by another machine, if the cluster has one.
 - The coordinator moves a server's copy by at most one part in 600. A larger difference, up to 2 s, is decided by two witnesses, in either direction. The coordinator goes back when most machines refuse its time.
+- While any server seems silent, the coordinator [asks two witnesses itself](bug-fast-coordinator-outran-the-heartbeats.md). Where servers are on only two machines, [it is the third clock](bug-third-machine-did-not-outvote-a-fast-clock.md).
 
 **4. Nothing is stamped while a gap is open**, in any table. The exception is a cluster of one machine while no coordinator answers, which goes by its wall clock.
 
@@ -107,7 +108,7 @@ Fixes for single cases kept leaving a neighbour open. These are what the three r
 One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
 No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster cannot tell that it was suspended while no coordinator answers.
 If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
-A fast clock is outvoted [only if servers are on three machines](bug-fast-clock-among-two-machines.md) and it runs [at under about four times its rate](bug-very-fast-clock-is-believed.md), and a machine that wakes alone [gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md).
+A fast clock is outvoted [only if servers and the active coordinator are on three machines](bug-fast-clock-among-two-machines.md) and it runs [at no more than about ten times its rate](bug-very-fast-clock-is-believed.md), and a machine that wakes alone [gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md).
 
 ## A majority of whom?
 
@@ -119,7 +120,7 @@ A majority is one of the machines that were recorded, not of those that happen t
 | when | the time steps (`ClusterClock`) |
 |---|---|
 | At a cold start | forwards, at once, when a majority agrees. After 10 s without one every table serves on the recorded line, `status` says that the time is in doubt, and the step is made as soon as there is one |
-| Otherwise | either way, when a majority has kept to another time for a minute. So even one machine rides out a short jump |
+| Otherwise | either way, when a majority has kept to another time for a minute. So even one machine rides out a short jump. [A takeover begins that minute again](bug-takeovers-put-off-a-step.md) |
 | Before the cluster's first table | also when more machines back another time than ever backed this one |
 
 If most machines are gone for good, the operator starts new ones, or vouches for the rest with `--trust-clocks`. A server whose wall clock is over 2 s off says so in its log, and in `refloat_clock_skew_seconds`.

@@ -28,6 +28,8 @@ public final class SimulatedNode implements Environment {
   private long wallOffsetMicros;
   private long missedNanos;
   private long leaptNanos;
+  private int rate = 1;
+  private long rateSetAtNanos;
   private long suspendedAt = -1;
   private boolean paused;
   private boolean killed;
@@ -115,6 +117,13 @@ public final class SimulatedNode implements Environment {
     jumpClock(by);
   }
 
+  /** From now on both clocks, and the timers that are set, run at so many times their true rate. */
+  public void runAt(int times) {
+    leap(Duration.ofNanos(gainedNanos()));
+    rate = times;
+    rateSetAtNanos = ranNanos();
+  }
+
   @Override
   public RecordedMetrics metrics() {
     return metrics;
@@ -122,12 +131,12 @@ public final class SimulatedNode implements Environment {
 
   @Override
   public long nanos() {
-    return monotonicOrigin + leaptNanos + ranNanos();
+    return monotonicOrigin + leaptNanos + ranNanos() + gainedNanos();
   }
 
   @Override
   public long wallMicros() {
-    return START_MICROS + wallOffsetMicros + ranNanos() / 1_000;
+    return START_MICROS + wallOffsetMicros + (ranNanos() + gainedNanos()) / 1_000;
   }
 
   /** The same on any machine, or a seed would not replay on another. */
@@ -154,7 +163,7 @@ public final class SimulatedNode implements Environment {
   @Override
   public Alarm after(Duration delay, Runnable action) {
     var alarm = new NodeAlarm(action);
-    alarm.set(delay);
+    alarm.set(rate == 1 ? delay : delay.plusNanos(rate - 1).dividedBy(rate));
     return alarm;
   }
 
@@ -170,6 +179,10 @@ public final class SimulatedNode implements Environment {
 
   private long ranNanos() {
     return (suspendedAt < 0 ? scheduler.now() : suspendedAt) - missedNanos;
+  }
+
+  private long gainedNanos() {
+    return (ranNanos() - rateSetAtNanos) * (rate - 1);
   }
 
   private void schedule(Runnable turn) {

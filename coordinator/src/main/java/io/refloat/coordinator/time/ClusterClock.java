@@ -12,9 +12,13 @@ import io.refloat.storage.ClockReading;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +82,9 @@ final class ClusterClock {
   private final Gaps looks;
 
   private final Map<String, Newcomer> newcomers = new HashMap<>();
+
+  /** Newcomers that have not yet shown this time. A slow answer may have set theirs behind. */
+  private final Set<String> mayLag = new HashSet<>();
 
   /** The running time less this process's monotonic clock. */
   private long offsetMicros;
@@ -228,6 +235,7 @@ final class ClusterClock {
     long readMicros = now;
     noteClaim(report, now);
     if (!sharesRunningTime(report)) {
+      mayLag.add(server);
       newcomers.merge(
           server,
           new Newcomer(now, report.getWallMicros() - now),
@@ -252,6 +260,9 @@ final class ClusterClock {
         if (knowsTime && isSettled) {
           takeOver(now);
         }
+      }
+      if (now + offsetMicros - running <= micros(timeouts.lag())) {
+        mayLag.remove(server);
       }
       // By its own copy of the time, the vote does not depend on how long the report took.
       readMicros =
@@ -308,7 +319,37 @@ final class ClusterClock {
         .setSteps(steps.count())
         .setShiftMicros(steps.shiftMicros())
         .setUnwatchedMicros(unwatchedMicros)
+        .setMachine(machine)
         .build();
+  }
+
+  boolean mayBeOutvotedBy(String server) {
+    return !mayLag.contains(server);
+  }
+
+  /**
+   * Returns what takes in the answers of two other machines, which are asked for their time after
+   * this call. If both are a little behind, this one goes back, as a server would. If they are far
+   * behind, they were suspended. A lead of less than a heartbeat is left to their refusals.
+   */
+  Consumer<List<ClockReport>> awaitWitnesses() {
+    long sent = monotonicMicros();
+    long offsetThen = offsetMicros;
+    return reports -> {
+      long now = monotonicMicros();
+      long shown =
+          reports.stream()
+              .mapToLong(it -> runningMicrosOf(it) + it.getUnwatchedMicros())
+              .max()
+              .orElseThrow();
+      long lead = sent + Math.min(offsetThen, offsetMicros) - shown;
+      if (hasTime
+          && reports.stream().allMatch(this::sharesRunningTime)
+          && lead > micros(timeouts.heartbeat())
+          && lead <= toleranceMicros) {
+        goBack(lead, now);
+      }
+    };
   }
 
   /** A leap of its own machine's clock looks like a pause, to all but other machines. */
@@ -466,13 +507,15 @@ final class ClusterClock {
     long most = report.getRefusedAboveMicros() - report.getRefusedAtMicros();
     OptionalLong agreed = holders.refused(from, most, report.getRefusedAtMicros(), now);
     if (agreed.isPresent() && agreed.getAsLong() < offsetMicros) {
-      log.debug(
-          "Most servers are {} ms behind, and are followed",
-          (offsetMicros - agreed.getAsLong()) / 1_000);
-      offsetMicros = agreed.getAsLong();
-      mayBeBehindUntilMicros = Math.min(mayBeBehindUntilMicros, now);
-      lastLead = null;
+      goBack(offsetMicros - agreed.getAsLong(), now);
     }
+  }
+
+  private void goBack(long byMicros, long now) {
+    log.debug("Other machines are {} ms behind, and are followed", byMicros / 1_000);
+    offsetMicros -= byMicros;
+    mayBeBehindUntilMicros = Math.min(mayBeBehindUntilMicros, now);
+    lastLead = null;
   }
 
   private void catchUp(long offset) {

@@ -1,5 +1,6 @@
 package io.refloat.coordinator.time;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import io.refloat.coordinator.core.Answer;
@@ -15,15 +16,19 @@ import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClockReport;
 import io.refloat.protocol.control.ClusterTime;
+import io.refloat.protocol.control.HostingGrpc;
+import io.refloat.protocol.control.WitnessRequest;
 import io.refloat.storage.ClockReading;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +60,7 @@ public final class Timekeeping {
   private @Nullable ClusterClock clock;
   private long advancedNanos;
   private long storageAskedNanos;
+  private long witnessesAskedNanos;
 
   /**
    * Does nothing until it is begun.
@@ -84,6 +90,7 @@ public final class Timekeeping {
             earlier,
             trustClocks);
     advancedNanos = term.nanos();
+    witnessesAskedNanos = advancedNanos;
     witnesses = new WitnessChoice(liveServers(transaction.state()));
     readMarks(transaction);
     askStorage();
@@ -171,6 +178,9 @@ public final class Timekeeping {
     ClusterState state = transaction.state();
     advancedNanos = term.nanos();
     readMarksOfTheSilent(transaction);
+    if (!silent.isEmpty() && clock().hasTime()) {
+      askWitnesses(state);
+    }
     if (clock().vouches()) {
       // A server with no witnesses serves even if no coordinator answers.
       witnesses = witnesses.among(liveServers(state));
@@ -187,6 +197,50 @@ public final class Timekeeping {
               transaction.change(new Change.TimeRecorded(record));
               transaction.send(new Effect.Start(() -> clock().becameDurable(record)));
             });
+  }
+
+  /**
+   * Servers also seem silent if this machine's clock runs fast. Their heartbeats would then come
+   * too seldom to outvote it before its lead is believed, so it asks at its own pace.
+   */
+  private void askWitnesses(ClusterState state) {
+    if (!hasPassed(term.timeouts().heartbeat(), witnessesAskedNanos)) {
+      return;
+    }
+    witnessesAskedNanos = term.nanos();
+    var machines = new HashSet<>(Set.of(machine));
+    List<Server> asked =
+        liveServers(state).stream()
+            .filter(it -> clock().mayBeOutvotedBy(it.name()))
+            .sorted(
+                comparingLong(
+                    it ->
+                        witnessesAskedNanos
+                            - heardNanos.getOrDefault(it.incarnation(), witnessesAskedNanos)))
+            .filter(it -> machines.add(TimeWire.machine(it.address().host(), it.rack())))
+            .limit(2)
+            .toList();
+    if (asked.size() < 2) {
+      return;
+    }
+    var question = WitnessRequest.newBuilder().setMachine(machine).build();
+    var reports = new ArrayList<ClockReport>();
+    Consumer<List<ClockReport>> weigh = clock().awaitWitnesses();
+    for (Server server : asked) {
+      term.call(
+          server,
+          HostingGrpc.getWitnessMethod(),
+          question,
+          term.timeouts().late(),
+          (_, answer) -> {
+            if (answer instanceof Answer.Replied(ClockReport report)) {
+              reports.add(report);
+              if (reports.size() == asked.size()) {
+                weigh.accept(reports);
+              }
+            }
+          });
+    }
   }
 
   /** This machine may have been suspended, and those that knew the time may have died meanwhile. */

@@ -210,6 +210,38 @@ class ClusterClockTest {
     }
   }
 
+  @Test
+  void twoWitnessesTakeTheTimeBackOnlyIfBothAreALittleBehind() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).set("c:1", 0).beat(5);
+          long before = cluster.clock.time().getNowMicros();
+
+          cluster.clock.awaitWitnesses().accept(List.of(cluster.behind(0), cluster.behind(900)));
+          cluster
+              .clock
+              .awaitWitnesses()
+              .accept(List.of(cluster.behind(2_100), cluster.behind(3_000)));
+          assertThat(cluster.clock.time().getNowMicros()).isEqualTo(before);
+
+          cluster.clock.awaitWitnesses().accept(List.of(cluster.behind(600), cluster.behind(900)));
+          assertThat(cluster.clock.time().getNowMicros()).isEqualTo(before - 600_000);
+        });
+  }
+
+  @Test
+  void aServerThatASlowAnswerHasSetBehindIsNoWitnessUntilItHasCaughtUp() {
+    run(
+        cluster -> {
+          cluster.set("a:1", 0).set("b:1", 0).set("c:1", 0).beat(5);
+
+          cluster.clock.heard("b:1", "b", "r", cluster.behind(600));
+          assertThat(cluster.clock.mayBeOutvotedBy("b:1")).isFalse();
+          cluster.clock.heard("b:1", "b", "r", cluster.behind(1));
+          assertThat(cluster.clock.mayBeOutvotedBy("b:1")).isTrue();
+        });
+  }
+
   private interface Script {
     void run(Cluster cluster) throws InterruptedException;
   }
@@ -274,6 +306,14 @@ class ClusterClockTest {
     private void store(TimeRecord next) {
       record = next;
       clock.becameDurable(next);
+    }
+
+    ClockReport behind(long millis) {
+      ClockReport own = clock.report(MACHINE);
+      return own.toBuilder()
+          .setClusterMicros(clock.time().getNowMicros() - millis * 1_000)
+          .setWallMicros(truth.wallMicros())
+          .build();
     }
 
     long error() {

@@ -114,6 +114,24 @@ class RunningTimeTest {
   }
 
   @Test
+  @KnownBug("C63")
+  void aStepOfAllClocksIsFollowedThoughCoordinatorsKeepChanging() {
+    run(
+        3,
+        Duration.ZERO,
+        cluster -> {
+          cluster.setClocks(ofHours(2));
+          for (int turn = 0; turn < 4; turn++) {
+            cluster.machines.all.forEach(Machine::killCoordinator);
+            cluster.machines.all.forEach(Machine::restore);
+            cluster.sleep(ofSeconds(40));
+          }
+
+          assertThat(cluster.errorOfANewTimestamp()).isEqualTo(ofHours(2).toSeconds());
+        });
+  }
+
+  @Test
   void halfOfTheMachinesServeATableWithALimitOnAge() {
     run(
         4,
@@ -791,7 +809,6 @@ class RunningTimeTest {
   }
 
   @Test
-  @KnownBug("C48")
   void aClockThatRunsSmoothlyAtManyTimesItsRateExpiresNothingEarly() {
     run(
         3,
@@ -811,6 +828,102 @@ class RunningTimeTest {
 
           assertThat(cluster.has("r")).isTrue();
         });
+  }
+
+  @Test
+  void norDoesOneWhoseTimersRunAsFast() {
+    for (int times : List.of(6, 8, 10)) {
+      expiresNothingEarlyAt(times);
+    }
+  }
+
+  @Test
+  @KnownBug("C48")
+  void norDoesOneAtSixtyTimesItsRate() {
+    expiresNothingEarlyAt(60);
+  }
+
+  private static void expiresNothingEarlyAt(int times) {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          cluster.leaveOneCoordinator();
+          cluster.put("r");
+          List<SimulatedNode> fast = cluster.machines.all.getFirst().processes();
+          fast.forEach(it -> it.runAt(times));
+          cluster.sleep(ofSeconds(20));
+          fast.forEach(it -> it.runAt(1));
+          cluster.sleep(ofSeconds(3));
+
+          assertThat(cluster.has("r")).isTrue();
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void twoMachinesOfThreeThatWereSuspendedTogetherDoNotOutvoteTheCoordinator() {
+    run(
+        3,
+        ofSeconds(2),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          cluster.leaveOneCoordinator();
+          cluster.put("r");
+          all.subList(1, 3).forEach(it -> it.server().suspend());
+          cluster.sleep(ofSeconds(3));
+          all.subList(1, 3).forEach(it -> it.server().resume());
+          cluster.sleep(ofSeconds(3));
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+          assertThat(cluster.has("r")).isFalse();
+        });
+  }
+
+  @Test
+  void withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved() {
+    for (int fast : List.of(0, 1, 2)) {
+      run(
+          3,
+          ofSeconds(25),
+          cluster -> {
+            List<Machine> all = cluster.machines.all;
+            all.getFirst().server().kill();
+            cluster.leaveOneCoordinator();
+            cluster.put("r");
+            all.get(fast).processes().forEach(it -> it.runAt(2));
+
+            for (int look = 0; look < 400; look++) {
+              cluster.sleep(Duration.ofMillis(50));
+              assertThat(cluster.has("r")).isTrue();
+            }
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+          });
+    }
+  }
+
+  @Test
+  void eitherOfTwoServersThatWasSuspendedBrieflyHidesWhatExpiredMeanwhile() {
+    for (int machines : List.of(2, 3)) {
+      for (int owner : List.of(machines - 2, machines - 1)) {
+        run(
+            machines,
+            ofSeconds(1),
+            cluster -> {
+              List<Machine> all = cluster.machines.all;
+              all.subList(0, machines - 2).forEach(it -> it.server().kill());
+              cluster.leaveOneCoordinator();
+              cluster.moveTo(all.get(owner));
+              cluster.put("r");
+              List<SimulatedNode> stopped = all.get(owner).processes();
+              stopped.forEach(SimulatedNode::suspend);
+              cluster.sleep(Duration.ofMillis(1_200));
+              stopped.forEach(SimulatedNode::resume);
+
+              assertThat(cluster.has("r")).isFalse();
+            });
+      }
+    }
   }
 
   @Test
@@ -1294,6 +1407,24 @@ class RunningTimeTest {
           cluster.sleep(ofSeconds(10));
 
           assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void aServerWhoseWallClockShowsThatItWasSuspendedAsksBeforeItStampsAnyTable() {
+    run(
+        3,
+        Duration.ZERO,
+        cluster -> {
+          cluster.put("learns where the shard is");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          SimulatedNode owner = cluster.ownerOfTheTable();
+          owner.suspend();
+          cluster.sleep(ofSeconds(45));
+          owner.jumpClock(ofSeconds(45));
+          owner.resume();
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
         });
   }
 

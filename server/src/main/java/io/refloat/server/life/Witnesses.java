@@ -23,6 +23,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ public final class Witnesses implements AutoCloseable {
   private final Set<Address> silent = ConcurrentHashMap.newKeySet();
 
   private volatile long gapsAskedAbout;
+  private volatile long wallLeadAskedAboutMicros;
   private volatile boolean closed;
   private volatile @Nullable Denial denial;
 
@@ -87,6 +89,7 @@ public final class Witnesses implements AutoCloseable {
     this.storageClocks = storageClocks;
     this.environment = environment;
     this.timeouts = timeouts;
+    wallLeadAskedAboutMicros = wallLeadMicros();
     roundTimes =
         environment
             .metrics()
@@ -119,6 +122,15 @@ public final class Witnesses implements AutoCloseable {
     return clock.gaps() != gapsAskedAbout;
   }
 
+  /**
+   * Whether the wall clock has moved against the monotonic one since the last round, as it does
+   * when a suspended machine wakes. That proves nothing, but a timestamp had better wait for a
+   * round.
+   */
+  public boolean mayHaveBeenSuspended() {
+    return Math.abs(wallLeadMicros() - wallLeadAskedAboutMicros) > timeouts.lag().toNanos() / 1_000;
+  }
+
   /** Whether tables with no limit on age may be written. They need no round while it holds. */
   public boolean mayStamp() {
     return clock.mayStamp();
@@ -149,6 +161,7 @@ public final class Witnesses implements AutoCloseable {
   private void begin(CompletableFuture<Boolean> round) {
     long began = environment.nanos();
     long gaps = clock.gaps();
+    long wallLead = wallLeadMicros();
     isVetoed = false;
     List<Address> all = clock.witnesses();
     (all.isEmpty() ? askAlone(gaps) : askPeers(all, gaps))
@@ -156,6 +169,7 @@ public final class Witnesses implements AutoCloseable {
         .thenAccept(
             reports -> {
               gapsAskedAbout = gaps;
+              wallLeadAskedAboutMicros = wallLead;
               roundTimes.record(environment.since(began));
               // A gap in the middle of a round leaves the clock behind what was confirmed.
               clock.noteAnswered(isVetoed || !reports.isEmpty());
@@ -167,6 +181,10 @@ public final class Witnesses implements AutoCloseable {
               round.complete(isConfirmed && clock.hidesWhatOthersDid());
               environment.start("confirm-time", this::beginNext);
             });
+  }
+
+  private long wallLeadMicros() {
+    return environment.wallMicros() - environment.nanos() / 1_000;
   }
 
   private void beginNext() {
@@ -201,7 +219,7 @@ public final class Witnesses implements AutoCloseable {
     long sent = environment.nanos();
     List<Address> first =
         all.stream().filter(it -> !silent.contains(it)).limit(ASKED_AT_FIRST).toList();
-    return (first.isEmpty() ? askStorage() : askEach(first))
+    return (first.isEmpty() ? askStorage() : askEach(first).thenCompose(this::withAThirdClock))
         .thenCompose(
             answers -> {
               clock.outvoted(answers, areOfTwoMachines(answers), sent);
@@ -211,6 +229,27 @@ public final class Witnesses implements AutoCloseable {
                   : completedFuture(reports);
             })
         .thenCompose(orElse(() -> askAll(all, gaps)));
+  }
+
+  /**
+   * If the only machine that answers has a small lead, either its clock is fast or this one was
+   * suspended. A coordinator on a third machine can tell which. Without one the lead is taken.
+   */
+  private CompletableFuture<List<ClockReport>> withAThirdClock(List<ClockReport> answers) {
+    if (areOfTwoMachines(answers) || answers.stream().noneMatch(clock::isALittleBehind)) {
+      return completedFuture(answers);
+    }
+    List<String> noThird = List.of("", question.getMachine(), answers.getFirst().getMachine());
+    return coordinator
+        .call(MembershipGrpc.getWitnessMethod(), question, timeouts.lag())
+        .handle(
+            (report, failure) ->
+                failure == null
+                        && clock.sharesRunningTime(report)
+                        && report.getUnwatchedMicros() == 0
+                        && !noThird.contains(report.getMachine())
+                    ? Stream.concat(answers.stream(), Stream.of(report)).toList()
+                    : answers);
   }
 
   /** The coordinator is asked only after the whole wait, in which it notices who is silent. */

@@ -172,7 +172,7 @@ public final class DataService {
         };
     if (desk.limitsAge(operations)
         || witnesses.isAfterAGap()
-        || (operations.stamps() && !witnesses.mayStamp())) {
+        || (operations.stamps() && (!witnesses.mayStamp() || witnesses.mayHaveBeenSuspended()))) {
       witnesses.confirm().thenAccept(run);
     } else {
       run.accept(false);
