@@ -286,7 +286,22 @@ class HdfsRestartTest {
     crashed.log().assertWholeOnceFenced(storage);
   }
 
-  /** The same, but the sound copies are out of reach. */
+  @Test
+  void aLoneCopyIsNotCurrentAfterAnUpgradeAndASetBackThatTheNameNodeRemembers() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("clock-remembered");
+    List<String> holders = stopAllAndUpgradeTheFirstWithAnOldCopy(crashed);
+    hdfs.pretendClockWasAhead(Duration.ofDays(1));
+    try {
+      assertThatThrownBy(() -> storage.fenceLog(crashed.log().path))
+          .hasMessageContaining("too few sound copies");
+    } finally {
+      hdfs.pretendClockWasAhead(Duration.ofDays(-1));
+      hdfs.start(holders.subList(1, 3));
+    }
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  /** The sound copies are out of reach, and nothing shows that the clock was set back. */
   @Test
   @KnownBug("E22")
   void aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay() throws IOException {

@@ -284,6 +284,14 @@ final class TestHdfs implements AutoCloseable {
     return Duration.ofMillis((Long) fieldOf(leases, "hardLimit"));
   }
 
+  /** Leaves the NameNode with what it would remember, had its clock been so far ahead until now. */
+  void pretendClockWasAhead(Duration by) {
+    for (DatanodeInfo node :
+        nameNode.getNamesystem().getBlockManager().getDatanodeManager().getDatanodes()) {
+      node.setLastBlockReportTime(node.getLastBlockReportTime() + by.toMillis());
+    }
+  }
+
   private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);

@@ -32,10 +32,10 @@ final class CopyQuorum {
 
   /**
    * Whether the others need not be heard. A copy may only seem current, since that is judged by a
-   * wall clock, so a second is waited for where one dead DataNode would still leave two.
+   * wall clock, so a second is waited for.
    */
   synchronized boolean needsNoMore() {
-    return answers.containsValue(Found.CURRENT) && (copies() >= 2 || pipeline.size() <= 2);
+    return answers.containsValue(Found.CURRENT) && copies() >= 2;
   }
 
   private long copies() {

@@ -110,17 +110,25 @@ public final class SegmentRecovery {
 
   /**
    * When the segment was made, or earlier. Both files were stamped by the NameNode, so no two
-   * clocks are compared. If that one has been set back, this is unknown or too late: see
-   * journal/bug-hdfs-clock-set-back-lets-a-short-copy-count.md.
+   * clocks are compared. If that one has been set back, and the NameNode has no trace of it, this
+   * is unknown or too late: see journal/bug-hdfs-clock-set-back-lets-a-short-copy-count.md.
    */
   private OptionalLong nanosWhenBegun(SegmentFile segment, SegmentPipeline spare, long beforeSpare)
       throws IOException {
     HdfsFileStatus old = tree.client().getFileInfo(segment.path());
     HdfsFileStatus recent = tree.client().getFileInfo(spare.stagingPath());
+    if (old == null || recent == null) {
+      return OptionalLong.empty();
+    }
+    // Any user is told of the segment's own DataNodes.
+    var nodes = new ArrayList<>(tree.dataNodes(DatanodeReportType.ALL));
+    LocatedBlock block = tree.client().getLocatedBlocks(segment.path(), 0).getLastLocatedBlock();
+    if (block != null) {
+      nodes.addAll(List.of(block.getLocations()));
+    }
     long millis =
-        old == null || recent == null
-            ? -1
-            : recent.getModificationTime() - old.getModificationTime();
+        NameNodeClock.withoutSetBack(recent.getModificationTime(), nodes)
+            - old.getModificationTime();
     return millis < 0
         ? OptionalLong.empty()
         : OptionalLong.of(beforeSpare - TimeUnit.MILLISECONDS.toNanos(millis));
