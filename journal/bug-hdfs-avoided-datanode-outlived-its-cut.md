@@ -22,4 +22,4 @@ A writer already calls each DataNode that it is offered. When one refuses the ca
 
 A DataNode that is cut off from several others is tried again when one of those goes away, and a log may wait some seconds until it is found out again.
 
-This does not cover a DataNode that is avoided for its own slow disk. By reading, if one of the other two dies meanwhile, new files may fail in the same way until the disk is quick again or the NameNode stops offering the dead one. That was not tried.
+A DataNode that is avoided for its own slow disk had the same fault. That is [E30](bug-hdfs-slow-datanode-avoided-though-needed.md).

@@ -51,6 +51,34 @@ class HdfsCutLinksTest {
   }
 
   @Test
+  void aSlowDiskIsUsedAgainWhenTooFewOthersAreLeft(@TempDir Path disks) throws Exception {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_ANY, WAITS_AT_A_CUT);
+        HdfsTree tree = hdfs.tree();
+        var _ = hdfs.slowDiskOf("b1", Duration.ofSeconds(2))) {
+      var root = new StoreRoot(tree, Environment.system(), hdfs.address(), "/store");
+      suspectUntilTheLastIsAvoided(root, "c1", "a1", "b1");
+      hdfs.stop(List.of("a1"));
+
+      assertThat(pipelineOfANewSegment(root)).containsExactlyInAnyOrder("b1", "c1");
+    }
+  }
+
+  @Test
+  void orWhenTheOthersAreAllInOneRackOfThree(@TempDir Path disks) throws Exception {
+    try (var hdfs =
+            new TestHdfs(disks, List.of("a1", "a2", "b1", "c1"), OFFERS_ANY, WAITS_AT_A_CUT);
+        HdfsTree tree = hdfs.tree();
+        var _ = hdfs.slowDiskOf("b1", Duration.ofSeconds(2))) {
+      var root = new StoreRoot(tree, Environment.system(), hdfs.address(), "/store");
+      suspectUntilTheLastIsAvoided(root, "c1", "a1", "b1");
+      root.redundancy().require(named(tree, "a1", "b1", "c1"));
+      hdfs.stop(List.of("c1"));
+
+      assertThat(pipelineOfANewSegment(root)).contains("b1");
+    }
+  }
+
+  @Test
   @KnownBug("E26")
   void aCutLinkStaysAvoidedWhenAnotherIsFound(@TempDir Path disks) throws Exception {
     List<String> names = List.of("a1", "a2", "b1", "c1");

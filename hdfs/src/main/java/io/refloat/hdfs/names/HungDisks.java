@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -94,6 +95,23 @@ public final class HungDisks {
   void forgetLinksTo(DatanodeInfo away) {
     hung.entrySet()
         .removeIf(it -> !it.getKey().equals(away) && it.getValue().route().contains(away));
+  }
+
+  /**
+   * Takes the {@code shunned} back unless the {@code rest} are enough, and says whether it took
+   * any.
+   */
+  boolean stopAvoidingIfTooFew(Set<DatanodeInfo> shunned, List<DatanodeInfo> rest) {
+    boolean any =
+        hung.entrySet()
+            .removeIf(
+                it ->
+                    shunned.contains(it.getKey())
+                        && !it.getValue().root().redundancy().isEnough(rest));
+    if (any) {
+      log.warn("The DataNodes {} are not enough, so new files no longer avoid slow ones", rest);
+    }
+    return any;
   }
 
   private void compare(List<DatanodeInfo> pipeline, StoreRoot root) {

@@ -9,7 +9,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.StorageType;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * when it has too few others. Hadoop's client would wait 18 s for each such pipeline, and then
  * often drop a healthy DataNode and wait again.
  */
-record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence)
+record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence, HungDisks disks)
     implements InvocationHandler {
   /** Places among the arguments of {@link ClientProtocol#addBlock}. */
   private static final int PATH = 0;
@@ -55,7 +57,8 @@ record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence)
             new Class<?>[] {ClientProtocol.class, Closeable.class},
             new LivePipelines(
                 other.getNamenode(),
-                new SilentDataNodes(other, disks, configuration, environment)));
+                new SilentDataNodes(other, disks, configuration, environment),
+                disks));
     return new DFSClient(null, (ClientProtocol) nameNode, configuration, null);
   }
 
@@ -73,8 +76,27 @@ record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence)
     }
   }
 
-  /** Where the others are too few to hold a block, it is left to wait for the silent ones. */
+  /** A slow DataNode is better than no file. */
   private Object addBlock(Method method, Object[] arguments) throws Throwable {
+    var shunned = new HashSet<DatanodeInfo>();
+    LocatedBlock block = addBlockAroundSilence(method, arguments, shunned);
+    List<DatanodeInfo> rest =
+        Stream.<DatanodeInfo>of(block.getLocations())
+            .filter(node -> !shunned.contains(node) && !silence.hasRefused(node))
+            .toList();
+    if (!disks.stopAvoidingIfTooFew(shunned, rest)) {
+      return block;
+    }
+    abandon(block, arguments);
+    return addBlockAroundSilence(method, arguments, shunned);
+  }
+
+  /**
+   * Adds to {@code shunned} those that it found silent. Where the others are too few to hold a
+   * block, it is left to wait for them.
+   */
+  private LocatedBlock addBlockAroundSilence(
+      Method method, Object[] arguments, Set<DatanodeInfo> shunned) throws Throwable {
     var block = (LocatedBlock) call(method, arguments);
     Object[] narrowed = arguments;
     for (int offers = 1; ; offers++) {
@@ -82,6 +104,7 @@ record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence)
       if (silent.isEmpty()) {
         return block;
       }
+      shunned.addAll(silent);
       LocatedBlock live = without(silent, block);
       List<DatanodeInfo> left = List.of(live.getLocations());
       if (offers >= (Redundancy.racksOf(left) >= 2 ? OFFERS_FOR_ALL_COPIES : MOST_OFFERS)) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -42,6 +43,7 @@ final class SilentDataNodes {
   private final Configuration configuration;
   private final Environment environment;
   private final Map<DatanodeInfo, Question> open = new ConcurrentHashMap<>();
+  private final Set<DatanodeInfo> refusing = ConcurrentHashMap.newKeySet();
 
   SilentDataNodes(
       DFSClient client, HungDisks disks, Configuration configuration, Environment environment) {
@@ -66,6 +68,11 @@ final class SilentDataNodes {
       }
     }
     return silent;
+  }
+
+  /** Whether nobody listened at its port, and it has not answered since. Asks nobody. */
+  boolean hasRefused(DatanodeInfo node) {
+    return refusing.contains(node);
   }
 
   private boolean comes(CompletableFuture<?> answer, Duration within) throws InterruptedException {
@@ -117,8 +124,12 @@ final class SilentDataNodes {
       } finally {
         RPC.stopProxy(dataNode);
       }
+      refusing.remove(node);
       return true;
     } catch (IOException | RuntimeException e) {
+      if (e instanceof ConnectException) {
+        refusing.add(node);
+      }
       boolean silent = e instanceof SocketTimeoutException || e instanceof NoRouteToHostException;
       if (silent || e instanceof ConnectException) {
         disks.forgetLinksTo(node);
