@@ -4,7 +4,7 @@ Id: E22. Status: open.
 
 Found by: a tester of [the fix of E21](bug-hdfs-upgrade-restart-passed-for-current.md), with real processes and Hadoop's own daemons.
 
-The case that the tester found is cured. A narrower one is left.
+The case that the tester found is cured, and so are two narrower ones. One is left, for which the attempt failed.
 
 ## What a user sees
 
@@ -13,7 +13,8 @@ Acknowledged writes are gone with no error, and `refloat check` passes. It takes
 1. A DataNode is shut down with `dfsadmin -shutdownDatanode ... upgrade` while a log is open on it, and the log's writer dies.
 2. It is back within the 50 s that Hadoop allows for that, with its copy cut short.
 3. The NameNode's clock is set back, so that the log's last segment seems younger than the DataNode's new process.
-4. No other copy can be read when the log is fenced, or the segment has only two copies.
+4. The NameNode has no trace of that. It has itself restarted since, or another has taken over, or every DataNode has reported its blocks anew, or the clock was ahead for only a short while.
+5. No other copy can be read when the log is fenced.
 
 To be safe, shut DataNodes down without `upgrade`. Their open copies then never count alone.
 
@@ -37,17 +38,38 @@ In `HdfsRestartTest`, `aCopyThatPassesForCurrentIsNotTakenAloneWhileOthersAnswer
 `aLoneCopyIsNotCurrentAfterAnUpgradeWhateverTheClocksSay` shows what is left, and is marked as a known bug.
 With the fix, the tester's script found 300 rows of 300.
 
+**Two copies.** The fence now waits for the other of two copies as well. `CopyQuorumTest` failed without that.
+
+**A set-back is undone.** The NameNode notes each DataNode's last heartbeat and last report of blocks by two clocks, its wall clock and a monotonic one, and shows both to its clients.
+If the two were further apart in any of those notes than they are now, the wall clock has been set back by that much, and the fence adds it to the segment's age (`NameNodeClock`).
+The DataNodes whose copies are out of reach are the best witnesses, since their notes stay as they were. The age can only grow by this, so it lets no copy count that the clock alone would have called doubtful for its DataNode's short life.
+A user that is not HDFS's superuser sees only the notes on the segment's own DataNodes.
+
+`HdfsRestartTest.aLoneCopyIsNotCurrentAfterAnUpgradeAndASetBackThatTheNameNodeRemembers` failed without it.
+We also ran the tester's script with both sound DataNodes kept away for a minute, and two empty ones to take new files. The fence waited for them, and 300 rows of 300 were found.
+
 ## What it cost
 
-A recovery waits for the second quickest copy instead of the quickest, so one dead DataNode is still not waited for.
-If two of the three are silent, it waits until their calls time out, which is 3 s each and 10 s at most for a segment, and then settles for the one copy as before. These times were not measured.
-A repeated rename takes one more call of the NameNode.
+A recovery waits for the second quickest copy instead of the quickest, so one dead DataNode of three is still not waited for.
+If all others are silent, it waits until their calls time out, which is 3 s each and 10 s at most for a segment, and then settles for the one copy as before. These times were not measured.
+A repeated rename takes one more call of the NameNode, and the recovery of a segment two more.
 
-## What was considered for the rest
+After the clock was set back by an hour, a copy counts alone only if its DataNode has run for an hour longer than the segment seems to exist, even if the segment was made afterwards.
+That lasts while the NameNode has a note from before: six hours by default, or longer if a DataNode is away. It matters only where no second copy can be read.
 
-None of these was built.
+## The attempt that failed
 
-- **Never count one copy alone.** A segment with two copies would need an operator after one DataNode died, and so would any segment after the loss of a rack that held two of its three.
-- **Wait for the other of two copies.** That makes the recovery 3 s slower when one DataNode has lost its power, and does not help while that one stays away.
-- **Keep the identity of each DataNode's process with the segment.** This would be the cure, but we found none in a DataNode's calls, only its uptime. Its web port tells when it started. Refloat would have to reach that port on every DataNode, and segments would need a new format.
-- **Measure the age by a monotonic clock.** The NameNode's starts anew with its machine, and differs between NameNodes. The fencing process's is of use only if that is older than the segment.
+The only rule without any clock is **never to count one copy alone**. We made that change, and the test of what is left passed.
+But `oneCopyIsEnoughIfItsDataNodeHasNotRestarted` then failed with "too few sound copies", and that test is of [a promise](../docs/promises.md).
+Shards would stay offline until an operator came, after one DataNode of a segment with two copies died, or after the loss of one rack where Hadoop's default puts two of three copies.
+One common fault would so break a promise, to guard against five rare ones together. We undid it.
+
+## Why no other fix is left
+
+A fence must tell a DataNode that has run all along from one that was restarted for an upgrade. Both show the copy in the same state, and the only thing that their calls say of the process is its uptime.
+That is of use only beside the segment's age, and no monotonic clock is sure to have seen both the segment's birth and the fence: the writer is dead, and the NameNode and the fencing process may both be new.
+
+Two designs would do without a clock. Neither is a repair, and neither was built.
+
+- **Keep each DataNode's time of start with the segment, as a mere name.** Only its web port tells that. Every writer would have to reach that port on every DataNode, and segments would need a new format.
+- **Keep a witness on each DataNode:** an open block with no writer, which any restart leaves in another state. That is a new kind of file, which must be placed, renewed and cleared away, and open files hold up the retiring of a DataNode.
