@@ -56,6 +56,7 @@ And a caller could rely on nothing more than now, because when its deadline pass
 **The window has since been narrowed.** A change tells its server how much longer its sender will wait, and a server begins none that has waited longer, for a processor or for storage.
 A gateway gave its own 70 s there, whatever its caller's deadline, so a busy server could begin a write a minute after its caller had tried again. It now gives what is left of the caller's deadline.
 `AbandonedAttemptTest.theStoreIsToldOnlyTheTimeThatTheCallerHasLeft` fails without that. The cost is that a server turns down a write with a short deadline sooner, and serves it before those with longer ones.
+Four ways in which a write was still begun after that deadline were [closed later](bug-write-begun-after-its-deadline.md).
 Time in the network, or in a server that is paused before it has read the request, is still counted by nobody. A cancellation before the deadline is not passed on, since the call to the server carries other callers' writes too.
 
 ## Attempts to break it

@@ -12,6 +12,7 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.knownbug.KnownBug;
 import io.refloat.simulation.Simulation;
@@ -111,6 +112,21 @@ class AbandonedAttemptTest {
 
           assertThat(store.timeoutsMillis.getFirst()).isBetween(7_000, 8_000);
           assertThat(store.timeoutsMillis.getLast()).isLessThan(2_000);
+        });
+  }
+
+  /** As after a pause, when the call's thread runs before the timer that would end the call. */
+  @Test
+  void noWriteIsBegunAfterItsCallersDeadlineThoughTheTimerIsLate() {
+    run(
+        (simulation, store, gateway) -> {
+          var headers = new Metadata();
+          headers.put(Metadata.Key.of("grpc-timeout", Metadata.ASCII_STRING_MARSHALLER), "10S");
+          HeldStream<?> call = begin(gateway, DELETE, "client", headers);
+          store.nodeOf("first").leap(ofSeconds(11));
+
+          assertThat(call.arrive().status.get().getCode()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+          assertThat(store.applied).isEmpty();
         });
   }
 

@@ -36,7 +36,9 @@ import io.refloat.protocol.table.TableSchema;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -55,6 +57,7 @@ final class SimulatedGateways {
   final List<Integer> timeoutsMillis = new ArrayList<>();
 
   private final Simulation simulation;
+  private final Map<String, SimulatedNode> nodes = new HashMap<>();
 
   SimulatedGateways(Simulation simulation) {
     this.simulation = simulation;
@@ -78,7 +81,7 @@ final class SimulatedGateways {
   }
 
   CallDispatcher add(String name, long memoryBytes) {
-    SimulatedNode node = simulation.node(name);
+    SimulatedNode node = nodeOf(name);
     var client = RefloatClient.connect(List.of(STORE), ClientOptions.DEFAULT, node.network(), node);
     var names = new ResourceNames(Optional.empty());
     var writes = new WriteHandlers(client, names, node);
@@ -88,6 +91,10 @@ final class SimulatedGateways {
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
     calls.addUnary(BigtableTableAdminGrpc.getDeleteTableMethod(), tables::delete);
     return calls;
+  }
+
+  SimulatedNode nodeOf(String gateway) {
+    return nodes.computeIfAbsent(gateway, simulation::node);
   }
 
   static Mutation set(String value) {

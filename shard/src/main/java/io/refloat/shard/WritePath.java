@@ -138,6 +138,8 @@ final class WritePath {
   /** Null, with nothing changed, if the premises cannot be had at once. */
   private @Nullable CompletableFuture<Outcome> tryToWrite(
       Change change, Source source, ReadScope scope) {
+    // It may have waited long, and a sender that has given up may have written something newer.
+    scope.checkDeadline();
     scope.allowWaiting(false);
     try {
       CompletableFuture<Outcome> outcome = writeUnderLock(change, source);

@@ -104,6 +104,18 @@ class CostlyReadTest {
     assertThat(show(get(waiting()))).containsExactly("g:last=v");
   }
 
+  /** Its sender may have tried again by then, and have written something newer. */
+  @Test
+  void aChangeThatHasWaitedBeyondItsDeadlineIsNotMade() {
+    shard.write("r", put("g:a", "newer"));
+    Change late = cluster.change("r", null, delete("g:a"));
+
+    assertThatThrownBy(() -> shard.shard().write(late, ReadScope.waiting(meter(Duration.ZERO))))
+        .isInstanceOf(MemoryMeter.LateException.class);
+
+    assertThat(show(get(waiting()))).containsExactly("g:a=newer");
+  }
+
   @Test
   void aConditionPassesMoreDeadCellsThanFitInMemory() throws InterruptedException {
     leaveDeadColumnsInFiles(1_500);

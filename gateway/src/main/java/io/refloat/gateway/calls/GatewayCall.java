@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayCall {
   private static final Context.Key<GatewayCall> CURRENT = Context.key("refloat-gateway-call");
 
+  private static final Status LATE =
+      Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed");
+
   /** The stream's own objects, and a parked thread. */
   private static final int BYTES_OF_ANY_CALL = 8 << 10;
 
@@ -116,6 +119,10 @@ public final class GatewayCall {
 
   /** Comes before anything that has an effect. Until then the call may be told that it had none. */
   public void beginChange() {
+    // After a pause this thread may run before the timer does.
+    if (timeLeft().filter(left -> !left.isPositive()).isPresent()) {
+      finish(LATE);
+    }
     synchronized (this) {
       checkAlive();
       beganChange = true;
@@ -222,8 +229,7 @@ public final class GatewayCall {
   }
 
   private void finishAfter(Duration time) {
-    Status late = Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed");
-    Environment.Alarm alarm = environment.after(time, () -> finish(late));
+    Environment.Alarm alarm = environment.after(time, () -> finish(LATE));
     var _ = end.thenRun(alarm::cancel);
   }
 

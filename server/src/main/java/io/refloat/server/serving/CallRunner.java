@@ -65,11 +65,9 @@ final class CallRunner<A, R> {
     var immediate = new Group(scheduler.meter(new Deadline(environment, arrivedNanos)));
     var waiting = new ArrayList<List<Integer>>();
     Map<ByteString, List<Integer>> waitingByRow = new HashMap<>();
-    long now = arrivedNanos;
     boolean unwanted = false;
     for (int index = 0; index < operations.count(); index++) {
       if (index % ITEMS_BETWEEN_CHECKS == 0) {
-        now = environment.nanos();
         unwanted = call.isOver();
       }
       RowOperations.Item item = operations.item(index);
@@ -77,7 +75,7 @@ final class CallRunner<A, R> {
       List<Integer> earlier = waitingByRow.isEmpty() ? null : waitingByRow.get(key);
       if (earlier != null) {
         earlier.add(index);
-      } else if (unwanted || now - deadlineNanos(index) >= 0) {
+      } else if (unwanted || isLate(index)) {
         immediate.refuseAsLate(index);
       } else if (lacksTime.test(item.shardId())) {
         immediate.add(index, () -> operations.refused(Refusals.NO_TIME));
@@ -116,10 +114,25 @@ final class CallRunner<A, R> {
   private Runnable beginWaiting(List<Integer> indexes, long table, Deadline deadline) {
     var group = new Group(scheduler.meter(deadline, table));
     ReadScope scope = ReadScope.waiting(group.meter);
-    indexes.forEach(index -> group.add(index, operations.begin(index, scope)));
+    for (int index : indexes) {
+      if (isLate(index)) {
+        group.refuseAsLate(index);
+      } else {
+        group.add(index, operations.begin(index, scope));
+      }
+    }
     scope.dropBlocks();
     scheduler.noteWaitingRead(group.meter.reservedBytes());
     return group::finish;
+  }
+
+  /**
+   * Asked just before each item, since its sender may have tried again while the one before it ran.
+   * A sender whose time is already up says one millisecond, as it cannot say less.
+   */
+  private boolean isLate(int index) {
+    return operations.item(index).timeoutMillis() == 1
+        || environment.nanos() - deadlineNanos(index) >= 0;
   }
 
   private long deadlineNanos(int index) {

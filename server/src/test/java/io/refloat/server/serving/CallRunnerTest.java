@@ -2,6 +2,7 @@ package io.refloat.server.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.refloat.environment.Environment;
 import io.refloat.protocol.TrackedReply;
 import io.refloat.protocol.data.Progress;
@@ -9,6 +10,8 @@ import io.refloat.protocol.data.Refusal;
 import io.refloat.server.scheduling.RequestScheduler;
 import io.refloat.shard.budget.MemoryBudget;
 import io.refloat.shard.file.ReadScope;
+import io.refloat.simulation.SimulatedNode;
+import io.refloat.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +19,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CallRunnerTest {
   private static final int GETS = 100;
@@ -96,6 +100,83 @@ class CallRunnerTest {
         .withThrowableThat()
         .withMessageContaining("INTERNAL");
     assertThat(released).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  /** A call carries many callers' changes, and one that has given up may have tried again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noChangeIsBegunOnceItsOwnTimeHasRunOutBehindAnother(boolean firstWaitsForStorage) {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.node("server");
+          var changes = new ChangesBehindASlowOne(node, firstWaitsForStorage);
+
+          assertThat(answersTo(changes, node)).containsExactly(true, false, true);
+        });
+  }
+
+  /** A sender that is late itself can say no less, since 0 means that it gives no limit. */
+  @Test
+  void aChangeWithOneMillisecondLeftIsNotBegun() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode node = simulation.node("server");
+          var changes =
+              new GetsThatStopHalfway(Waste.REFUSED) {
+                @Override
+                public Item item(int index) {
+                  return new Item(1, 1, null);
+                }
+              };
+
+          assertThat(answersTo(changes, node)).containsOnly(false);
+        });
+  }
+
+  private static List<Boolean> answersTo(GetsThatStopHalfway items, SimulatedNode node)
+      throws Exception {
+    var reply = new TrackedReply<List<Boolean>>();
+    var terms =
+        new PendingCall.Terms<List<Boolean>>(null, Progress::newBuilder, () -> false, () -> {});
+    var call = new PendingCall<>(items, terms, node, reply);
+    var scheduler = new RequestScheduler(node, new MemoryBudget(node, 32 << 20));
+    new CallRunner<>(items, call, scheduler, _ -> 1, node).beginFromMemory(_ -> false).run();
+    return reply.get();
+  }
+
+  /** Three changes of one row. The first takes 5 s, and the second's sender waits only for one. */
+  private static final class ChangesBehindASlowOne extends GetsThatStopHalfway {
+    private final SimulatedNode node;
+    private final boolean firstWaitsForStorage;
+
+    ChangesBehindASlowOne(SimulatedNode node, boolean firstWaitsForStorage) {
+      super(Waste.REFUSED);
+      this.node = node;
+      this.firstWaitsForStorage = firstWaitsForStorage;
+    }
+
+    @Override
+    public Supplier<Boolean> begin(int index, ReadScope scope) {
+      if (index == 0) {
+        if (firstWaitsForStorage && !scope.mayWait()) {
+          throw ReadScope.wouldWait();
+        }
+        node.leap(Duration.ofSeconds(5));
+      }
+      return () -> true;
+    }
+
+    @Override
+    public int count() {
+      return 3;
+    }
+
+    @Override
+    public Item item(int index) {
+      return new Item(1, index == 1 ? 1_000 : 70_000, ByteString.copyFromUtf8("row"));
+    }
   }
 
   enum Waste {

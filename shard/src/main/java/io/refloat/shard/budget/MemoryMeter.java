@@ -148,13 +148,18 @@ public final class MemoryMeter implements AutoCloseable {
     if (deadline == null) {
       return;
     }
-    if (deadline.hasPassed()) {
-      throw new LateException();
-    }
+    checkDeadline();
     try {
       deadline.environment().sleep(PAUSE);
     } catch (InterruptedException _) {
       throw interrupted();
+    }
+  }
+
+  /** Ends the work if its deadline has passed. */
+  public void checkDeadline() {
+    if (deadline != null && deadline.hasPassed()) {
+      throw new LateException();
     }
   }
 

@@ -149,6 +149,11 @@ public final class ReadScope {
     meter.pause();
   }
 
+  /** Ends the work if its deadline has passed. */
+  public void checkDeadline() {
+    meter.checkDeadline();
+  }
+
   /** Waits for other work, and gives back its memory first, which that work may be waiting for. */
   public void awaitEmptyHanded(CompletableFuture<?> other) {
     dropResult();
