@@ -14,7 +14,7 @@ Each DataNode had a `DISK` volume and an `ARCHIVE` volume. When the first kind f
 
 ## The fix
 
-It asks for that policy, and counts only those types and their fallbacks. Like E18's fix, this [takes HDFS's superuser](bug-hdfs-tells-other-users-only-a-sum.md).
+It asks for that policy, and counts only those types. At first it counted their fallbacks too, which was [E32](bug-hdfs-counted-volumes-that-it-never-falls-back-to.md). Like E18's fix, this [takes HDFS's superuser](bug-hdfs-tells-other-users-only-a-sum.md).
 
 ## The test
 

@@ -45,6 +45,9 @@ final class HdfsSpace implements AutoCloseable {
   /** The list of all volumes is long. It is fetched this often, or when the sum has moved. */
   private static final Duration LIST_EVERY = Duration.ofSeconds(30);
 
+  private static final Comparator<Room> TIGHTEST_FIRST =
+      Comparator.comparingDouble(it -> (double) it.remaining / it.reserve());
+
   private final DFSClient client;
   private final String folder;
   private final long keptByEachVolume;
@@ -101,6 +104,26 @@ final class HdfsSpace implements AutoCloseable {
   }
 
   /**
+   * The room under a storage policy. The NameNode does not know what a volume keeps back, and so
+   * goes on choosing a full type of volume. It falls back only if that is nothing, or if the type
+   * is absent.
+   */
+  static Room usable(
+      List<DatanodeStorageReport> reports,
+      Set<StorageType> types,
+      Set<StorageType> fallbacks,
+      long keptByEachVolume) {
+    var either = new HashSet<>(types);
+    either.addAll(fallbacks);
+    return types.stream()
+        .filter(type -> keptByEachVolume > 0 && !type.isTransient())
+        .map(type -> usable(reports, Set.of(type), keptByEachVolume))
+        .filter(room -> room.capacity > 0)
+        .min(TIGHTEST_FIRST)
+        .orElseGet(() -> usable(reports, either, keptByEachVolume));
+  }
+
+  /**
    * The room that new blocks can use. The NameNode's sum also counts what each volume keeps back,
    * room in one rack alone, though nothing is acknowledged from one, and volumes of other types.
    */
@@ -138,9 +161,7 @@ final class HdfsSpace implements AutoCloseable {
         new Room(
             (all.remaining - roomiest.remaining) / 2 * 3,
             (all.capacity - roomiest.capacity) / 2 * 3);
-    return Collections.min(
-        List.of(all, others),
-        Comparator.comparingDouble(it -> (double) it.remaining / it.reserve()));
+    return Collections.min(List.of(all, others), TIGHTEST_FIRST);
   }
 
   @Override
@@ -174,7 +195,7 @@ final class HdfsSpace implements AutoCloseable {
   private Optional<Room> list() throws IOException {
     try {
       var reports = client.getDatanodeStorageReport(DatanodeReportType.LIVE);
-      return Optional.of(usable(List.of(reports), typesInUse(), keptByEachVolume));
+      return Optional.of(usableByFolder(List.of(reports)));
     } catch (RemoteException e) {
       if (AccessControlException.class.getName().equals(e.getClassName())) {
         return Optional.empty();
@@ -183,15 +204,17 @@ final class HdfsSpace implements AutoCloseable {
     }
   }
 
-  /** The types of volume that the folder's storage policy puts new blocks on. */
-  private Set<StorageType> typesInUse() throws IOException {
+  /** Goes by the types of volume that the folder's storage policy puts new blocks on. */
+  private Room usableByFolder(List<DatanodeStorageReport> reports) throws IOException {
     try {
       BlockStoragePolicy policy = client.getStoragePolicy(folder);
-      var types = new HashSet<>(List.of(policy.getStorageTypes()));
-      types.addAll(List.of(policy.getCreationFallbacks()));
-      return types;
+      return usable(
+          reports,
+          Set.copyOf(List.of(policy.getStorageTypes())),
+          Set.copyOf(List.of(policy.getCreationFallbacks())),
+          keptByEachVolume);
     } catch (FileNotFoundException e) {
-      return Set.of(StorageType.DEFAULT);
+      return usable(reports, Set.of(StorageType.DEFAULT), keptByEachVolume);
     }
   }
 

@@ -51,6 +51,29 @@ class HdfsSpaceTest {
         .isEqualTo(Level.EXHAUSTED);
   }
 
+  /** The NameNode does not know what a volume keeps back, so it never thinks one full. */
+  @Test
+  void norIsRoomOnVolumesThatThePolicyFallsBackTo() {
+    var reports = List.of(withArchive("a"), withArchive("b"), withArchive("c"));
+    StorageType[] disk = {StorageType.DISK};
+    StorageType[] archive = {StorageType.ARCHIVE};
+    StorageType[] both = {StorageType.DISK, StorageType.ARCHIVE};
+    StorageType[] absent = {StorageType.SSD};
+
+    assertThat(roomUnder(disk, archive, reports, GIB)).isZero();
+    assertThat(roomUnder(both, both, reports, GIB)).isZero();
+    assertThat(roomUnder(absent, archive, reports, GIB)).isGreaterThan(200 * GIB);
+    assertThat(roomUnder(disk, archive, reports, 0)).isGreaterThan(200 * GIB);
+  }
+
+  private static long roomUnder(
+      StorageType[] types,
+      StorageType[] fallbacks,
+      List<DatanodeStorageReport> reports,
+      long kept) {
+    return HdfsSpace.usable(reports, Set.of(types), Set.of(fallbacks), kept).remaining();
+  }
+
   private DatanodeStorageReport withArchive(String rack) {
     DatanodeStorageReport full = node(rack, 1);
     var archive = new DatanodeStorage("cold", DatanodeStorage.State.NORMAL, StorageType.ARCHIVE);
