@@ -2,7 +2,7 @@
 
 Id: E30. Status: fixed.
 
-Found by: the developer, by reading, while fixing [E25](bug-hdfs-avoided-datanode-outlived-its-cut.md). Tests with Hadoop's daemons in one process confirmed it.
+Found by: the developer, by reading, while fixing [E25](bug-hdfs-avoided-datanode-outlived-its-cut.md). Tests confirmed it, and so did a tester with real processes, whose whole cluster stopped.
 
 ## How it showed
 

@@ -54,6 +54,29 @@ class HdfsDefaultsTest {
     }
   }
 
+  /** It would take that one for full when it is back. First it is silent, and then it refuses. */
+  @Test
+  void theNameNodeKeepsNoRoomForBlocksThatWentAroundADataNode(@TempDir Path disks)
+      throws IOException {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1", "c1"), OFFERS_SILENT_NODES);
+        HdfsTree whileSilent = hdfs.tree();
+        HdfsTree whileRefusing = hdfs.tree()) {
+      try (var _ = hdfs.silence("c1")) {
+        assertAFileGoesAround("c1", hdfs, whileSilent, "/first");
+      }
+      assertAFileGoesAround("c1", hdfs, whileRefusing, "/second");
+    }
+  }
+
+  private static void assertAFileGoesAround(String name, TestHdfs hdfs, HdfsTree tree, String path)
+      throws IOException {
+    try (DFSOutputStream out = tree.create(path, 1 << 20)) {
+      out.write(0);
+    }
+    assertThat(hdfs.blocksExpectedOn(name)).as(path).isZero();
+    assertThat(tree.client().getFileInfo(path).getReplication()).isEqualTo((short) 3);
+  }
+
   /**
    * Each disk hangs in turn, so that no lucky pipeline lets it pass. One writer is new each time.
    * For the other, each disk hangs just as the one that it avoids has healed.

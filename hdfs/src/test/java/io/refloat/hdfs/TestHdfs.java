@@ -35,6 +35,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeDescriptor;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
@@ -290,6 +291,16 @@ final class TestHdfs implements AutoCloseable {
         nameNode.getNamesystem().getBlockManager().getDatanodeManager().getDatanodes()) {
       node.setLastBlockReportTime(node.getLastBlockReportTime() + by.toMillis());
     }
+  }
+
+  /**
+   * How many blocks the NameNode keeps room for on a DataNode, in the belief that they will come.
+   */
+  int blocksExpectedOn(String name) {
+    return nameNode.getNamesystem().getBlockManager().getDatanodeManager().getDatanodes().stream()
+        .filter(node -> LocalDaemons.nameOf(node).equals(name))
+        .mapToInt(DatanodeDescriptor::getBlocksScheduled)
+        .sum();
   }
 
   private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {

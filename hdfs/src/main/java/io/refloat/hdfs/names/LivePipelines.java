@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  * when it has too few others. Hadoop's client would wait 18 s for each such pipeline, and then
  * often drop a healthy DataNode and wait again.
  */
-record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence, HungDisks disks)
+record LivePipelines(
+    ClientProtocol nameNode, SilentDataNodes silence, HungDisks disks, short usualCopies)
     implements InvocationHandler {
   /** Places among the arguments of {@link ClientProtocol#addBlock}. */
   private static final int PATH = 0;
 
   private static final int HOLDER = 1;
+  private static final int PREVIOUS = 2;
   private static final int EXCLUDED = 3;
   private static final int INODE = 4;
 
@@ -58,7 +60,8 @@ record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence, HungDisks
             new LivePipelines(
                 other.getNamenode(),
                 new SilentDataNodes(other, disks, configuration, environment),
-                disks));
+                disks,
+                other.getConf().getDefaultReplication()));
     return new DFSClient(null, (ClientProtocol) nameNode, configuration, null);
   }
 
@@ -81,9 +84,7 @@ record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence, HungDisks
     var shunned = new HashSet<DatanodeInfo>();
     LocatedBlock block = addBlockAroundSilence(method, arguments, shunned);
     List<DatanodeInfo> rest =
-        Stream.<DatanodeInfo>of(block.getLocations())
-            .filter(node -> !shunned.contains(node) && !silence.hasRefused(node))
-            .toList();
+        Stream.<DatanodeInfo>of(block.getLocations()).filter(it -> !shunned.contains(it)).toList();
     if (!disks.stopAvoidingIfTooFew(shunned, rest)) {
       return block;
     }
@@ -92,28 +93,52 @@ record LivePipelines(ClientProtocol nameNode, SilentDataNodes silence, HungDisks
   }
 
   /**
-   * Adds to {@code shunned} those that it found silent. Where the others are too few to hold a
-   * block, it is left to wait for them.
+   * Adds to {@code shunned} those that it found away. Where the others are too few to hold a block,
+   * it is left to wait for them.
    */
   private LocatedBlock addBlockAroundSilence(
       Method method, Object[] arguments, Set<DatanodeInfo> shunned) throws Throwable {
     var block = (LocatedBlock) call(method, arguments);
     Object[] narrowed = arguments;
+    boolean askedForFewer = false;
     for (int offers = 1; ; offers++) {
-      List<DatanodeInfo> silent = silence.among(block.getLocations());
-      if (silent.isEmpty()) {
+      List<DatanodeInfo> away = silence.orRefusalAmong(block.getLocations());
+      if (away.isEmpty()) {
         return block;
       }
-      shunned.addAll(silent);
-      LocatedBlock live = without(silent, block);
+      shunned.addAll(away);
+      LocatedBlock live = without(away, block);
       List<DatanodeInfo> left = List.of(live.getLocations());
-      if (offers >= (Redundancy.racksOf(left) >= 2 ? OFFERS_FOR_ALL_COPIES : MOST_OFFERS)) {
-        return left.size() >= 2 ? recorded(live, (String) arguments[HOLDER]) : block;
+      boolean last =
+          offers >= (Redundancy.racksOf(left) >= 2 ? OFFERS_FOR_ALL_COPIES : MOST_OFFERS);
+      if (last && left.size() < 2) {
+        return block;
+      }
+      // To lower the number of copies would also take one from each earlier block.
+      if (last && (askedForFewer || arguments[PREVIOUS] != null)) {
+        return recorded(live, (String) arguments[HOLDER]);
       }
       abandon(block, arguments);
-      narrowed = excluding(silent, narrowed);
-      LocatedBlock other = tryToAddBlock(method, narrowed);
+      narrowed = excluding(away, narrowed);
+      askedForFewer |= last;
+      LocatedBlock other =
+          last ? tryForCopies(left.size(), method, narrowed) : tryToAddBlock(method, narrowed);
       block = other != null ? other : (LocatedBlock) call(method, arguments);
+    }
+  }
+
+  /**
+   * Better than to drop a DataNode from a block: the NameNode would keep room for the block there
+   * for up to 20 minutes, and after many such take that DataNode for full.
+   */
+  private @Nullable LocatedBlock tryForCopies(int copies, Method method, Object[] arguments)
+      throws Throwable {
+    String file = HdfsTree.pathOf((Long) arguments[INODE]);
+    nameNode.setReplication(file, (short) copies);
+    try {
+      return tryToAddBlock(method, arguments);
+    } finally {
+      nameNode.setReplication(file, usualCopies);
     }
   }
 

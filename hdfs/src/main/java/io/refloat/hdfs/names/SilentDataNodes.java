@@ -70,9 +70,10 @@ final class SilentDataNodes {
     return silent;
   }
 
-  /** Whether nobody listened at its port, and it has not answered since. Asks nobody. */
-  boolean hasRefused(DatanodeInfo node) {
-    return refusing.contains(node);
+  /** The silent ones, and those at whose port nobody listens. */
+  List<DatanodeInfo> orRefusalAmong(DatanodeInfo[] nodes) throws InterruptedException {
+    List<DatanodeInfo> silent = among(nodes);
+    return Stream.of(nodes).filter(it -> silent.contains(it) || refusing.contains(it)).toList();
   }
 
   private boolean comes(CompletableFuture<?> answer, Duration within) throws InterruptedException {
@@ -129,6 +130,8 @@ final class SilentDataNodes {
     } catch (IOException | RuntimeException e) {
       if (e instanceof ConnectException) {
         refusing.add(node);
+      } else {
+        refusing.remove(node);
       }
       boolean silent = e instanceof SocketTimeoutException || e instanceof NoRouteToHostException;
       if (silent || e instanceof ConnectException) {
