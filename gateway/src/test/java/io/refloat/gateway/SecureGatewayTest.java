@@ -101,7 +101,10 @@ class SecureGatewayTest {
 
   private static ManagedChannel channelWith(ChannelCredentials credentials) {
     channels.add(
-        Grpc.newChannelBuilder(gateway, credentials).overrideAuthority("refloat-node").build());
+        Grpc.newChannelBuilder(gateway, credentials)
+            .overrideAuthority("refloat-node")
+            .maxInboundMessageSize(256 << 20)
+            .build());
     return channels.getLast();
   }
 
