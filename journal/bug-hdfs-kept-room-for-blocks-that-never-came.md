@@ -20,6 +20,8 @@ A writer abandons such a block. It lowers the file's number of copies, asks for 
 A DataNode that refuses connections is now kept out of new blocks in the same way as a silent one.
 
 `HdfsDefaultsTest.theNameNodeKeepsNoRoomForBlocksThatWentAroundADataNode` failed without the fix.
+The tester also stopped a cluster by plain crashes: one DataNode of 8 GB was killed for a minute, and 20 s after its return another. With the fix, that script left room for 20 blocks instead of 188, and the cluster went on.
+Requests waited up to 17 s after the second crash, on a machine that was badly overloaded (one run).
 
 ## What it cost
 

@@ -15,4 +15,7 @@ The same three requests are what HBase's API sends to put a counter, increment i
 As with [K18](bug-abandoned-attempt-lands-after-its-retry.md), nothing in a request says that it is a retry, and comparing values would not tell the two apart.
 By reading, the append was lost under G4's first fix too, which stamped it T. That the put shows twice is new.
 
+The append could be stamped in the *next* millisecond, where the retry would not reach it. That only moves the loss, by reading. A program may also put at T, append, and then really put at T again, as one does that uses a fixed timestamp.
+The gateway gets the same three requests, with no read between them. Its last put is seen today, as on Bigtable, and would then be hidden with no fault at all. Whichever of the two values is shown, one of the two callers has lost an acknowledged write.
+
 `PutInPlaceTest.itsRetryLeavesAnAppendThatWasStampedJustAboveIt` is expected to fail.

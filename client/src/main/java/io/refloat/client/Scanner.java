@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -45,6 +46,7 @@ public final class Scanner implements Iterable<Row> {
   private final String table;
   private final Scan scan;
   private final Consumer<Row> pieceListener;
+  private final BooleanSupplier callerHasLeft;
   private final Queue<Row> fetched = new ArrayDeque<>();
 
   /** The first key not yet looked at; null at the end. */
@@ -78,7 +80,13 @@ public final class Scanner implements Iterable<Row> {
     long bytes;
   }
 
-  Scanner(RowTransport router, String table, Scan scan, Consumer<Row> pieceListener) {
+  Scanner(
+      RowTransport router,
+      String table,
+      Scan scan,
+      Consumer<Row> pieceListener,
+      BooleanSupplier callerHasLeft) {
+    this.callerHasLeft = callerHasLeft;
     this.pieceListener = pieceListener;
     this.router = router;
     this.table = table;
@@ -153,6 +161,12 @@ public final class Scanner implements Iterable<Row> {
     ByteString from = position;
     if (from == null) {
       page.complete(List.of());
+      return;
+    }
+    if (callerHasLeft.getAsBoolean()) {
+      page.completeExceptionally(
+          new RefloatException(
+              RefloatException.Code.ABORTED, RefloatException.Effect.NONE, "its caller has left"));
       return;
     }
     scans

@@ -182,9 +182,12 @@ public final class Table {
         .thenApply(rows -> rows.stream().findFirst());
   }
 
-  /** Nothing is sent until the first row is asked for. */
+  /**
+   * Nothing is sent until the first row is asked for, or once this table's writes are abandoned.
+   */
   public Scanner scan(Scan scan) {
-    return new Scanner(router, name, scan, pieceListener);
+    return new Scanner(
+        router, name, scan, pieceListener, () -> caller != null && caller.left.isDone());
   }
 
   private CompletableFuture<WriteResult> send(Change change) {

@@ -14,12 +14,16 @@ import io.grpc.Status;
 import io.refloat.gateway.calls.CallDispatcher;
 import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The network's side of one call to a gateway. Its parts travel only when a test says so. */
 final class HeldStream<Q> extends ServerCall<Q, Object> {
   /** What the gateway has ended the call with, which its caller has yet to read. */
   final CompletableFuture<Status> status = new CompletableFuture<>();
+
+  final List<Object> responses = new ArrayList<>();
 
   private final ServerStreamTracer tracer;
   private final Context context;
@@ -121,7 +125,9 @@ final class HeldStream<Q> extends ServerCall<Q, Object> {
   public void sendHeaders(Metadata headers) {}
 
   @Override
-  public void sendMessage(Object response) {}
+  public void sendMessage(Object response) {
+    responses.add(response);
+  }
 
   @Override
   public MethodDescriptor<Q, Object> getMethodDescriptor() {

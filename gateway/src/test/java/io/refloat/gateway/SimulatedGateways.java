@@ -13,6 +13,7 @@ import io.refloat.client.RefloatClient;
 import io.refloat.gateway.admin.TableAdminHandlers;
 import io.refloat.gateway.calls.CallDispatcher;
 import io.refloat.gateway.calls.ResourceNames;
+import io.refloat.gateway.data.ReadHandlers;
 import io.refloat.gateway.data.WriteHandlers;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.MapPages;
@@ -31,6 +32,8 @@ import io.refloat.protocol.data.Got;
 import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.ReadReply;
 import io.refloat.protocol.data.Refusal;
+import io.refloat.protocol.data.ScanReply;
+import io.refloat.protocol.data.ScanRequest;
 import io.refloat.protocol.data.WriteReply;
 import io.refloat.protocol.table.TableSchema;
 import io.refloat.simulation.SimulatedNode;
@@ -41,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Real gateways in virtual time, before a store of one shard that only notes what it applies. */
@@ -55,6 +59,9 @@ final class SimulatedGateways {
 
   /** For each change that has arrived, how long the store was told that it might take. */
   final List<Integer> timeoutsMillis = new ArrayList<>();
+
+  /** How the store answers a scan. */
+  Function<ScanRequest, ScanReply> scans = _ -> ScanReply.getDefaultInstance();
 
   private final Simulation simulation;
   private final Map<String, SimulatedNode> nodes = new HashMap<>();
@@ -76,6 +83,7 @@ final class SimulatedGateways {
                 _ ->
                     completedFuture(
                         ReadReply.newBuilder().addResults(Got.getDefaultInstance()).build()))
+            .add(DataGrpc.getScanMethod(), it -> completedFuture(scans.apply(it)))
             .add(DataGrpc.getWriteMethod(), it -> completedFuture(write(it.getChangesList())));
     simulation.node(STORE.host()).network().listen(STORE, routes);
   }
@@ -89,6 +97,7 @@ final class SimulatedGateways {
     var calls = new CallDispatcher(memoryBytes, node);
     calls.addUnary(BigtableGrpc.getMutateRowMethod(), writes::mutateRow);
     calls.addStreaming(BigtableGrpc.getMutateRowsMethod(), writes::mutateRows);
+    calls.addStreaming(BigtableGrpc.getReadRowsMethod(), new ReadHandlers(client, names)::readRows);
     calls.addUnary(BigtableTableAdminGrpc.getDeleteTableMethod(), tables::delete);
     return calls;
   }

@@ -3,6 +3,7 @@ package io.refloat.gateway.data;
 import com.google.common.collect.Iterables;
 import io.grpc.StatusRuntimeException;
 import io.refloat.client.Cells;
+import io.refloat.client.RefloatException;
 import io.refloat.client.Row;
 import io.refloat.client.Table;
 import io.refloat.gateway.calls.CallMemory.Reservation;
@@ -113,6 +114,11 @@ final class RowStream {
         rows.forEach(this::send);
         if (more && rowsLeft == leftBefore) {
           out.writeScannedThrough(rows.getLast().key());
+        }
+      } catch (RefloatException e) {
+        // A family that the filter names may have been dropped since the last page.
+        if (!SpanReader.mayBeUnknownFamily(e) || !first.reader.widenTo(Pushdown.NONE.cells())) {
+          throw e;
         }
       }
     }

@@ -34,9 +34,10 @@ final class SpanReader {
 
   private final Table table;
   private final RowSpan span;
-  private final Cells cells;
 
   // One page is read at a time, and the library's callbacks for it come one after another.
+  private Cells cells;
+  private boolean widened;
   private @Nullable Scanner scanner;
   private long scannerLimit;
   private long scannerRows;
@@ -78,6 +79,17 @@ final class SpanReader {
       scanner = scannerOf(lastKey.isEmpty() ? span : span.after(lastKey));
     }
     return scanner.nextPageAsync().handle(this::arrived);
+  }
+
+  /** Goes on after the last row with {@code all}, and says whether it had not done so before. */
+  boolean widenTo(Cells all) {
+    if (widened) {
+      return false;
+    }
+    widened = true;
+    cells = all;
+    scanner = null;
+    return true;
   }
 
   private Scanner scannerOf(RowSpan rest) {
