@@ -6,6 +6,7 @@ import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.protocol.admin.LostFile;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * The files and logs that shards need and storage has lost, with the keys that they may have held.
@@ -59,6 +60,17 @@ public record LossListing(int total, List<File> files) {
 
         Start any dead file node that still has its disk. If none has, 'refloat lost abandon' goes on without them.\
         """
-        .formatted(total, cut ? ", among others" : "", table);
+            .formatted(total, cut ? ", among others" : "", table)
+        + shortfall().map(it -> "\n" + it).orElse("");
+  }
+
+  /** What to tell the operator if the coordinator has not named every file. */
+  Optional<String> shortfall() {
+    return total <= files.size()
+        ? Optional.empty()
+        : Optional.of(
+            ("Only %d of the %d can be listed or given up at a time. Repeat 'refloat lost list' and"
+                    + " 'refloat lost abandon --all --yes --no-wait' for the rest, which the first order may wait for.")
+                .formatted(files.size(), total));
   }
 }

@@ -5,7 +5,6 @@ import io.refloat.cli.frame.CommandFailure;
 import io.refloat.client.Admin;
 import io.refloat.client.OperationRequest;
 import io.refloat.client.RefloatClient;
-import io.refloat.protocol.admin.LostFile;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,7 +43,7 @@ public final class LostCommand {
     @Parameters(paramLabel = "PATH", description = "As 'refloat lost list' shows it.")
     private List<String> paths = List.of();
 
-    @Option(names = "--all", description = "All that is lost just now.")
+    @Option(names = "--all", description = "All that is lost just now, up to 10,000 files.")
     private boolean all;
 
     @Option(names = "--yes", description = "Confirm that the data is to be given up.")
@@ -60,8 +59,12 @@ public final class LostCommand {
             "this gives up acknowledged writes for good, and cells that they had deleted or"
                 + " overwritten may show again; confirm with --yes");
       }
-      List<String> lost =
-          all ? admin.losses(true).getFirstList().stream().map(LostFile::getPath).toList() : paths;
+      List<String> lost = paths;
+      if (all) {
+        var listing = LossListing.of(admin.losses(true));
+        listing.shortfall().ifPresent(output()::note);
+        lost = listing.files().stream().map(LossListing.File::path).toList();
+      }
       if (lost.isEmpty()) {
         throw new CommandFailure("no shard needs anything that is lost");
       }

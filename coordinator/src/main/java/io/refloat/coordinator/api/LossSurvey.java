@@ -8,6 +8,7 @@ import io.refloat.coordinator.state.Loss;
 import io.refloat.coordinator.state.LossIndex;
 import io.refloat.coordinator.state.Manifest;
 import io.refloat.coordinator.state.Recovery;
+import io.refloat.coordinator.state.SortedFile;
 import io.refloat.protocol.StorageLayout;
 import io.refloat.protocol.admin.ListLossesReply;
 import io.refloat.storage.FencedLog.Span;
@@ -18,6 +19,7 @@ import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -166,7 +168,23 @@ record LossSurvey(Term term, Predicate<Incarnation> isBeingGivenUp) {
                         .filter(hit -> shard.isMissed() || !givenUp.contains(hit.loss().path())))
             .map(LossIndex.Hit::loss)
             .collect(Collectors.toSet());
-    return new Findings(image, losses.stream().filter(felt::contains).toList());
+    // A report is cut short, and what has been given up must not keep the rest out of it.
+    Set<String> ordered = givenUpFiles(image);
+    ordered.addAll(givenUp);
+    return new Findings(
+        image,
+        losses.stream()
+            .filter(felt::contains)
+            .sorted(Comparator.comparing(loss -> ordered.contains(loss.path())))
+            .toList());
+  }
+
+  private static Set<String> givenUpFiles(Image image) {
+    return image.shards().stream()
+        .flatMap(shard -> shard.contents().files().stream())
+        .filter(SortedFile::givenUp)
+        .map(SortedFile::path)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** What is lost before the tail is of no account, since runs or files have it. */

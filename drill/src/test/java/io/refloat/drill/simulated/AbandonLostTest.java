@@ -146,6 +146,30 @@ class AbandonLostTest {
         });
   }
 
+  /** Only the first 10,000 are listed, and an order names no more than that. */
+  @Test
+  void whatIsGivenUpAndWaitsForAnotherLostFileIsListedAfterThat() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.kill(fill(cluster).getName());
+          cluster.storage.list(StorageLayout.SORTED_FILES, "", 9).forEach(cluster.storage::delete);
+          cluster.sleep(Duration.ofSeconds(10));
+          Admin admin = cluster.client.admin();
+          List<String> lost =
+              admin.losses(true).getFirstList().stream().map(LostFile::getPath).toList();
+          assertThat(lost).hasSize(2);
+
+          admin.submit(OperationRequest.abandonLost(lost.subList(0, 1)));
+          cluster.sleep(Duration.ofSeconds(10));
+
+          assertThat(admin.losses(true).getFirstList())
+              .map(LostFile::getPath)
+              .isEqualTo(lost.reversed());
+          admin.run(OperationRequest.abandonLost(lost.subList(1, 2)));
+          assertSurvivors(cluster, "3-run", "4-tail");
+        });
+  }
+
   @Test
   void whatIsNotLostCannotBeGivenUp() {
     PlainCluster.run(
