@@ -13,9 +13,13 @@ The tester counted 7 in 30 s with three members of five cut off, and 22 in 160 s
 
 A leader gives way to a majority that answers it and never calls it back (`CallBacks`). It cannot tell "I cannot be called" from "they cannot call". In the second case they can ask for no vote either, so nothing is gained.
 
-## A cure
+## Why it was not fixed
 
-None was tried. A follower could say in its reply whether it can call any other member, or the leader could stay while heartbeats arrive from several machines. F12's fix stays, since that bug stopped all writes.
+None was tried, since each cure that we found gives a leader a new reason to stay, and a leader that stays wrongly stops all writes, as in F12. This bug stops none.
+
+- The leader could stay while heartbeats arrive from several machines. But a firewall that lets in only its own rack would then keep it, while it gave up every other file node.
+- A follower could say in its reply whether it reaches enough members to be elected. That looks sound, but needs calls between all members and a new field. It also takes a dropped call 5 s to fail, and the leader decides after 3 s.
+  Such a change to elections needs more testing under faults than we could give it.
 
 ## The test
 

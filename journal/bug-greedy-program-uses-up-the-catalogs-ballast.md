@@ -19,4 +19,4 @@ Each member keeps [a file of 16 MB](storage-full-disks.md), and cuts it back so 
 A file node frees only what a failed write needs, and repeats the write. A member cannot, since Ratis does its own writing and stops at the first failure. Freeing room just before each start of Ratis leaves the other program the whole of
 a rejoin and an election to take it. Reserving room inside the open log file does not help either: each election cuts that file back, begins another, and writes a new file for the term.
 
-A cure needs a store for Ratis that only overwrites blocks which it already has. We did not build one. It would still fail on a file system that copies on write.
+A cure needs a store for Ratis that only overwrites blocks which it already has. We did not build one, since it would replace the code that keeps the only map of all files, to cure a fault that loses nothing. It would still fail on a file system that copies on write.

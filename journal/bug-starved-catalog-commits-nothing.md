@@ -21,3 +21,4 @@ but only to 3 s, and a longer delay teaches it nothing. So members that always t
 ## Why it was not fixed
 
 No fix was tried. A higher limit would let such members elect a leader. But they cannot tell a long delay from a fault that has healed, so failovers after a fault would become as slow as that limit, and calls between members, which get 5 s, would have to grow with it.
+That would risk the 60 s after an ordinary failure, and would still leave the half of the time that is plain lack of a processor.

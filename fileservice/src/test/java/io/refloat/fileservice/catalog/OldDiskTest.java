@@ -79,6 +79,29 @@ class OldDiskTest {
     }
   }
 
+  /** A disk does not say whose it is, so this is what two members that swap addresses look like. */
+  @Test
+  void aChangeSurvivesWhenAMemberThatHasItSwapsDisksWithOneThatMissedIt() throws IOException {
+    try (var catalog = LocalCatalog.started(root, 3)) {
+      Address leader = catalog.leader();
+      Address missedIt = catalog.membersOtherThan(leader).getFirst();
+      Address hasIt = catalog.membersOtherThan(leader).getLast();
+      catalog.stop(missedIt);
+      catalog.create("late");
+      catalog.stop(hasIt);
+      Path aside = Files.move(catalog.diskOf(hasIt), root.resolve("aside"));
+      Files.move(catalog.diskOf(missedIt), catalog.diskOf(hasIt));
+      Files.move(aside, catalog.diskOf(missedIt));
+
+      List.of(hasIt, missedIt).forEach(catalog::start);
+      List.of(hasIt, missedIt).forEach(catalog::awaitJoined);
+      catalog.stop(leader);
+
+      catalog.create("later");
+      assertThat(catalog.names()).containsExactly("late", "later");
+    }
+  }
+
   /** With the leader, the victim's forgotten acknowledgement and one more, it would have three. */
   @Test
   void aLeaderThatWasNotHeardCannotCountAnAcknowledgementThatHasBeenForgotten() throws IOException {
