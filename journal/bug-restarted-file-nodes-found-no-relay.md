@@ -25,4 +25,4 @@ After all five file nodes were killed and restarted, writes stopped for 15 s. Wh
 
 Those pings, for as long as a dead node is listed. One that goes unanswered also has the server ask a few peers whether they reach the node. We did not measure that at full size. No format or message changed.
 
-Servers call the address that the catalog last heard. So a node that restarts at another address during such a cut still [stays dead until it is healed](bug-moved-file-node-finds-no-relay.md).
+Servers call the address that the catalog last heard. So a node that restarts at another address during such a cut needed [another fix](bug-moved-file-node-finds-no-relay.md).

@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -226,6 +227,11 @@ public final class GrpcNetwork implements Network {
   public void offerToRelayAt(Address own) {
     paths.introduceAs(own);
     offersToRelay = true;
+  }
+
+  @Override
+  public void keepRelays(List<Address> earlier, Consumer<List<Address>> onChange) {
+    paths.keepRelays(earlier, onChange);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -124,6 +125,14 @@ public interface Network extends AutoCloseable {
     /** None could be asked, or could tell. */
     UNKNOWN
   }
+
+  /**
+   * Lets a process keep, across a restart, the callers that have offered to relay for it. Called
+   * before it listens.
+   *
+   * @param onChange is given all of them whenever there is a new one, and must not block
+   */
+  default void keepRelays(List<Address> earlier, Consumer<List<Address>> onChange) {}
 
   /** A port that is being served. */
   interface Listener extends AutoCloseable {

@@ -32,6 +32,8 @@ public final class FileNode implements AutoCloseable {
     int catalogId = folder.identity().map(Identity::catalog).orElse(CatalogClient.ANY_CATALOG);
     network.refuseUntilBound();
     network.bindTo(catalogId);
+    var relays = new RelayFile(settings.folder(), environment);
+    network.keepRelays(relays.read(), relays::save);
     var catalog = new CatalogClient(network, environment, settings.catalog(), catalogId, timeouts);
     var pace = new RepairPace(environment, settings.repairBytesPerSecond());
     probe = new DiskProbe(environment, timeouts, folder);

@@ -13,7 +13,6 @@ import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.catalog.LocalCatalog;
 import io.refloat.fileservice.node.FileNode;
 import io.refloat.fileservice.node.FileNodeSettings;
-import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -35,7 +34,6 @@ class MovedNodeTest extends FaultScenario {
 
   /** At its old address it is back within a few seconds. */
   @Test
-  @KnownBug("F16")
   void aNodeThatRestartsAtANewAddressDuringACutComesBack() throws ReflectiveOperationException {
     LocalFileService service = start(1, 1);
     LocalNode node = service.nodes().getFirst();

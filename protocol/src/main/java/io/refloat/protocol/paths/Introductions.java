@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A few nodes that have called this one, and have said where they listen. A file node calls only
@@ -32,6 +33,7 @@ final class Introductions implements ServerInterceptor {
 
   // Guarded by this.
   private final Map<Address, Long> calledNanos = new HashMap<>();
+  private Consumer<List<Address>> onChange = relays -> {};
 
   Introductions(Environment environment) {
     this.environment = environment;
@@ -61,8 +63,17 @@ final class Introductions implements ServerInterceptor {
       calledNanos.values().removeIf(at -> environment.since(at).compareTo(KEPT_AT_LEAST) > 0);
     }
     if (calledNanos.size() < MOST || calledNanos.containsKey(caller)) {
-      calledNanos.put(caller, environment.nanos());
+      if (calledNanos.put(caller, environment.nanos()) == null) {
+        onChange.accept(List.copyOf(calledNanos.keySet()));
+      }
     }
+  }
+
+  /** The {@code earlier} ones may be gone, so they make way for a new caller at once. */
+  synchronized void keep(List<Address> earlier, Consumer<List<Address>> onChange) {
+    long longAgo = environment.nanos() - 2 * KEPT_AT_LEAST.toNanos();
+    earlier.stream().limit(MOST).forEach(relay -> calledNanos.put(relay, longAgo));
+    this.onChange = onChange;
   }
 
   /** One at random. */

@@ -124,6 +124,11 @@ public final class PeerPaths implements AutoCloseable {
     introduction.put(Introductions.LISTENS_AT, own.toString());
   }
 
+  /** See {@link Network#keepRelays}. */
+  public void keepRelays(List<Address> earlier, Consumer<List<Address>> onChange) {
+    introductions.keep(earlier, onChange);
+  }
+
   /** For every channel, so that its calls carry that offer if there is one. */
   public ClientInterceptor introducing() {
     return MetadataUtils.newAttachHeadersInterceptor(introduction);
