@@ -3,10 +3,15 @@ package io.refloat.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.coordinator.SimulatedCluster.Member;
+import io.refloat.coordinator.world.SimulatedServer;
 import io.refloat.simulation.SimulatedNode;
+import io.refloat.storage.memory.Faults;
+import io.refloat.storage.memory.Faults.Call;
+import io.refloat.storage.memory.Faults.Fate;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A coordinator that hardly runs, but is never silent for long, gives way to one that runs. */
@@ -53,6 +58,64 @@ class SlowCoordinatorTest {
           assertThat(cluster.status().getGeneration()).isEqualTo(generation);
           assertThat(cluster.recoveries()).isEmpty();
         });
+  }
+
+  /** Behind a slow link its appends are late, and so are its calls to all but its own machine. */
+  @ParameterizedTest
+  @CsvSource({"2, 1000, 1", "4, 1000, 1", "4, 700, 1", "2, 0, 0", "4, 0, 0"})
+  void oneThatCannotCallHalfOfTheServersGivesWayIfItsOwnLogIsSlowToo(
+      int servers, int appendMillis, int takeovers) {
+    SimulatedCluster.run(
+        1,
+        2,
+        servers,
+        cluster -> {
+          cluster.sleep(Duration.ofSeconds(1));
+          long generation = cluster.status().getGeneration();
+          slowDown(cluster, cluster.active(), appendMillis, servers / 2);
+
+          cluster.sleep(Duration.ofSeconds(22));
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation + takeovers);
+          cluster.sleep(Duration.ofMinutes(1));
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation + takeovers);
+          if (takeovers > 0) {
+            assertThat(cluster.recoveries()).isEmpty();
+          }
+          heal(cluster);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ifEveryCoordinatorIsAsBadlyOffTheyChangeOnlyOnce(int coordinators) {
+    SimulatedCluster.run(
+        1,
+        coordinators,
+        4,
+        cluster -> {
+          cluster.sleep(Duration.ofSeconds(1));
+          long generation = cluster.status().getGeneration();
+          cluster.coordinators.forEach(it -> slowDown(cluster, it, 700, 2));
+
+          cluster.sleep(Duration.ofMinutes(3));
+
+          assertThat(cluster.status().getGeneration()).isLessThanOrEqualTo(generation + 1);
+          heal(cluster);
+        });
+  }
+
+  private static void slowDown(
+      SimulatedCluster cluster, Member coordinator, int appendMillis, int serversOutOfReach) {
+    var late = new Fate.Succeed(Duration.ofMillis(appendMillis), Duration.ZERO);
+    coordinator.storage().inject(Faults.on(Call.APPEND, "", late));
+    for (SimulatedServer far : cluster.servers.subList(0, serversOutOfReach)) {
+      cluster.simulation.links().ignore(coordinator.node().host(), far.name);
+    }
+  }
+
+  private static void heal(SimulatedCluster cluster) {
+    cluster.coordinators.forEach(it -> it.storage().inject(Faults.NONE));
+    cluster.simulation.links().heal();
   }
 
   private static void pause(SimulatedCluster cluster, List<SimulatedNode> nodes, Duration time)

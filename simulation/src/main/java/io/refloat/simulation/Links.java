@@ -17,6 +17,7 @@ public final class Links {
   private final Set<Link> rejected = new HashSet<>();
   private final Set<Link> ignored = new HashSet<>();
   private final Set<String> isolated = new HashSet<>();
+  private final Map<String, Duration> delays = new HashMap<>();
   private Weather weather = Weather.CALM;
 
   final Map<Address, SimulatedNetwork.Port> ports = new HashMap<>();
@@ -54,6 +55,15 @@ public final class Links {
   /** Silently loses all that a host sends or is sent. With a kill, this is a loss of power. */
   public void isolate(String host) {
     isolated.add(host);
+  }
+
+  /** All that enters or leaves a host takes this much longer. Only another call undoes it. */
+  public void delay(String host, Duration delay) {
+    delays.put(host, delay);
+  }
+
+  public Duration delayOf(String host) {
+    return delays.getOrDefault(host, Duration.ZERO);
   }
 
   /** Undoes the isolation of a host, and every cut or rejection to or from it. */
@@ -104,7 +114,8 @@ public final class Links {
       return Optional.empty();
     }
     Duration longest = happens(weather.delayed()) ? weather.longestDelay() : USUAL_DELAY;
-    return Optional.of(Duration.ofNanos(1 + scheduler.random().nextLong(longest.toNanos())));
+    Duration least = from.equals(to) ? Duration.ZERO : delayOf(from).plus(delayOf(to));
+    return Optional.of(least.plusNanos(1 + scheduler.random().nextLong(longest.toNanos())));
   }
 
   private boolean happens(double share) {

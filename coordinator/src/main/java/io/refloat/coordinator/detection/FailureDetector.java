@@ -231,7 +231,15 @@ public final class FailureDetector {
     assess(silentWithItsRack);
     int inTouch = count(it -> it.isInTouch(clock));
     int neverReached = count(it -> it.isOnlyHeard(clock));
-    return new Verdict(findDead(), isolation.isCutOff(inTouch, neverReached, liveServers(), clock));
+    return new Verdict(
+        findDead(),
+        isolation.isCutOff(inTouch, neverReached, liveServers(), suspectsOwnLink(), clock));
+  }
+
+  /** Its own log is slow, and a server that it used to reach is heard but cannot be called. */
+  private boolean suspectsOwnLink() {
+    return ownUsualDelay > timeouts.lag().toNanos()
+        && count(it -> it.isHeard(clock) && !it.isInTouch(clock) && !it.isOnlyHeard(clock)) > 0;
   }
 
   /**

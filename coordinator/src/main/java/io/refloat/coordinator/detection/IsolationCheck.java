@@ -31,9 +31,12 @@ final class IsolationCheck {
    * Called at every tick, with the number of servers that are {@code heard} and can be called, and
    * that should be. Those whose heartbeats come but that were {@code neverReached} have not been
    * lost, or each coordinator in turn would lose the same servers behind their own firewalls.
+   *
+   * <p>Exactly half is enough, unless it {@code suspectsOwnLink}: that half may be on its own side.
    */
-  boolean isCutOff(int heard, int neverReached, int live, long now) {
-    if (2 * heard >= live - neverReached) {
+  boolean isCutOff(int heard, int neverReached, int live, boolean suspectsOwnLink, long now) {
+    int others = live - neverReached - heard;
+    if (suspectsOwnLink ? heard > others : heard >= others) {
       lastHeardMost = now;
       hasHeardMost = heard > 0;
     }

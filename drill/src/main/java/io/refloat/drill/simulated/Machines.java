@@ -88,7 +88,13 @@ final class Machines {
 
   private MemoryStorage storageOf(SimulatedNode node) {
     MemoryStorage client = storage.connect(node);
-    client.inject((call, name) -> faultsOfStorage.fateOf(call, name));
+    client.inject(
+        (call, name) -> {
+          Duration delay = simulation.links().delayOf(node.host());
+          return delay.isZero()
+              ? faultsOfStorage.fateOf(call, name)
+              : new Faults.Fate.Succeed(delay, delay);
+        });
     return client;
   }
 
