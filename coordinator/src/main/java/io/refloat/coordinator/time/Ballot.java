@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The wall clocks that were heard lately, as offsets from this process's monotonic clock. Each
@@ -35,6 +36,10 @@ final class Ballot {
 
   int machines() {
     return votes.size();
+  }
+
+  int machinesBut(Set<String> these) {
+    return votes.size() - (int) these.stream().filter(votes::containsKey).count();
   }
 
   /** What most of the machines that were heard agree on. One whose own nodes differ abstains. */

@@ -1,5 +1,7 @@
 package io.refloat.coordinator.time;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Gaps;
@@ -47,6 +49,9 @@ final class ClusterClock {
 
   /** No shutdown is this slow, so those that last longest do not become the majority. */
   private static final Duration MACHINES_ARE_MISSED_FOR = Duration.ofDays(1);
+
+  /** Drains take the count of machines no lower, so that no one clock comes to decide. */
+  private static final int FEWEST_AFTER_DRAINS = 3;
 
   /** A server that is ahead by no more than this has merely drifted. */
   private static final long USUAL_LEAD_MICROS = 20_000;
@@ -97,6 +102,10 @@ final class ClusterClock {
   private boolean inDoubt;
   private int machines;
   private long countedMicros;
+
+  /** Machines that may be switched off for good. They vote, but no majority waits for them. */
+  private @Nullable Set<String> drained;
+
   private TimeRecord latest;
   private TimeRecord durable;
 
@@ -223,6 +232,14 @@ final class ClusterClock {
 
   void vote(ClockReading clock, Duration validFor) {
     ballot.cast(clock, validFor);
+  }
+
+  /** Takes in the machines whose servers are all drained. The record lacks those first given. */
+  void drained(Set<String> present) {
+    Set<String> before = requireNonNullElse(drained, present);
+    int more = (int) present.stream().filter(it -> !before.contains(it)).count();
+    machines = Math.max(machines - more, Math.min(machines, FEWEST_AFTER_DRAINS));
+    drained = present;
   }
 
   /** Takes in the clocks of a server. */
@@ -399,7 +416,8 @@ final class ClusterClock {
       outvotedSinceMicros = now;
     }
     ballot.forgetStale(environment.nanos());
-    machines = Math.max(machines, ballot.machines());
+    machines = Math.max(machines, Math.min(ballot.machines(), FEWEST_AFTER_DRAINS));
+    machines = Math.max(machines, ballot.machinesBut(requireNonNullElse(drained, Set.of())));
     Optional<Consensus> most = ballot.consensus(presentOffsetMicros(), toleranceMicros);
     boolean seemsBehind =
         hasTime && most.filter(it -> aheadMicros(it) > toleranceMicros).isPresent();
@@ -683,7 +701,7 @@ final class ClusterClock {
 
   private Optional<TimeRecord> recordIfDue(long now) {
     long running = now + offsetMicros;
-    countedMicros = ballot.machines() == machines ? running : countedMicros;
+    countedMicros = ballot.machines() >= machines ? running : countedMicros;
     if (steps.equals(latest.steps())
         && running - latest.runningMicros() < micros(timeouts.clockRecording())) {
       return Optional.empty();

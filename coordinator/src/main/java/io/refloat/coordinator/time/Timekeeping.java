@@ -185,6 +185,7 @@ public final class Timekeeping {
       // A server with no witnesses serves even if no coordinator answers.
       witnesses = witnesses.among(liveServers(state));
     }
+    clock().drained(drainedMachines(state));
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
       clock().completeSteps();
@@ -283,6 +284,20 @@ public final class Timekeeping {
             .allMatch(it -> stepsKnown.getOrDefault(it.incarnation(), 0L) == steps)
         && state.servers().recoveries().stream()
             .noneMatch(recovery -> recovery.stage() == Recovery.Stage.FENCING);
+  }
+
+  private static Set<String> drainedMachines(ClusterState state) {
+    if (state.directives().drains().isEmpty()) {
+      return Set.of();
+    }
+    var drained = new HashSet<String>();
+    var inUse = new HashSet<String>();
+    for (Server server : state.servers().latest()) {
+      (state.directives().isDrained(server.name()) ? drained : inUse)
+          .add(TimeWire.machine(server.address().host(), server.rack()));
+    }
+    drained.removeAll(inUse);
+    return drained;
   }
 
   private static List<Server> liveServers(ClusterState state) {

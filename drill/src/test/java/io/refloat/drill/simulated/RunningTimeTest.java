@@ -132,6 +132,48 @@ class RunningTimeTest {
   }
 
   @Test
+  void machinesThatWereDrainedAndSwitchedOffAreNotMissedAfterAnOutage() {
+    run(
+        6,
+        Duration.ZERO,
+        cluster -> {
+          List<Machine> old = cluster.machines.all.subList(3, 6);
+          old.forEach(cluster::drain);
+          cluster.sleep(ofSeconds(2));
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.all.forEach(Machine::restore);
+          cluster.sleep(ofSeconds(5));
+          old.forEach(Machine::cutPower);
+          cluster.sleep(ofSeconds(5));
+          cluster.cutPower(ofMinutes(1));
+          cluster.start(Duration.ZERO, 0, 1, 2);
+
+          assertThat(cluster.errorOfANewTimestamp()).isZero();
+        });
+  }
+
+  @Test
+  void drainsDoNotLetOneClockDecideNorTwoOfFiveOnceTheServersAreBack() {
+    for (int machines : List.of(3, 5)) {
+      run(
+          machines,
+          Duration.ZERO,
+          cluster -> {
+            List<Machine> others = cluster.machines.all.subList(1, machines);
+            others.forEach(cluster::drain);
+            if (machines == 5) {
+              others.forEach(Machine::restartServer);
+            }
+            cluster.sleep(ofSeconds(5));
+            cluster.cutPower(Duration.ZERO);
+            cluster.start(ofHours(2), machines == 5 ? new int[] {0, 1} : new int[] {0});
+
+            assertThat(cluster.errorOfANewTimestamp()).isNotPositive();
+          });
+    }
+  }
+
+  @Test
   void halfOfTheMachinesServeATableWithALimitOnAge() {
     run(
         4,
@@ -1564,6 +1606,10 @@ class RunningTimeTest {
     void moveTo(Machine machine) {
       var move = OperationRequest.moveShard("t", copyFromUtf8("r"), machine.toString());
       machines.client.admin().run(move);
+    }
+
+    void drain(Machine machine) {
+      machines.client.admin().run(OperationRequest.drainServer(machine.toString()));
     }
 
     void cutPower(Duration length) throws InterruptedException {
