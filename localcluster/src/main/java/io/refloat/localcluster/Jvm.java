@@ -29,11 +29,9 @@ public final class Jvm {
 
   /** The same, with {@code moreJars} at the end of its class path. */
   public static List<String> command(Path optionsFile, List<Path> moreJars) throws IOException {
-    String shared = Resources.toString(Resources.getResource(Jvm.class, "jvm.options"), UTF_8);
-    Files.writeString(optionsFile, shared + "-cp " + quoted(classPath(moreJars)) + "\n");
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("@" + optionsFile);
+    command.addAll(options(optionsFile, classPath(moreJars)));
     // In plain sight, which is how ./refloat knows that a build is still in use.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(
@@ -43,6 +41,18 @@ public final class Jvm {
     ProcessCredentials.folder()
         .ifPresent(tls -> command.add("-D" + ProcessCredentials.PROPERTY + "=" + tls));
     return command;
+  }
+
+  /** A node must start on a full disk too, so the options are spelled out if need be. */
+  private static List<String> options(Path file, String classPath) throws IOException {
+    String shared = Resources.toString(Resources.getResource(Jvm.class, "jvm.options"), UTF_8);
+    try {
+      Files.writeString(file, shared + "-cp " + quoted(classPath) + "\n");
+      return List.of("@" + file);
+    } catch (IOException _) {
+      Stream<String> words = shared.lines().filter(line -> line.startsWith("-"));
+      return Stream.concat(words, Stream.of("-cp", classPath)).toList();
+    }
   }
 
   /** Out of reach of this terminal's Ctrl-C and hang-up, as far as the system allows. */
