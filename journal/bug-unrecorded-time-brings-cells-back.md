@@ -10,6 +10,6 @@ Found by: an independent reviewer, by reading and in virtual time.
 
 **Fix.** [Expiry stands still](cluster-time.md#monotonic-clocks-that-stop-or-leap) 3 s past the last record or mark. Timestamps go on.
 
-**Test.** `RunningTimeTest.whatExpiredWhileTheTimeCouldNotBeMarkedStaysHiddenAfterAColdStart` refuses the marks for a minute, and failed without the fix.
+**Test.** `RunningTimeTest.noCellIsHiddenThatAColdStartWouldBringBackSinceTheTimeCouldNotBeMarked` refuses the marks for a minute, and failed without the fix.
 
-**Cost.** While both the coordinators and the catalog are down, cells expire late. They go as soon as either is back. To refuse such tables instead would have stopped them in an outage that they now ride out.
+**Cost.** While both the coordinators and the catalog are down, cells expired late. That was [a wrong answer too](bug-expired-cells-shown-while-time-is-unrecorded.md), so such tables are now refused after a few seconds.

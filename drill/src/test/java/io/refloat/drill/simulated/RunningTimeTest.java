@@ -3,6 +3,7 @@ package io.refloat.drill.simulated;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -461,7 +462,7 @@ class RunningTimeTest {
   }
 
   @Test
-  void whatExpiredWhileTheTimeCouldNotBeMarkedStaysHiddenAfterAColdStart() {
+  void noCellIsHiddenThatAColdStartWouldBringBackSinceTheTimeCouldNotBeMarked() {
     run(
         3,
         ofSeconds(60),
@@ -471,10 +472,51 @@ class RunningTimeTest {
           cluster.machines.faultsOfStorage =
               Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
           cluster.sleep(ofSeconds(61));
-          boolean wasThere = cluster.has("r");
+          assertThatThrownBy(() -> cluster.has("r")).hasMessageContaining("confirmed or recorded");
           cluster.restartAfter(ofSeconds(1));
 
-          assertThat(cluster.has("r")).isEqualTo(wasThere);
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void norIsACellHiddenInTheSecondsBeforeSuchATableIsRefused() {
+    run(
+        3,
+        ofSeconds(60),
+        cluster -> {
+          cluster.put("r");
+          cluster.sleep(ofMillis(56_500));
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.faultsOfStorage =
+              Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
+          cluster.sleep(ofMillis(3_700));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
+  void whileTheTimeCannotBeRecordedNoExpiredCellIsShownAndOtherTablesAreServed() {
+    run(
+        3,
+        ofSeconds(30),
+        cluster -> {
+          var admin = cluster.machines.client.admin();
+          admin.run(OperationRequest.createTable("plain", List.of(Family.named("f")), List.of()));
+          Table plain = cluster.machines.client.table("plain");
+          plain.write(RowChange.of("r").put("f", "q", "v"));
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          cluster.machines.faultsOfStorage =
+              Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, new Faults.Fate.Refuse());
+          cluster.sleep(ofSeconds(36));
+
+          assertThatThrownBy(() -> cluster.has("r")).hasMessageContaining("confirmed or recorded");
+          plain.write(RowChange.of("r").put("f", "q", "w"));
+          assertThat(plain.get("r")).isPresent();
+          cluster.machines.faultsOfStorage = Faults.NONE;
+          assertThat(cluster.has("r")).isFalse();
         });
   }
 

@@ -441,6 +441,12 @@ public final class ServerClock {
     return held(setting, owed) == owed;
   }
 
+  /** Whether expiry has stood still for so long that an answer would show what has expired. */
+  boolean isExpiryOverdue() {
+    Setting present = setting;
+    return present.running() - held(present, present.running()) > toleranceMicros;
+  }
+
   private boolean noneLeads(List<ClockReport> reports) {
     long latest = look().running() + USUAL_LAG_MICROS;
     return !reports.isEmpty()

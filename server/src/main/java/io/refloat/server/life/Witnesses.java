@@ -178,7 +178,7 @@ public final class Witnesses implements AutoCloseable {
               if (isConfirmed) {
                 clock.confirmed(reports);
               }
-              round.complete(isConfirmed && clock.hidesWhatOthersDid());
+              round.complete(isConfirmed && clock.hidesWhatOthersDid() && !clock.isExpiryOverdue());
               environment.start("confirm-time", this::beginNext);
             });
   }
