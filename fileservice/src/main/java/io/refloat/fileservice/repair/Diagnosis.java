@@ -154,16 +154,24 @@ record Diagnosis(Sealed segment, Fleet fleet, Evidence evidence) {
         .filter(_ -> losesNoRack(after));
   }
 
-  /** Others stay listed while there is room, because even a node that is gone may come back. */
+  /**
+   * Others stay listed while there is room, because even a node that is gone may come back. Of
+   * those that retire, one that adds no rack goes first.
+   */
   private Remedy copyTo(NodeRecord target, List<NodeRecord> kept) {
     List<String> sound = names(sound());
+    List<NodeRecord> first = Stream.concat(kept.stream(), Stream.of(target)).toList();
+    List<NodeRecord> spread = onePerRack(Stream.concat(first.stream(), sound().stream()).toList());
+    List<String> surplus =
+        names(sound().stream().filter(node -> node.isLeaving() && !spread.contains(node)).toList());
     List<String> after =
         Stream.concat(
-                Stream.concat(kept.stream(), Stream.of(target)).map(NodeRecord::name),
+                names(first).stream(),
                 segment.nodes().stream()
                     .sorted(
                         Comparator.<String, Boolean>comparing(node -> !sound.contains(node))
-                            .thenComparing(fleet::isGone)))
+                            .thenComparing(fleet::isGone)
+                            .thenComparing(surplus::contains)))
             .distinct()
             .limit(COPIES)
             .toList();

@@ -43,6 +43,8 @@ class DiagnosisTest {
           or moved if its disk is full     | a1?! b1 c1   | d1    | d1 -> b1 c1 d1
           no copy is alive                 | a1x b1x c1x  | d1    |
           a node is retiring               | a1> b1 c1    | b2 d1 | d1 -> b1 c1 d1
+          or two, one in the target's rack | a1> b1> c1   | a2    | a2 -> c1 a2 b1
+          or all three                     | a1> b1> c1>  | a2    | a2 -> a2 b1 c1
           but not into fewer racks         | a1> b1 c1    | b2    |
           nor while another is awaited     | a1> b1- c1   | d1    |
           and a gone one is replaced first | a1> b1x c1   | d1    | d1 -> c1 d1 a1
