@@ -14,7 +14,7 @@ The store's folder had the storage policy `ALL_SSD` or `ONE_SSD`. When the SSDs 
 
 ## The fix
 
-Each of the policy's own types is counted apart, and the tightest decides. Fallbacks count only if the cluster has none of those types, or if volumes keep nothing back.
+Each of the policy's own types is counted apart, and the tightest decides. Room on the fallbacks makes up for it only if the cluster has none of those types, or if volumes keep nothing back. At first they were otherwise not looked at, which was [E43](bug-hdfs-overlooked-the-volumes-that-it-falls-back-to.md).
 
 `HdfsSpaceTest.norIsRoomOnVolumesThatThePolicyFallsBackTo` fails with the types added up.
 In the tester's script, with `ALL_SSD` and SSDs of 2.2 GB, puts were refused as `STORAGE_FULL` and every server lived (one run). The tester's SSDs of 1.2 GB are by arithmetic below the reserve from the start.

@@ -29,7 +29,4 @@ While one DataNode of three is dead, a new file takes nine calls of the NameNode
 
 Only a file's first block is treated so, since a lower number would also take a copy from each earlier block. A log's segments have one block. Room is still kept for the later blocks of large files, but no more than was really written elsewhere meanwhile.
 
-## A lead
-
-While no new segment could be synced at all, for 40 s, the NameNode came to keep room for about 250 blocks (12 GB) on each of the two living DataNodes, and still did 40 s later. The disks had 67 GB free, and the cluster went on.
-Most likely these are spare segments that failed and were deleted without their blocks being abandoned. On small disks that could prolong such an outage. We did not run that, and tried no fix.
+Spare segments that failed kept room too, which was [E41](bug-hdfs-kept-room-for-spares-that-failed.md).

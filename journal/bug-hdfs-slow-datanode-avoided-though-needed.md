@@ -20,7 +20,7 @@ If they are not, it stops avoiding the DataNodes that it has just left out, and 
 
 In `HdfsCutLinksTest`, `aSlowDiskIsUsedAgainWhenTooFewOthersAreLeft` and `orWhenTheOthersAreAllInOneRackOfThree` failed without the fix.
 
-In the tester's script each sync of the slow disk takes 2.5 s more, and DataNodes have the advised timeout of 3 s. There the writers did go back to that disk, but no segment could be synced on it, so **the cluster still stopped while the disk was that slow** (two runs).
+In the tester's script each sync of the slow disk takes 2.5 s more, and DataNodes have the advised timeout of 3 s. There the writers did go back to that disk, but no segment could be synced on it, so **the cluster still stopped while the disk was that slow** (two runs). That is [E40](bug-hdfs-stops-on-a-needed-disk-that-is-very-slow.md), which is open.
 In the run in which the disk was then healed, a coordinator was active 3 s later, and no shard was offline at the next look. Before the fix it [stayed stopped](bug-hdfs-kept-room-for-blocks-that-never-came.md).
 
 ## What it cost

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.fs.StorageType;
@@ -105,8 +106,8 @@ final class HdfsSpace implements AutoCloseable {
 
   /**
    * The room under a storage policy. The NameNode does not know what a volume keeps back, and so
-   * goes on choosing a full type of volume. It falls back only if that is nothing, or if the type
-   * is absent.
+   * goes on choosing a full type of volume. It falls back only if that is nothing, or where the
+   * type is absent, as it may be in all racks but one.
    */
   static Room usable(
       List<DatanodeStorageReport> reports,
@@ -115,12 +116,12 @@ final class HdfsSpace implements AutoCloseable {
       long keptByEachVolume) {
     var either = new HashSet<>(types);
     either.addAll(fallbacks);
+    Room together = usable(reports, either, keptByEachVolume);
     return types.stream()
         .filter(type -> keptByEachVolume > 0 && !type.isTransient())
         .map(type -> usable(reports, Set.of(type), keptByEachVolume))
         .filter(room -> room.capacity > 0)
-        .min(TIGHTEST_FIRST)
-        .orElseGet(() -> usable(reports, either, keptByEachVolume));
+        .reduce(together, BinaryOperator.minBy(TIGHTEST_FIRST));
   }
 
   /**

@@ -1,10 +1,13 @@
 package io.refloat.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.refloat.environment.Environment;
 import io.refloat.hdfs.local.LocalDaemons;
+import io.refloat.hdfs.log.TestSegments;
 import io.refloat.hdfs.names.HdfsTree;
 import io.refloat.hdfs.names.StoreRoot;
 import io.refloat.knownbug.KnownBug;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.io.IOUtils;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,6 +96,45 @@ class HdfsCutLinksTest {
       assertThat(tree.disks().anyHangs(named(tree, "a1", "b1")))
           .as("an end of the first link is avoided")
           .isTrue();
+    }
+  }
+
+  /** Two DataNodes with the advised timeout, as when the third is dead. */
+  @Test
+  @KnownBug("E40")
+  void aSegmentWaitsForADiskThatItCannotDoWithout(@TempDir Path disks) throws Exception {
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1"), OFFERS_ANY);
+        HdfsTree tree = hdfs.tree()) {
+      DFSOutputStream out = tree.createSegment("/segment", 1 << 20);
+      ThrowingCallable syncTwice =
+          () -> {
+            for (int i = 0; i < 2; i++) {
+              out.write(new byte[HdfsTree.CHUNK_BYTES]);
+              out.hsync();
+            }
+          };
+      assertThatCode(syncTwice).doesNotThrowAnyException();
+      String first = LocalDaemons.nameOf(out.getPipeline()[0]);
+      try (var _ = hdfs.slowDiskOf(first, Duration.ofMillis(7_500))) {
+        assertThatCode(syncTwice).doesNotThrowAnyException();
+        assertThat(HdfsTree.pipelineOf(out)).hasSize(2);
+      } finally {
+        IOUtils.closeStream(out);
+      }
+    }
+  }
+
+  @Test
+  void theNameNodeKeepsNoRoomForASpareThatFailed(@TempDir Path disks) throws Exception {
+    var givesUpSoon = Map.of("dfs.client.socket-timeout", "300");
+    try (var hdfs = new TestHdfs(disks, List.of("a1", "b1"), OFFERS_ANY, givesUpSoon);
+        HdfsTree tree = hdfs.tree();
+        var _ = hdfs.breakLinks()) {
+      var root = new StoreRoot(tree, Environment.system(), hdfs.address(), "/store");
+
+      assertThatIOException().isThrownBy(() -> TestSegments.openAndDiscardSpare(root));
+
+      assertThat(List.of(hdfs.blocksExpectedOn("a1"), hdfs.blocksExpectedOn("b1"))).containsOnly(0);
     }
   }
 

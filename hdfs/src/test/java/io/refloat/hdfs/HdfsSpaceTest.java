@@ -66,6 +66,16 @@ class HdfsSpaceTest {
     assertThat(roomUnder(disk, archive, reports, 0)).isGreaterThan(200 * GIB);
   }
 
+  /** Two copies of three must fall back, so the room of one rack does not make up for theirs. */
+  @Test
+  void butTheyMustHaveRoomIfOnlyOneRackHasThePolicysOwnType() {
+    var reports = List.of(withArchive("a"), node("b", 1), node("c", 1));
+    StorageType[] archive = {StorageType.ARCHIVE};
+    StorageType[] disk = {StorageType.DISK};
+
+    assertThat(roomUnder(archive, disk, reports, GIB)).isZero();
+  }
+
   private static long roomUnder(
       StorageType[] types,
       StorageType[] fallbacks,

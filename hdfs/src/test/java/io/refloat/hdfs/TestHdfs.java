@@ -170,6 +170,18 @@ final class TestHdfs implements AutoCloseable {
     };
   }
 
+  /** Every packet from one DataNode to another fails, until the result is closed. */
+  Closeable breakLinks() {
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void stopSendingPacketDownstream(@Nullable String next) throws IOException {
+            throw new IOException("the connection has broken");
+          }
+        });
+    return () -> DataNodeFaultInjector.set(new DataNodeFaultInjector());
+  }
+
   /** Packets between the two racks wait until the result is closed, or their DataNode stops. */
   Closeable cutBetweenRacks(char one, char other) throws ReflectiveOperationException {
     var rackOfThreads = new HashMap<Object, Character>();

@@ -17,6 +17,7 @@ import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream.SyncFlag;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.io.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,8 @@ final class SegmentPipeline {
     try {
       return new SegmentPipeline(root, path, out);
     } catch (IOException e) {
+      IOUtils.closeStream(out);
+      abandonBlock(root.tree(), out);
       discard(root.tree(), out);
       throw e;
     } finally {
@@ -186,6 +189,21 @@ final class SegmentPipeline {
   /** Deletes a spare that was never offered to the log. */
   void discard() {
     discard(root.tree(), out);
+  }
+
+  /** If its file were only deleted, the NameNode would keep room for it for up to 20 minutes. */
+  private static void abandonBlock(HdfsTree tree, DFSOutputStream out) {
+    String path = HdfsTree.pathOf(out.getFileId());
+    try {
+      LocatedBlocks blocks = tree.client().getLocatedBlocks(path, 0);
+      LocatedBlock block = blocks.getLastLocatedBlock();
+      if (block != null && blocks.isUnderConstruction()) {
+        String holder = tree.segmentClient().getClientName();
+        tree.client().getNamenode().abandonBlock(block.getBlock(), out.getFileId(), path, holder);
+      }
+    } catch (IOException e) {
+      log.debug("The NameNode keeps room for a spare segment that failed", e);
+    }
   }
 
   private static void discard(HdfsTree tree, DFSOutputStream out) {

@@ -1,6 +1,7 @@
 package io.refloat.hdfs.log;
 
 import io.refloat.hdfs.names.HdfsTree;
+import io.refloat.hdfs.names.StoreRoot;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -13,6 +14,11 @@ public final class TestSegments {
   /** As a writer does when the answer to its rename was lost. */
   public static void addAgain(LogDirectory directory, HdfsFileStatus segment) throws IOException {
     directory.add(SegmentFile.of(segment));
+  }
+
+  /** As a writer does that needs a new segment, and then finds that it does not. */
+  public static void openAndDiscardSpare(StoreRoot root) throws IOException {
+    SegmentPipeline.open(root).discard();
   }
 
   /** A closed segment, after the last in the folder, which begins and ends at {@code first}. */
