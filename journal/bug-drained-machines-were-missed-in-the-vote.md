@@ -15,13 +15,14 @@ The time steps only on the word of most of the machines that were recorded. That
 
 ## Fix
 
-When the last server of a machine is drained, the recorded number falls by one (`ClusterClock.drained`). The machine still votes while it runs, and counts again when a server there is restarted or undrained.
-Drains never take the number below three, or one wrong clock could come to decide.
+Exactly half of the recorded machines are enough, if they are two or more, all agree, and as many others are drained and silent (`ClusterClock.isEnough`). Fewer than half never are.
 
-**Tests.** `RunningTimeTest.machinesThatWereDrainedAndSwitchedOffAreNotMissedAfterAnOutage`. `drainsDoNotLetOneClockDecideNorTwoOfFiveOnceTheServersAreBack` guards the other side.
+**Tests.** `RunningTimeTest.machinesThatWereDrainedAndSwitchedOffAreNotMissedAfterAnOutage`. `drainsDoNotLetOneClockDecideNorTwoOfFiveOnceTheServersAreBack` and the test after it guard the other side.
+
+**A failed attempt.** At first each drained machine lowered the recorded number. That [let two wrong clocks of five decide](bug-drained-machines-outvoted-the-rest.md) (C80), and was undone.
 
 ## What it cost
 
-While machines are drained, fewer clocks make a majority. If other machines are off while servers are drained and restarted, the number can fall to those that are up sooner than after a day. No format has changed.
+If half of the machines are drained and off, and all the others have the same wrong time, the cluster takes that time. No format has changed.
 
-**Limits.** Machines with no server, those that were not drained, and the old one of a cluster that moves to a single machine still count for a day. [Timestamps can then be behind](bug-timestamps-without-right-clocks.md) (C5), which `--trust-clocks` mends.
+**Limits.** Machines with no server, and those that were not drained, still count for a day. So do all the old ones after a move to fewer machines, or to a single one. [Timestamps can then be behind](bug-timestamps-without-right-clocks.md) (C5), which `--trust-clocks` mends.

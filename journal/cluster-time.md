@@ -115,7 +115,7 @@ A fast clock is outvoted [only if servers and the active coordinator are on thre
 Servers, coordinators and file nodes all show their wall clocks to the active coordinator (`Timekeeping`). Each machine has one vote, however many nodes it runs. A machine is a host *and* a rack, so that the racks of a local cluster outvote each other as real ones do.
 Members of the catalog have no vote, since they name no rack, and nor have the nodes of HDFS.
 
-A majority is one of the machines that were recorded, not of those that happen to be heard, or [the first two to start would be a majority of fifty](independent-hunt-answers.md). That number rises at once. It falls after a day, while those that are left agree with the time, and [when all servers of a machine are drained](bug-drained-machines-were-missed-in-the-vote.md).
+A majority is one of the machines that were recorded, not of those that happen to be heard, or [the first two to start would be a majority of fifty](independent-hunt-answers.md). That number rises at once. It falls only after a day, and only while those that are left agree with the time. Exactly half is enough [if the other half were drained and are switched off](bug-drained-machines-were-missed-in-the-vote.md).
 
 | when | the time steps (`ClusterClock`) |
 |---|---|

@@ -38,8 +38,8 @@ final class Ballot {
     return votes.size();
   }
 
-  int machinesBut(Set<String> these) {
-    return votes.size() - (int) these.stream().filter(votes::containsKey).count();
+  long unheardAmong(Set<String> machines) {
+    return machines.stream().filter(it -> !votes.containsKey(it)).count();
   }
 
   /** What most of the machines that were heard agree on. One whose own nodes differ abstains. */

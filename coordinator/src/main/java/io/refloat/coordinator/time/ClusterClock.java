@@ -1,7 +1,5 @@
 package io.refloat.coordinator.time;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.refloat.coordinator.state.TimeRecord;
 import io.refloat.environment.Environment;
 import io.refloat.environment.Gaps;
@@ -49,9 +47,6 @@ final class ClusterClock {
 
   /** No shutdown is this slow, so those that last longest do not become the majority. */
   private static final Duration MACHINES_ARE_MISSED_FOR = Duration.ofDays(1);
-
-  /** Drains take the count of machines no lower, so that no one clock comes to decide. */
-  private static final int FEWEST_AFTER_DRAINS = 3;
 
   /** A server that is ahead by no more than this has merely drifted. */
   private static final long USUAL_LEAD_MICROS = 20_000;
@@ -102,10 +97,7 @@ final class ClusterClock {
   private boolean inDoubt;
   private int machines;
   private long countedMicros;
-
-  /** Machines that may be switched off for good. They vote, but no majority waits for them. */
-  private @Nullable Set<String> drained;
-
+  private Set<String> replaced = Set.of();
   private TimeRecord latest;
   private TimeRecord durable;
 
@@ -234,12 +226,9 @@ final class ClusterClock {
     ballot.cast(clock, validFor);
   }
 
-  /** Takes in the machines whose servers are all drained. The record lacks those first given. */
-  void drained(Set<String> present) {
-    Set<String> before = requireNonNullElse(drained, present);
-    int more = (int) present.stream().filter(it -> !before.contains(it)).count();
-    machines = Math.max(machines - more, Math.min(machines, FEWEST_AFTER_DRAINS));
-    drained = present;
+  /** Takes in the machines that others may have replaced for good. */
+  void replaced(Set<String> these) {
+    replaced = these;
   }
 
   /** Takes in the clocks of a server. */
@@ -416,8 +405,7 @@ final class ClusterClock {
       outvotedSinceMicros = now;
     }
     ballot.forgetStale(environment.nanos());
-    machines = Math.max(machines, Math.min(ballot.machines(), FEWEST_AFTER_DRAINS));
-    machines = Math.max(machines, ballot.machinesBut(requireNonNullElse(drained, Set.of())));
+    machines = Math.max(machines, ballot.machines());
     Optional<Consensus> most = ballot.consensus(presentOffsetMicros(), toleranceMicros);
     boolean seemsBehind =
         hasTime && most.filter(it -> aheadMicros(it) > toleranceMicros).isPresent();
@@ -701,7 +689,7 @@ final class ClusterClock {
 
   private Optional<TimeRecord> recordIfDue(long now) {
     long running = now + offsetMicros;
-    countedMicros = ballot.machines() >= machines ? running : countedMicros;
+    countedMicros = ballot.machines() == machines ? running : countedMicros;
     if (steps.equals(latest.steps())
         && running - latest.runningMicros() < micros(timeouts.clockRecording())) {
       return Optional.empty();
@@ -710,8 +698,12 @@ final class ClusterClock {
     return Optional.of(latest);
   }
 
+  /** Never a minority. Half will do if the other half were replaced, and are switched off. */
   private boolean isEnough(Consensus most) {
-    return trustsAnyMachines || 2 * most.backers() > machines;
+    int agreeing = most.backers();
+    return trustsAnyMachines
+        || 2 * agreeing > machines
+        || (2 * agreeing == machines && agreeing > 1 && ballot.unheardAmong(replaced) >= agreeing);
   }
 
   private long aheadMicros(Consensus most) {

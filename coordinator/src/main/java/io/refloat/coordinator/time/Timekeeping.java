@@ -185,7 +185,7 @@ public final class Timekeeping {
       // A server with no witnesses serves even if no coordinator answers.
       witnesses = witnesses.among(liveServers(state));
     }
-    clock().drained(drainedMachines(state));
+    clock().replaced(replacedMachines(state));
     coordinators.get().forEach(it -> clock().vote(it, term.timeouts().clockSkew()));
     if (state.time().steps().isUnderWay() && allFollowThePresentLine(state)) {
       clock().completeSteps();
@@ -286,7 +286,8 @@ public final class Timekeeping {
             .noneMatch(recovery -> recovery.stage() == Recovery.Stage.FENCING);
   }
 
-  private static Set<String> drainedMachines(ClusterState state) {
+  /** Those whose servers are all drained, unless more machines than that are in use. */
+  private static Set<String> replacedMachines(ClusterState state) {
     if (state.directives().drains().isEmpty()) {
       return Set.of();
     }
@@ -297,7 +298,7 @@ public final class Timekeeping {
           .add(TimeWire.machine(server.address().host(), server.rack()));
     }
     drained.removeAll(inUse);
-    return drained;
+    return drained.size() >= inUse.size() ? drained : Set.of();
   }
 
   private static List<Server> liveServers(ClusterState state) {

@@ -174,6 +174,25 @@ class RunningTimeTest {
     }
   }
 
+  /** The two are the drained ones, or two of the others. */
+  @Test
+  void norTwoOfFiveThatStartFirstWhileTwoAreDrained() {
+    for (int[] wrong : List.of(new int[] {3, 4}, new int[] {1, 2})) {
+      run(
+          5,
+          Duration.ZERO,
+          cluster -> {
+            cluster.machines.all.subList(3, 5).forEach(cluster::drain);
+            cluster.sleep(ofSeconds(5));
+            cluster.cutPower(Duration.ZERO);
+            cluster.start(ofHours(2), wrong);
+            cluster.start(Duration.ZERO, 0);
+
+            assertThat(cluster.errorOfANewTimestamp()).isNotPositive();
+          });
+    }
+  }
+
   @Test
   void halfOfTheMachinesServeATableWithALimitOnAge() {
     run(
