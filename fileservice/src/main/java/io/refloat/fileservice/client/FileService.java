@@ -10,6 +10,7 @@ import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Network;
 import io.refloat.protocol.files.EntryReply;
 import io.refloat.protocol.files.Id;
+import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.Log;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.ClockReading;
@@ -47,6 +48,7 @@ import org.slf4j.event.Level;
 public final class FileService implements SharedStorage {
   private static final Logger logger = LoggerFactory.getLogger(FileService.class);
   private static final Duration SLOW_FENCE = Duration.ofMillis(30);
+  private static final int LOST_PAGE = 4096;
 
   private final Set<LogWriter> writers = Collections.synchronizedSet(new LinkedHashSet<>());
   private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
@@ -188,7 +190,14 @@ public final class FileService implements SharedStorage {
 
   @Override
   public void acceptLoss(Set<StoragePath> paths) {
-    new GivenUpNodes(names).record(paths, () -> nodes.newId().random());
+    var lost = new ArrayList<ListLostReply.Name>();
+    List<ListLostReply.Name> page = names.listLost("", LOST_PAGE);
+    while (!page.isEmpty()) {
+      page.stream().filter(it -> paths.contains(new StoragePath(it.getPath()))).forEach(lost::add);
+      page = names.listLost(page.getLast().getPath(), LOST_PAGE);
+    }
+    new GivenUpNodes(names).record(lost, () -> nodes.newId().random());
+    new GivenUpSegments(names).record(lost, () -> nodes.newId().random());
   }
 
   @Override
@@ -310,13 +319,32 @@ public final class FileService implements SharedStorage {
     var marked = new SegmentChain(path, names.fence(path, nodes.newId().toProto()));
     List<Segment> lost = lostSegmentsOf(path);
     List<Id> lostIds = lost.stream().map(Segment::getId).toList();
-    return requireFinal(marked, sealer.salvage(marked.ref(), marked.open(), lost))
-        .withGaps(
-            0,
-            it ->
-                lostIds.contains(it.getId())
-                    ? Remains.of(path, it, nodes, names).frames()
-                    : List.of(SegmentChain.framesOf(it)));
+    SegmentChain chain = requireFinal(marked, sealer.salvage(marked.ref(), marked.open(), lost));
+    return chain.withGaps(
+        0,
+        it ->
+            lostIds.contains(it.getId())
+                ? Remains.of(path, it, nodes, names).frames()
+                : List.of(allOf(chain, it)));
+  }
+
+  /**
+   * What was lost and is no longer listed may have been mended, or just forgotten. Only a read can
+   * tell, and one that fails also has it listed again for the next attempt.
+   */
+  private FrameRange allOf(SegmentChain chain, Segment segment) {
+    FrameRange all = SegmentChain.framesOf(segment);
+    if (!all.isEmpty() && new GivenUpSegments(names).contains(segment)) {
+      Locator locator = Locators.ofSpan(chain.path(), chain.log(), segment);
+      var span = new FencedLog.Span(all.first(), all.end(), all.length(), locator);
+      try (LogReader reader = readSpan(chain.path(), span)) {
+        LogReader.Next next;
+        do {
+          next = reader.next(retries.patience());
+        } while (!(next instanceof LogReader.End));
+      }
+    }
+    return all;
   }
 
   private SegmentChain fenceOnce(StoragePath path) {

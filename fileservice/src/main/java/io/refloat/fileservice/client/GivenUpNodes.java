@@ -6,7 +6,6 @@ import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.Segment;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StorageException.Reason;
-import io.refloat.storage.StoragePath;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,12 +21,10 @@ import java.util.function.LongSupplier;
  * <p>The catalog has a counter for each such node, which is odd while the node is given up.
  */
 record GivenUpNodes(Names names) {
-  private static final int PAGE = 4096;
-
-  /** Gives up the silent nodes of whatever is lost among {@code paths}, and takes back the rest. */
-  void record(Set<StoragePath> paths, LongSupplier callers) {
+  /** Gives up the silent nodes of what is {@code lost}, and takes back the rest. */
+  void record(List<ListLostReply.Name> lost, LongSupplier callers) {
     List<String> silent = names.silentNodes();
-    for (String node : holdersOfLost(paths)) {
+    for (String node : holdersOf(lost)) {
       long parity = silent.contains(node) ? 1 : 0;
       for (long value = valueOf(node); value % 2 != parity; value = valueOf(node)) {
         names.advanceGeneration(counterOf(node), value, callers.getAsLong());
@@ -52,17 +49,12 @@ record GivenUpNodes(Names names) {
     }
   }
 
-  private Set<String> holdersOfLost(Set<StoragePath> paths) {
+  private static Set<String> holdersOf(List<ListLostReply.Name> lost) {
     var holders = new TreeSet<String>();
-    List<ListLostReply.Name> page = names.listLost("", PAGE);
-    while (!page.isEmpty()) {
-      page.stream()
-          .filter(lost -> paths.contains(new StoragePath(lost.getPath())))
-          .flatMap(lost -> lost.getSegmentsList().stream())
-          .flatMap(segment -> segment.getCopiesList().stream())
-          .forEach(copy -> holders.add(copy.getNode()));
-      page = names.listLost(page.getLast().getPath(), PAGE);
-    }
+    lost.stream()
+        .flatMap(name -> name.getSegmentsList().stream())
+        .flatMap(segment -> segment.getCopiesList().stream())
+        .forEach(copy -> holders.add(copy.getNode()));
     return holders;
   }
 

@@ -20,10 +20,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator gets on giving up a lost log or file: all that any disk has of it. */
 class SalvageTest {
@@ -231,6 +233,87 @@ class SalvageTest {
           it.driver.sleep(RepairScenario.WAIT);
           assertThat(entriesOf(it, it.client.salvageLog(LOG))).isEqualTo("01234");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatARestartTakesOffTheListOfLossesIsWholeOnlyIfItCanBeRead(boolean mended) {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.startLog(LOG, 5);
+          it.client.fenceLog(LOG);
+          for (FileNodeHost node : it.service.fileNodes) {
+            spoil(it, node.name, 21);
+          }
+          assertThatThrownBy(() -> entriesOf(it, it.client.fenceLog(LOG)))
+              .isInstanceOf(StorageException.class);
+          it.await(30, status -> status.getRepair().getLost() == 1);
+          it.client.acceptLoss(Set.of(LOG));
+          if (mended) {
+            spoil(it, "file-node-1", 21);
+          }
+          restartUntilNothingIsListed(it);
+
+          FencedLog left = untilItSucceeds(it, () -> it.client.salvageLog(LOG));
+
+          assertThat(entriesOf(it, left)).isEqualTo(mended ? "01234" : "0234");
+        });
+  }
+
+  /** Nothing records what is left of a file: each attempt to open its shard asks, and reads it. */
+  @Test
+  void aFileThatARestartTakesOffTheListIsListedAgainOnceItIsRead() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(1, 100_000);
+          StoragePath file = it.files.removeFirst();
+          for (FileNodeHost node : it.service.fileNodes) {
+            Path copy = node.pathOf(it.segmentOf(file));
+            byte[] bytes = Files.readAllBytes(copy);
+            bytes[50_000] ^= 1;
+            Files.write(copy, bytes);
+          }
+          assertThatThrownBy(() -> it.client.openFile(file).read(0, 100_000))
+              .isInstanceOf(StorageException.class);
+          it.await(30, status -> status.getRepair().getLost() == 1);
+          it.client.acceptLoss(Set.of(file));
+          restartUntilNothingIsListed(it);
+
+          assertThat(untilItSucceeds(it, () -> bytesRead(it.client.salvageFile(file))))
+              .isBetween(90_000L, 99_999L);
+        });
+  }
+
+  private static void restartUntilNothingIsListed(RepairScenario it)
+      throws IOException, InterruptedException {
+    it.node("file-node-1").kill();
+    it.driver.sleep(RepairScenario.SECOND.multipliedBy(3));
+    it.node("file-node-1").start();
+    assertThat(it.client.listLost("", 9)).isEmpty();
+  }
+
+  /** As the coordinator and the servers do. */
+  private static <T> T untilItSucceeds(RepairScenario it, Supplier<T> salvage)
+      throws InterruptedException {
+    for (int attempt = 0; attempt < 60; attempt++) {
+      try {
+        return salvage.get();
+      } catch (StorageException _) {
+        it.driver.sleep(RepairScenario.SECOND);
+      }
+    }
+    return salvage.get();
+  }
+
+  private static long bytesRead(List<FileRemains> remains) {
+    remains.forEach(it -> it.file().read(it.start(), (int) (it.end() - it.start())));
+    return bytesIn(remains);
   }
 
   private static long bytesIn(List<FileRemains> remains) {
