@@ -60,7 +60,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Servers have been recovered again and again for half an hour"}
       - alert: RefloatCatalogKeepsElecting
-        expr: max(delta(refloat_catalog_term[15m])) > 5
+        # Not delta(): one election may raise the term by a thousand.
+        expr: max(changes(refloat_catalog_term[15m])) > 5
         labels: {severity: ticket}
         annotations: {summary: "The catalog does not keep a leader"}
       - alert: RefloatShardsQuarantined

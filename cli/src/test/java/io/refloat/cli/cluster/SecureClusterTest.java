@@ -310,6 +310,15 @@ class SecureClusterTest {
     assertThat(Files.readString(Path.of("../docs/operations.md"))).contains(alerts);
   }
 
+  /** One election may raise the term by a thousand. */
+  @Test
+  void electionsAreCountedByHowOftenTheTermChangesAndNotByHowMuch() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../deploy/alerts.yml")))
+        .filteredOn(line -> line.contains("refloat_catalog_term"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("changes(refloat_catalog_term["));
+  }
+
   private static Stream<String> metricsIn(String text) {
     return METRIC.matcher(text).results().map(MatchResult::group);
   }
