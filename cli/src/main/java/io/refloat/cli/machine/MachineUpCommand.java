@@ -1,9 +1,11 @@
 package io.refloat.cli.machine;
 
+import com.google.common.base.Throwables;
 import io.refloat.cli.catalog.CatalogLayout;
 import io.refloat.cli.frame.CommandFailure;
 import io.refloat.cli.frame.PassedOptions;
 import io.refloat.cli.frame.StorageOption;
+import io.refloat.environment.Timeouts;
 import io.refloat.fileservice.folder.FolderFormat;
 import io.refloat.localcluster.DeployedMachine;
 import io.refloat.localcluster.MachinePlan;
@@ -13,8 +15,14 @@ import io.refloat.protocol.Address;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -141,11 +149,34 @@ final class MachineUpCommand extends MachineSubcommand {
     }
     CatalogLayout.weakness(shared.catalog().stream().map(Address::host).toList())
         .ifPresent(warning -> output().note(warning + "."));
-    // Or the nodes that have no folder would start, and stay on among those of the other build.
-    machine.nodes().forEach(node -> FolderFormat.requireNoOtherRecord(machine.data(node)));
+    requireNoOtherFormat(machine);
     output().progress("starting " + machine.nodes().size() + " nodes");
     machine.up();
     printNodes(machine);
+  }
+
+  /**
+   * Or the nodes that have no folder would start, and stay on among those of the other build. A
+   * disk that hangs passes, like one that cannot be read: its node checks again for itself.
+   */
+  private void requireNoOtherFormat(DeployedMachine machine) throws InterruptedException {
+    var checks = new LinkedHashMap<Path, Future<?>>();
+    for (Path data : machine.nodes().stream().map(machine::data).toList()) {
+      checks.put(
+          data,
+          CompletableFuture.runAsync(
+              () -> FolderFormat.requireNoOtherRecord(data), Thread.ofPlatform().daemon()::start));
+    }
+    long deadline = System.nanoTime() + Timeouts.DEFAULT.diskCall().toNanos();
+    for (var check : checks.entrySet()) {
+      try {
+        check.getValue().get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        output().note("The disk of " + check.getKey() + " does not answer.");
+      } catch (ExecutionException e) {
+        throw new IllegalStateException(Throwables.getRootCause(e).getMessage(), e);
+      }
+    }
   }
 
   private MachinePlan plan() {

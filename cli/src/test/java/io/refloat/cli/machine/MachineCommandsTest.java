@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +79,28 @@ class MachineCommandsTest {
 
     assertThat(start.err()).contains("holds data of format 1");
     assertThat(status(STORE).findValuesAsText("state")).containsOnly("dead");
+  }
+
+  /** To open a named pipe that nobody writes to takes for ever, as on a disk that hangs. */
+  @Test
+  void oneDiskThatHangsDoesNotKeepTheOtherNodesDown() throws Exception {
+    succeed(up(STORE, "--file-nodes 2"));
+    Path format = folder.resolve(STORE + "/nodes/" + STORE + "-file-node-2/data/format");
+    Files.deleteIfExists(format);
+    assertThat(new ProcessBuilder("mkfifo", format.toString()).start().waitFor()).isZero();
+    ProcessHandle.of(status(STORE).get(0).get("pid").asLong()).orElseThrow().destroyForcibly();
+    await().untilAsserted(() -> assertThat(status(STORE).get(0).get("pid").isNull()).isTrue());
+
+    String[] again = ("machine up" + dirOf(STORE)).split(" ", -1);
+    Process starter = ChildJvm.start(folder.resolve("starter.log"), Main.class, again);
+    try {
+      assertThat(starter.waitFor(Duration.ofMinutes(1))).as("it has ended").isTrue();
+    } finally {
+      starter.destroyForcibly();
+    }
+
+    assertThat(starter.exitValue()).isZero();
+    assertThat(status(STORE).findValuesAsText("state")).containsOnly("running");
   }
 
   @Test
