@@ -27,3 +27,4 @@ One small write, with no sync, when a new server offers to relay: at most three 
 ## What is not covered
 
 A node that has no such file, as on a new disk, or whose three relays are all gone, must still be called at an address that the catalog knows, or wait for the cut to heal.
+On an empty disk even that is no help: see [F51](bug-empty-file-node-finds-no-relay.md).

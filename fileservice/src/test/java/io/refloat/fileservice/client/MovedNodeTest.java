@@ -13,6 +13,7 @@ import io.refloat.fileservice.LocalNode;
 import io.refloat.fileservice.catalog.LocalCatalog;
 import io.refloat.fileservice.node.FileNode;
 import io.refloat.fileservice.node.FileNodeSettings;
+import io.refloat.knownbug.KnownBug;
 import io.refloat.protocol.Address;
 import io.refloat.protocol.GrpcNetwork;
 import io.refloat.protocol.Routes;
@@ -22,10 +23,12 @@ import io.refloat.protocol.files.NodesRequest;
 import io.refloat.protocol.paths.PeerPaths;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** A file node restarts while it can reach the catalog only through a client that relays. */
@@ -58,9 +61,36 @@ class MovedNodeTest extends FaultScenario {
     }
   }
 
+  @Test
+  @KnownBug("F51")
+  void aNodeThatRestartsWithAnEmptyDiskDuringACutComesBack(@TempDir Path empty)
+      throws ReflectiveOperationException {
+    LocalFileService service = start(1, 1);
+    LocalNode node = service.nodes().getFirst();
+    List<Address> catalog = service.catalog().members();
+    try (var relay = new GrpcNetwork();
+        var port = relay.listen(LocalNode.ANY_PORT, new Routes())) {
+      relay.offerToRelayAt(port.address());
+      try (var _ = FileService.connect(catalog, Timeouts.DEFAULT, relay, Environment.system())) {
+        node.close();
+        await().atMost(PATIENCE).until(() -> !isAlive(service));
+
+        try (var _ = startCutOff(node, node.address(), empty, catalog)) {
+          await().atMost(Duration.ofSeconds(12)).until(() -> isAlive(service));
+        }
+      }
+    }
+  }
+
   private static FileNode startCutOff(LocalNode node, Address at, List<Address> catalog)
       throws ReflectiveOperationException {
-    var settings = new FileNodeSettings(node.name(), node.rack(), at, node.folder(), catalog);
+    return startCutOff(node, at, node.folder(), catalog);
+  }
+
+  private static FileNode startCutOff(
+      LocalNode node, Address at, Path folder, List<Address> catalog)
+      throws ReflectiveOperationException {
+    var settings = new FileNodeSettings(node.name(), node.rack(), at, folder, catalog);
     return FileNode.start(
         settings, new FaultyDisk(), Timeouts.DEFAULT, refusedBy(catalog), Environment.system());
   }
