@@ -17,4 +17,4 @@ Three cases of `SlowCoordinatorTest.oneThatCannotCallHalfOfTheServersGivesWayIfI
 
 The tester's script gave outages of 5 to 28 s in five runs of six, though in some of them another rule replaced the coordinator first. The sixth, at 500 ms each way, had 74 s. That belongs to [what is left](bug-slow-link-keeps-shards-on-its-machine.md).
 
-**Cost.** One needless takeover if storage is slow for everybody while half of the servers cannot be called. No format or message changed.
+**Cost.** At first there was a needless takeover if storage was slow for everybody while half of the servers could not be called, which was [C82](bug-needless-takeover-put-off-an-eviction.md). No format or message changed.

@@ -85,6 +85,27 @@ class SlowCoordinatorTest {
         });
   }
 
+  /** Its successor would do no better, and would put off their eviction. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void butNotIfTheirLogsAreAsSlow(int servers) {
+    SimulatedCluster.run(
+        1,
+        2,
+        servers,
+        cluster -> {
+          cluster.sleep(Duration.ofSeconds(1));
+          long generation = cluster.status().getGeneration();
+          cluster.servers.forEach(it -> it.logStalled = Duration.ofMillis(350));
+          slowDown(cluster, cluster.active(), 700, servers / 2);
+
+          cluster.sleep(Duration.ofMinutes(1));
+
+          assertThat(cluster.status().getGeneration()).isEqualTo(generation);
+          heal(cluster);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void ifEveryCoordinatorIsAsBadlyOffTheyChangeOnlyOnce(int coordinators) {

@@ -236,10 +236,15 @@ public final class FailureDetector {
         isolation.isCutOff(inTouch, neverReached, liveServers(), suspectsOwnLink(), clock));
   }
 
-  /** Its own log is slow, and a server that it used to reach is heard but cannot be called. */
+  /**
+   * Its own log is slow, and a server that it used to reach is heard but cannot be called. If that
+   * one's log is about as slow, the fault is more likely in storage.
+   */
   private boolean suspectsOwnLink() {
     return ownUsualDelay > timeouts.lag().toNanos()
-        && count(it -> it.isHeard(clock) && !it.isInTouch(clock) && !it.isOnlyHeard(clock)) > 0;
+        && servers.values().stream()
+            .filter(it -> it.isHeard(clock) && !it.isInTouch(clock) && !it.isOnlyHeard(clock))
+            .anyMatch(it -> 4 * it.usualDelay() < ownUsualDelay);
   }
 
   /**
