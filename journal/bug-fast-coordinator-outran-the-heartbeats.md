@@ -19,7 +19,7 @@ To a fast coordinator, servers seem silent. So while any is, it asks two servers
 A server that has just been given the time is not asked until it has shown it, for a slow answer may have set it behind.
 
 **Tests.** In `RunningTimeTest`, `aClockThatRunsSmoothlyAtManyTimesItsRateExpiresNothingEarly`, which was marked as a known bug, and `norDoesOneWhoseTimersRunAsFast`. Two tests in `ClusterClockTest` check whose word counts.
-In virtual time, with three and five machines, rates of 2 to 10 cost at most 0.1 s. It was not tried with real processes at those rates.
+In virtual time, with three and five machines, rates of 2 to 10 cost at most 0.1 s. With real processes, rates of 6 to 10 cost up to 1.1 s on idle processors. On busy ones, 8 and 10 were [still believed](bug-very-fast-clock-is-believed.md).
 
 ## What it cost
 

@@ -1,4 +1,4 @@
-# A monotonic clock that runs at over ten times its rate expires cells early
+# A monotonic clock that runs at many times its rate expires cells early
 
 Id: C48. Status: open.
 
@@ -8,6 +8,7 @@ Found by: the developer, in virtual time, while attacking the fix of [C46](bug-q
 
 One machine's monotonic clock gains over 2 s within about a quarter of a second, smoothly or in leaps of under half a second. Cells with a limit on age then expire early on every server, and timestamps are as far ahead.
 In virtual time, ten times the true rate cost nothing. Twelve times, for 20 s, cost 5 s on the coordinator's machine, and fifteen times cost 140 s on another. If the machine's timers do not speed up with its clock, five times can be enough.
+With real processes, ten times was outvoted on idle processors, though cells expired up to 1.1 s early. On busy ones, where calls took up to 2 s, eight and ten times were believed.
 It takes a faulty hypervisor or processor. Stop that machine.
 
 ## Cause

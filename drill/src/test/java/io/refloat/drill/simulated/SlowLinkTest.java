@@ -39,6 +39,28 @@ class SlowLinkTest {
     servesWhileOthersRestart(3, 0, ofMillis(500));
   }
 
+  /** Here the slow machine has neither the active coordinator nor a shard. */
+  @Test
+  @KnownBug("C83")
+  void aHealthyServerServesThoughItsOnlyWitnessHasJoinedOverASlowLink() {
+    Simulation.run(
+        1,
+        simulation -> {
+          var machines = new Machines(simulation, 2);
+          var aged = List.of(Family.named("f").withMaxAge(ofDays(1)));
+          machines.client.admin().run(OperationRequest.createTable("t", aged, List.of()));
+          Machine slow = machines.all.get(isActive(machines.all.getFirst()) ? 1 : 0);
+          machines.client.admin().run(OperationRequest.drainServer(slow.toString()));
+          simulation.driver().sleep(ofSeconds(70));
+
+          simulation.links().delay(slow.toString(), ofMillis(450));
+          slow.restartServer();
+          simulation.driver().sleep(ofSeconds(40));
+
+          machines.client.table("t").write(RowChange.of("r").put("f", "q", "v"));
+        });
+  }
+
   /** A request fails if it has no answer within 60 s. */
   private static void servesWhileOthersRestart(int count, int restarted, Duration delay) {
     Simulation.run(
