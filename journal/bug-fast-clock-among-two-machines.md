@@ -9,7 +9,7 @@ Found by: the developer, by reading. It is what is left of [C22](bug-small-leaps
 The servers are on one or two machines, and the monotonic clock of one of those, or of the active coordinator's, runs fast or leaps by under 2 s. Cells with a limit on age then expire early by that much.
 It takes a faulty hypervisor or processor, and `refloat_clock_skew_seconds` falls on the sound machine. Stop the faulty one, or run servers on a third.
 
-With servers on two machines, an active coordinator on a third [outvotes the fast one](bug-third-machine-did-not-outvote-a-fast-clock.md) (C62), once it has been active for a minute.
+An active coordinator on a third machine does not outvote the fast one. [We built that, and undid it](bug-third-machine-did-not-outvote-a-fast-clock.md) (C62).
 
 ## Why it stays
 

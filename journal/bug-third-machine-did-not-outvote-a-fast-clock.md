@@ -1,27 +1,23 @@
-# With servers on two machines and the coordinator on a third, a fast clock was believed
+# With servers on two machines and the coordinator on a third, a fast clock is believed
 
-Id: C62. Status: fixed.
+Id: C62. Status: open.
 
-Found by: the developer, by reading. It is the part of [C45](bug-fast-clock-among-two-machines.md) that could be cured.
+Found by: the developer, by reading. It is the part of [C45](bug-fast-clock-among-two-machines.md) that seemed curable.
 
-## How it showed
+## What a user sees
 
-In virtual time, one of the three machines' monotonic clocks ran at twice its rate for 20 s. Cells with a limit on age expired 20 s early if it was the coordinator's, and 9 s early if it was a server's and the table was in use.
+One of the three machines' monotonic clocks runs fast, and cells with a limit on age expire early. In virtual time, at twice the rate for 20 s, they were 20 s early if it was the coordinator's clock, and 9 s if it was a server's and the table was in use.
+Run servers on three machines.
 
 ## Cause
 
-Two sound clocks could have outvoted it, but only servers counted. A server with witnesses on just one machine followed the coordinator, and took any lead of that machine.
+Two sound clocks could outvote it, but only servers count. A server with witnesses on just one machine follows the coordinator, and takes any lead of that machine.
 
-## Fix
+## The fix that was undone
 
-- A server does not follow a coordinator that is a little ahead of both it and its witness (`ServerClock.outvoted`). Both servers then refuse that time, and the coordinator goes back.
-- If the only machine that answers is a little ahead, the server also asks the coordinator. If that is on a third machine, the lead counts only as far as it shows it too (`Witnesses.withAThirdClock`).
+In `cef3e3a4` a server no longer followed a coordinator that was a little ahead of both it and its witness, and asked the coordinator about a lone witness's lead. That cured the test.
 
-**Tests.** `RunningTimeTest.withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved`. `eitherOfTwoServersThatWasSuspendedBrieflyHidesWhatExpiredMeanwhile` guards the other side.
+A tester then suspended both servers' machines for a second, eight times, as a host may do to two virtual machines. With real processes, timestamps ended 8.8 s behind, and cells showed 6 s past their limit. Before the fix the error had stayed within 1.2 s.
+The two faults [give the same readings](bug-brief-suspensions-of-most-machines-add-up.md), so only one of them can be met. A suspension is ordinary, and a fast clock takes faulty hardware, so we undid the fix.
 
-## What it cost
-
-A round in which the only witness leads by 20 ms to 2 s takes one more call, and waits up to 100 ms for it. A server with one witness takes a small lead of the coordinator up to a heartbeat later.
-The coordinator's answer as a witness now names its machine, in a field that servers already used.
-
-**Limit.** A coordinator takes any server's lead in its first minute, and for 10 s after it was found behind. It then [outvotes no server](bug-fast-clock-among-two-machines.md) (C45).
+**Tests.** `RunningTimeTest.withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved` is expected to fail. `briefSuspensionsOfBothMachinesWithAServerDoNotAddUp` failed with that fix, and passes without it.

@@ -325,7 +325,6 @@ final class ClusterClock {
         .setSteps(steps.count())
         .setShiftMicros(steps.shiftMicros())
         .setUnwatchedMicros(unwatchedMicros)
-        .setMachine(machine)
         .build();
   }
 

@@ -984,6 +984,37 @@ class RunningTimeTest {
   }
 
   @Test
+  void briefSuspensionsOfBothMachinesWithAServerDoNotAddUp() {
+    staysTrueAfterBriefSuspensionsOfTwo(cluster -> cluster.machines.all.getFirst().server().kill());
+  }
+
+  @Test
+  @KnownBug("C91")
+  void norDoThoseOfTwoOfThreeMachinesWithAServer() {
+    staysTrueAfterBriefSuspensionsOfTwo(_ -> {});
+  }
+
+  private static void staysTrueAfterBriefSuspensionsOfTwo(Script before) {
+    run(
+        3,
+        ofMinutes(5),
+        cluster -> {
+          before.run(cluster);
+          cluster.leaveOneCoordinator();
+          List<Machine> two = cluster.machines.all.subList(1, 3);
+          for (int time = 0; time < 8; time++) {
+            two.forEach(it -> it.server().suspend());
+            cluster.sleep(ofSeconds(1));
+            two.forEach(it -> it.server().resume());
+            cluster.sleep(ofMillis(1_500));
+          }
+
+          assertThat(cluster.errorOfANewTimestamp()).isBetween(-2L, 2L);
+        });
+  }
+
+  @Test
+  @KnownBug("C62")
   void withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved() {
     for (int fast : List.of(0, 1, 2)) {
       run(

@@ -307,23 +307,14 @@ public final class ServerClock {
     }
   }
 
-  /** Whether the other has a lead that may be a clock that runs fast. */
-  synchronized boolean isALittleBehind(ClockReport other) {
-    long lead = runningMicrosOf(other) - look().running();
-    return sharesRunningTime(other)
-        && unwatchedMicros == 0
-        && lead > USUAL_LAG_MICROS
-        && lead <= toleranceMicros;
-  }
-
   /**
-   * Goes back if witnesses on two machines were both a little behind. With fewer the coordinator is
-   * followed, unless it is ahead of both this machine and theirs.
+   * Goes back if witnesses on two machines were both a little behind. Fewer decide nothing, and the
+   * coordinator is then followed.
    *
    * @param sentNanos they read their clocks after this
    */
   synchronized void outvoted(List<ClockReport> reports, boolean areOfTwoMachines, long sentNanos) {
-    yields = !areOfTwoMachines && dispute != null && !(dispute.wasAhead() && noneLeads(reports));
+    yields = !areOfTwoMachines && dispute != null;
     if (areOfTwoMachines && reports.stream().allMatch(this::sharesRunningTime)) {
       long most =
           reports.stream().mapToLong(ServerClock::withGaps).max().orElseThrow() - micros(sentNanos);
@@ -447,15 +438,8 @@ public final class ServerClock {
     return present.running() - held(present, present.running()) > toleranceMicros;
   }
 
-  private boolean noneLeads(List<ClockReport> reports) {
-    long latest = look().running() + USUAL_LAG_MICROS;
-    return !reports.isEmpty()
-        && reports.stream().allMatch(it -> sharesRunningTime(it) && withGaps(it) <= latest);
-  }
-
   private boolean mayDispute(long byMicros) {
-    int needed = byMicros > 0 ? 1 : 2;
-    return witnesses.size() >= needed && !yields && Math.abs(byMicros) <= toleranceMicros;
+    return witnesses.size() >= 2 && !yields && Math.abs(byMicros) <= toleranceMicros;
   }
 
   /** How much this copy takes of a move that the coordinator's answer calls for. */

@@ -23,7 +23,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,7 +218,7 @@ public final class Witnesses implements AutoCloseable {
     long sent = environment.nanos();
     List<Address> first =
         all.stream().filter(it -> !silent.contains(it)).limit(ASKED_AT_FIRST).toList();
-    return (first.isEmpty() ? askStorage() : askEach(first).thenCompose(this::withAThirdClock))
+    return (first.isEmpty() ? askStorage() : askEach(first))
         .thenCompose(
             answers -> {
               clock.outvoted(answers, areOfTwoMachines(answers), sent);
@@ -229,27 +228,6 @@ public final class Witnesses implements AutoCloseable {
                   : completedFuture(reports);
             })
         .thenCompose(orElse(() -> askAll(all, gaps)));
-  }
-
-  /**
-   * If the only machine that answers has a small lead, either its clock is fast or this one was
-   * suspended. A coordinator on a third machine can tell which. Without one the lead is taken.
-   */
-  private CompletableFuture<List<ClockReport>> withAThirdClock(List<ClockReport> answers) {
-    if (areOfTwoMachines(answers) || answers.stream().noneMatch(clock::isALittleBehind)) {
-      return completedFuture(answers);
-    }
-    List<String> noThird = List.of("", question.getMachine(), answers.getFirst().getMachine());
-    return coordinator
-        .call(MembershipGrpc.getWitnessMethod(), question, timeouts.lag())
-        .handle(
-            (report, failure) ->
-                failure == null
-                        && clock.sharesRunningTime(report)
-                        && report.getUnwatchedMicros() == 0
-                        && !noThird.contains(report.getMachine())
-                    ? Stream.concat(answers.stream(), Stream.of(report)).toList()
-                    : answers);
   }
 
   /** The coordinator is asked only after the whole wait, in which it notices who is silent. */
