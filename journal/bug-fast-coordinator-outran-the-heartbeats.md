@@ -16,6 +16,7 @@ A coordinator waited for heartbeats, which come at the pace of the sound clocks.
 ## Fix
 
 To a fast coordinator, servers seem silent. So while any is, it asks two servers on two other machines for their time, once in each heartbeat of its own clock (`Timekeeping.askWitnesses`). If both are behind by more than a heartbeat and at most 2 s, it goes back.
+It does so only if servers are on three machines. At first it did so with two, and then [brief suspensions of both added up](bug-third-machine-did-not-outvote-a-fast-clock.md), which they had not before.
 A server that has just been given the time is not asked until it has shown it, for a slow answer may have set it behind.
 
 **Tests.** In `RunningTimeTest`, `aClockThatRunsSmoothlyAtManyTimesItsRateExpiresNothingEarly`, which was marked as a known bug, and `norDoesOneWhoseTimersRunAsFast`. Two tests in `ClusterClockTest` check whose word counts.

@@ -19,5 +19,6 @@ In `cef3e3a4` a server no longer followed a coordinator that was a little ahead 
 
 A tester then suspended both servers' machines for a second, eight times, as a host may do to two virtual machines. With real processes, timestamps ended 8.8 s behind, and cells showed 6 s past their limit. Before the fix the error had stayed within 1.2 s.
 The two faults [give the same readings](bug-brief-suspensions-of-most-machines-add-up.md), so only one of them can be met. A suspension is ordinary, and a fast clock takes faulty hardware, so we undid the fix.
+The test of the suspensions then still failed, because [the fix for C60](bug-fast-coordinator-outran-the-heartbeats.md) also let two servers outvote the coordinator. That now takes servers on three machines.
 
-**Tests.** `RunningTimeTest.withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved` is expected to fail. `briefSuspensionsOfBothMachinesWithAServerDoNotAddUp` failed with that fix, and passes without it.
+**Tests.** `RunningTimeTest.withServersOnTwoMachinesAndTheCoordinatorOnAThirdNoFastClockIsBelieved` is expected to fail. `briefSuspensionsOfBothMachinesWithAServerDoNotAddUp` failed with either fix as it was, and passes now.

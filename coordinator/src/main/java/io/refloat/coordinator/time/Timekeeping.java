@@ -78,9 +78,7 @@ public final class Timekeeping {
 
   public void begin(Transaction<ClusterState, Change, Effect> transaction) {
     List<String> earlier =
-        transaction.state().servers().latest().stream()
-            .map(it -> TimeWire.machine(it.address().host(), it.rack()))
-            .toList();
+        transaction.state().servers().latest().stream().map(Timekeeping::machineOf).toList();
     clock =
         new ClusterClock(
             term.environment(),
@@ -202,7 +200,8 @@ public final class Timekeeping {
 
   /**
    * Servers also seem silent if this machine's clock runs fast. Their heartbeats would then come
-   * too seldom to outvote it before its lead is believed, so it asks at its own pace.
+   * too seldom to outvote it before its lead is believed, so it asks at its own pace. As with their
+   * heartbeats, that takes servers on three machines.
    */
   private void askWitnesses(ClusterState state) {
     if (!hasPassed(term.timeouts().heartbeat(), witnessesAskedNanos)) {
@@ -218,10 +217,11 @@ public final class Timekeeping {
                     it ->
                         witnessesAskedNanos
                             - heardNanos.getOrDefault(it.incarnation(), witnessesAskedNanos)))
-            .filter(it -> machines.add(TimeWire.machine(it.address().host(), it.rack())))
+            .filter(it -> machines.add(machineOf(it)))
             .limit(2)
             .toList();
-    if (asked.size() < 2) {
+    if (asked.size() < 2
+        || liveServers(state).stream().map(Timekeeping::machineOf).distinct().count() < 3) {
       return;
     }
     var question = WitnessRequest.newBuilder().setMachine(machine).build();
@@ -294,11 +294,14 @@ public final class Timekeeping {
     var drained = new HashSet<String>();
     var inUse = new HashSet<String>();
     for (Server server : state.servers().latest()) {
-      (state.directives().isDrained(server.name()) ? drained : inUse)
-          .add(TimeWire.machine(server.address().host(), server.rack()));
+      (state.directives().isDrained(server.name()) ? drained : inUse).add(machineOf(server));
     }
     drained.removeAll(inUse);
     return drained.size() >= inUse.size() ? drained : Set.of();
+  }
+
+  private static String machineOf(Server server) {
+    return TimeWire.machine(server.address().host(), server.rack());
   }
 
   private static List<Server> liveServers(ClusterState state) {
