@@ -22,3 +22,5 @@ It suspects its link only if a server that it cannot call reports much shorter w
 ## What it cost
 
 A coordinator behind a slow link stays, as it did before C71's fix, if the servers that it cannot call are slow as well.
+With real processes and C71's fault (700 ms each way, two servers), it still gave way, after 24 and 29 s; a table with a limit on age was offline for 47 and 54 s.
+Before this change, two runs took under 13 s and over 26 s to give way. That is too few to say whether it has become slower.
