@@ -121,7 +121,11 @@ record ClusterFolder(Path root) {
       sync(home(node));
     }
     sync(nodes());
-    write(planFile(), plan);
+    if (readPlan().equals(Optional.of(plan))) {
+      sync(root); // and no more, since the disk may be full
+    } else {
+      write(planFile(), plan);
+    }
     sync(root.resolve(".."));
   }
 

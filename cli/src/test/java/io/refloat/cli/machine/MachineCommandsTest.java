@@ -81,6 +81,18 @@ class MachineCommandsTest {
     assertThat(status(STORE).findValuesAsText("state")).containsOnly("dead");
   }
 
+  /** A folder in the draft's place refuses the write, as a full disk does. */
+  @Test
+  void unchangedOptionsNeedNoRoomOnTheDisk() throws IOException {
+    succeed(up(STORE, "--file-nodes 1"));
+    succeed("machine down" + dirOf(STORE));
+    Files.createDirectory(folder.resolve(STORE + "/machine.json.draft"));
+
+    succeed(up(STORE, "--file-nodes 1"));
+
+    assertThat(status(STORE).findValuesAsText("state")).containsOnly("running");
+  }
+
   /** To open a named pipe that nobody writes to takes for ever, as on a disk that hangs. */
   @Test
   void oneDiskThatHangsDoesNotKeepTheOtherNodesDown() throws Exception {
