@@ -50,6 +50,9 @@ public final class FileService implements SharedStorage {
   private static final Duration SLOW_FENCE = Duration.ofMillis(30);
   private static final int LOST_PAGE = 4096;
 
+  /** A page in which to look for one lost name, which thousands of salvages may each do. */
+  private static final int NEIGHBOURS = 32;
+
   private final Set<LogWriter> writers = Collections.synchronizedSet(new LinkedHashSet<>());
   private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
   private final List<String> addresses;
@@ -306,10 +309,17 @@ public final class FileService implements SharedStorage {
 
   private List<Segment> lostSegmentsOf(StoragePath path) {
     String name = path.name();
-    return names.listLost(name.substring(0, name.length() - 1), Names.MAX_PAGE).stream()
-        .filter(lost -> lost.getPath().equals(name))
-        .flatMap(lost -> lost.getSegmentsList().stream())
-        .toList();
+    String after = name.substring(0, name.length() - 1);
+    while (after.compareTo(name) < 0) {
+      List<ListLostReply.Name> page = names.listLost(after, NEIGHBOURS);
+      for (ListLostReply.Name lost : page) {
+        if (lost.getPath().equals(name)) {
+          return lost.getSegmentsList();
+        }
+      }
+      after = page.size() < NEIGHBOURS ? name : page.getLast().getPath();
+    }
+    return List.of();
   }
 
   private FencedLog salvageOnce(StoragePath path) {

@@ -5,6 +5,7 @@ import io.refloat.fileservice.catalog.CatalogSettings;
 import io.refloat.fileservice.catalog.client.CatalogClient;
 import io.refloat.fileservice.client.FileService;
 import io.refloat.protocol.Address;
+import io.refloat.protocol.Network;
 import io.refloat.protocol.files.CatalogStatus;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.protocol.files.Retirement;
@@ -83,7 +84,11 @@ final class SimulatedFileService {
 
   /** A client in the process of a server or coordinator. */
   FileService connect(SimulatedNode process) {
-    return FileService.connect(members, timeouts, process.network(), process);
+    return connect(process, process.network());
+  }
+
+  FileService connect(SimulatedNode process, Network network) {
+    return FileService.connect(members, timeouts, network, process);
   }
 
   /** Whether repair has yet to deal with some restart. */

@@ -4,13 +4,20 @@ import static io.refloat.drill.simulated.files.RepairScenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import io.refloat.protocol.Network;
+import io.refloat.protocol.files.ListLostReply;
 import io.refloat.protocol.files.NodeInfo;
 import io.refloat.storage.LostData;
 import io.refloat.storage.StorageException;
 import io.refloat.storage.StoragePath;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -119,6 +126,48 @@ class LostSegmentsTest {
           it.service.fileNodes.forEach(node -> node.process().resume());
           it.await(10, status -> status.getRepair().getLost() == 0);
         });
+  }
+
+  @Test
+  void aSalvageReadsTheListOfLossesAsFarAsItsOwnFileAndLittleFurther() {
+    RepairScenario.run(
+        scratch,
+        3,
+        3,
+        it -> {
+          it.write(150, 10);
+          for (FileNodeHost node : it.service.fileNodes) {
+            node.kill();
+          }
+          it.await(60, status -> status.getRepair().getLost() == 150);
+          it.client.acceptLoss(Set.copyOf(it.files));
+          it.files.clear();
+          var listed = new AtomicInteger();
+          var process = it.service.simulation.node("heir");
+          try (var client = it.service.connect(process, counting(process.network(), listed))) {
+            assertThat(client.salvageFile(new StoragePath("file-100"))).isEmpty();
+            assertThat(listed).hasValueBetween(1, 50);
+            // Over a hundred names lie between "file-" and this.
+            assertThat(client.salvageFile(new StoragePath("file-9"))).isEmpty();
+          }
+        });
+  }
+
+  private static Network counting(Network network, AtomicInteger lostNames) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(network, arguments);
+          if (result instanceof CompletableFuture<?> call) {
+            call.thenAccept(
+                reply -> {
+                  if (reply instanceof ListLostReply page) {
+                    lostNames.addAndGet(page.getNamesCount());
+                  }
+                });
+          }
+          return result;
+        };
+    return Reflection.newProxy(Network.class, handler);
   }
 
   @Test
