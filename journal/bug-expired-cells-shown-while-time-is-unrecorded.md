@@ -10,7 +10,9 @@ That run's logs were not kept, and the seed held on cores of its own, so that th
 **Cause.** [An earlier fix](bug-unrecorded-time-brings-cells-back.md) made expiry stand still while neither a coordinator nor the catalog can record the time, so that a cold start brings no cell back.
 Servers went on answering, and so showed expired cells for as long as that lasted. The promises allow late expiry only for the time that the whole cluster was off.
 
-**Fix.** A server can neither hide such a cell nor show it, so it refuses. Once expiry has stood still for 2 s, which is 5 s after the last record or mark, requests to tables with a limit on age are refused (`ServerClock.isExpiryOverdue`). Clients try again by themselves.
+**Fix.** A server can neither hide such a cell nor show it, so it refuses. Once expiry has stood still for 4 s, which is 7 s after the last record or mark, requests to tables with a limit on age are refused (`ServerClock.isExpiryOverdue`). Clients try again by themselves.
+
+At first the limit was 2 s. A tester found that disks which take 2.5 s for a sync then kept such tables refused. With 4 s, which is within the 5 s by which the checks let a cell be late, that script's reads waited at most 4.3 s. [Slower disks still do it](bug-slow-disks-stop-tables-with-an-age.md).
 
 **Test.** `RunningTimeTest.whileTheTimeCannotBeRecordedNoExpiredCellIsShownAndOtherTablesAreServed` failed without the fix.
 

@@ -72,7 +72,7 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 - Each request to a table with a limit on age waits for one or two round trips to two other servers. With all nodes and the client on four cores of a very busy machine, in two runs each,
   one thread made about 420 gets a second of such a table and 620 of another. 64 threads made 9,000 to 10,000, against 10,000 to 17,000.
 - A server that reaches no witness, no coordinator and no wall clock that agrees [refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md). If it reaches only the coordinator, each request to them takes a second or two. The servers of a cluster that has them all on one machine wait 100 ms for each while no coordinator runs.
-- While neither a coordinator nor the catalog can record the time, expiry stands still, and 2 s later [those tables are refused](bug-expired-cells-shown-while-time-is-unrecorded.md) until one of them is back.
+- While neither a coordinator nor the catalog can record the time, expiry stands still, and 4 s later [those tables are refused](bug-expired-cells-shown-while-time-is-unrecorded.md) until one of them is back.
 - Other tables wait for one round after their server was paused for over 2 s, and writes to them after [its wall clock has jumped](bug-woken-server-stamped-plain-tables-in-the-past.md).
 - If the only processes that know the time are paused, and no witness bears their gap out, it counts as time off: expiry is late by that much.
 - The protocol has a new call, `Witness`, on servers and coordinators, and three more fields. Nothing that is stored has changed.

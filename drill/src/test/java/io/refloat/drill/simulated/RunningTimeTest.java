@@ -540,6 +540,33 @@ class RunningTimeTest {
   }
 
   @Test
+  void aTableWithALimitOnAgeIsServedThoughEachMarkOfTheTimeIsSlow() {
+    servesThoughAMarkTakes(ofMillis(5_500));
+  }
+
+  @Test
+  @KnownBug("C92")
+  void soIsItThoughEachMarkIsSlowerStill() {
+    servesThoughAMarkTakes(ofSeconds(8));
+  }
+
+  private static void servesThoughAMarkTakes(Duration time) {
+    run(
+        3,
+        ofDays(365),
+        cluster -> {
+          cluster.put("r");
+          cluster.machines.all.forEach(Machine::killCoordinator);
+          var slow = new Faults.Fate.Succeed(time, Duration.ZERO);
+          cluster.machines.faultsOfStorage =
+              Faults.on(Faults.Call.FENCE, StorageLayout.TIME_MARKS, slow);
+          cluster.sleep(ofSeconds(30));
+
+          assertThat(cluster.has("r")).isTrue();
+        });
+  }
+
+  @Test
   @KnownBug("C1")
   void aMachineThatStartedWithItsClockAheadGivesTrueTimestampsOnceItIsMended() {
     run(

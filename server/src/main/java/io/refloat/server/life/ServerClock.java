@@ -432,10 +432,10 @@ public final class ServerClock {
     return held(setting, owed) == owed;
   }
 
-  /** Whether expiry has stood still for so long that an answer would show what has expired. */
+  /** Whether expiry is so far behind that a cell would show for longer than is promised. */
   boolean isExpiryOverdue() {
     Setting present = setting;
-    return present.running() - held(present, present.running()) > toleranceMicros;
+    return present.running() - held(present, present.running()) > 2 * toleranceMicros;
   }
 
   private boolean mayDispute(long byMicros) {
