@@ -171,19 +171,29 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C35 | [A drained server gets shards that every other server has failed to open](bug-drained-server-gets-shards-that-others-fail-to-open.md) | open |
 | C44 | [A machine that wakes from a suspension gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md) | open |
 | C45 | [With servers on fewer than three machines, a fast clock expires cells early](bug-fast-clock-among-two-machines.md) | open |
-| C48 | [A monotonic clock that runs at several times its rate expires cells early](bug-very-fast-clock-is-believed.md) | open |
+| C48 | [A monotonic clock that runs at many times its rate expires cells early](bug-very-fast-clock-is-believed.md) | open |
 | C50 | [If the last coordinator dies as it begins a cold start, tables with a limit on age stop](bug-unfinished-cold-start-stops-tables-with-an-age.md) | open |
+| C62 | [With servers on two machines and the coordinator on a third, a fast clock is believed](bug-third-machine-did-not-outvote-a-fast-clock.md) | open |
+| C63 | [Frequent takeovers put off a step of the cluster's time](bug-takeovers-put-off-a-step.md) | open |
+| C70 | [Most servers are evicted for a trouble that they share](bug-most-servers-are-evicted-for-one-pause.md) | open |
+| C72 | [A machine behind a slow link can keep shards that it cannot serve](bug-slow-link-keeps-shards-on-its-machine.md) | open |
+| C73 | [A server whose link loses only large packets keeps its shards](bug-link-that-loses-large-packets.md) | open |
+| C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | open |
+| C91 | [Brief suspensions of most machines at once add up](bug-brief-suspensions-of-most-machines-add-up.md) | open |
+| C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | open |
 | E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | open |
 | E22 | [On HDFS, a clock that is set back lets a short copy of a log count alone](bug-hdfs-clock-set-back-lets-a-short-copy-count.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](bug-hdfs-cut-links-undo-each-other.md) | open |
+| E40 | [On HDFS, writes stop while a disk that cannot be avoided is very slow](bug-hdfs-stops-on-a-needed-disk-that-is-very-slow.md) | open |
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
 | F14 | [A good leader of the catalog is unseated while most members cannot call out](bug-good-catalog-leader-is-unseated.md) | open |
-| F15 | [`lost abandon` gives up more than was shown if the last node goes away after the order](bug-order-to-abandon-outlives-what-was-shown.md) | open |
-| F16 | [A file node that restarts at a new address while cut off from the catalog stays dead](bug-moved-file-node-finds-no-relay.md) | open |
+| F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](bug-empty-file-node-finds-no-relay.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | open |
 | G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | open |
 | G12 | [Through a gateway, a put that is sent again can replace a later append or increment](bug-retried-put-replaces-a-later-append.md) | open |
+| G23 | [A gateway's scan for a rare column does not say how far it has come](bug-gateway-scan-shows-no-progress.md) | open |
+| G24 | [Through a gateway, a very large batch for one row never ends](bug-large-batch-for-one-row-never-ends.md) | open |
 | K18 | [Through a gateway, an abandoned attempt can land after its retry](bug-abandoned-attempt-lands-after-its-retry.md) | open |
 | K19 | [The replay of ten million entries can take over 30 s](bug-replay-of-ten-million-entries-is-too-slow.md) | open |
 | K23 | [A program that keeps filling the catalog's disks uses up their ballast](bug-greedy-program-uses-up-the-catalogs-ballast.md) | open |
@@ -199,6 +209,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | S13 | [With no coordinator, a server that nobody can confirm refuses tables with a limit on age](bug-last-server-refuses-tables-with-an-age.md) | open |
 | S20 | [Writes stop when there has been no coordinator for long](bug-writes-stop-without-a-coordinator.md) | open |
 | T1, K9 | [On two cores, a cold start of the whole cluster can take over 60 s](bug-chaos-on-two-cores-has-no-slack.md) | open |
+| F43 | [Two members of the catalog swap addresses](bug-catalog-members-swap-addresses.md) | not reproduced |
 | K20 | [Under overload, a quiet table's p99 passed three times its usual](bug-quiet-table-slows-under-overload.md) | not reproduced |
 | C1, C2, C3, C4, C5, C6, K1, K2, K8, P1, P2 | [Wrong wall clocks erased cells, or kept their table offline](bug-wrong-clocks-erased-cells.md) | fixed |
 | C7, K31 | [Small operations killed every coordinator, and tokens were forgotten early](bug-small-operations-killed-every-coordinator.md) | fixed |
@@ -231,6 +242,13 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C49 | [Heartbeats that arrived late backed a woken coordinator's time](bug-late-heartbeats-back-a-woken-coordinator.md) | fixed |
 | C51 | [A coordinator that had failed to read the marks of the time did not try again](bug-marks-were-not-read-again.md) | fixed |
 | C52 | [A server's first two witnesses could share a machine](bug-two-witnesses-on-one-machine.md) | fixed |
+| C60 | [A coordinator whose clock ran at several times its rate expired cells early](bug-fast-coordinator-outran-the-heartbeats.md) | fixed |
+| C61 | [A server that woke from a suspension stamped in the past, though its wall clock showed it](bug-woken-server-stamped-plain-tables-in-the-past.md) | fixed |
+| C64 | [Machines that had been drained and switched off still counted in the vote on the time](bug-drained-machines-were-missed-in-the-vote.md) | fixed |
+| C71 | [A coordinator behind a slow link stayed, and gave every shard to its own machine](bug-coordinator-behind-a-slow-link-stayed.md) | fixed |
+| C80 | [Two drained machines of five decided the time](bug-drained-machines-outvoted-the-rest.md) | fixed |
+| C82 | [On slow storage, a needless takeover put off an eviction](bug-needless-takeover-put-off-an-eviction.md) | fixed |
+| C90 | [Expired cells were shown while nobody could record the time](bug-expired-cells-shown-while-time-is-unrecorded.md) | fixed |
 | E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
 | E2 | [On HDFS, writes were acknowledged from one rack](bug-hdfs-acknowledges-from-one-rack.md) | fixed |
 | E4 | [A queued alteration undid the one before it](bug-queued-alter-undid-the-one-before.md) | fixed |
@@ -252,6 +270,12 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | E23 | [With `dfs.replication` at 1, writes were acknowledged from one disk](bug-hdfs-acknowledged-from-one-disk.md) | fixed |
 | E24 | [Empty archive volumes hid that HDFS was full](bug-hdfs-counted-volumes-of-other-types.md) | fixed |
 | E25 | [On HDFS, a healthy DataNode stayed avoided after the other end of its cut link died](bug-hdfs-avoided-datanode-outlived-its-cut.md) | fixed |
+| E30 | [On HDFS, a slow DataNode stayed avoided although no file could be made without it](bug-hdfs-slow-datanode-avoided-though-needed.md) | fixed |
+| E31 | [On HDFS, a DataNode that had been away was taken for full](bug-hdfs-kept-room-for-blocks-that-never-came.md) | fixed |
+| E32 | [Empty disks hid that HDFS's SSDs were full](bug-hdfs-counted-volumes-that-it-never-falls-back-to.md) | fixed |
+| E41 | [On HDFS, each new segment that failed kept room reserved](bug-hdfs-kept-room-for-spares-that-failed.md) | fixed |
+| E42 | [Two file nodes that retired together never finished](bug-two-file-nodes-never-retired-together.md) | fixed |
+| E43 | [One rack's SSD hid that HDFS's disks were full](bug-hdfs-overlooked-the-volumes-that-it-falls-back-to.md) | fixed |
 | F1 | [A disk that died under a running file node was never repaired](bug-dead-disk-never-repaired.md) | fixed |
 | F2 | [`lost abandon` threw away a log that live disks still had](bug-abandoning-threw-away-a-readable-log.md) | fixed |
 | F3, K3 | [On three racks, spares that were never used blocked every fence](bug-unused-spares-blocked-the-fence.md) | fixed |
@@ -265,11 +289,22 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F11 | [An upgrade that was refused left two builds running](bug-refused-upgrade-left-two-builds-running.md) | fixed |
 | F12 | [A leader of the catalog that nobody could call led for ever](bug-catalog-leader-that-nobody-can-call.md) | fixed |
 | F13 | [A catalog that hears no file node calls every file lost](bug-catalog-gave-up-every-node.md) | fixed |
+| F15 | [`lost abandon` gave up more than was shown if the last node went away after the order](bug-order-to-abandon-outlives-what-was-shown.md) | fixed |
+| F16 | [A file node that restarted at a new address while cut off from the catalog stayed dead](bug-moved-file-node-finds-no-relay.md) | fixed |
 | F17 | [Retiring was refused after it had ended](bug-retiring-was-refused-after-it-had-ended.md) | fixed |
 | F20 | [The search past a damaged entry took hours](bug-search-past-damage-never-ended.md) | fixed |
 | F21 | [`lost abandon` dropped a whole file because its last node stood still for a moment](bug-abandoning-dropped-a-file-whose-node-paused.md) | fixed |
 | F22 | [`lost abandon` deleted files that servers were reading](bug-abandoning-deleted-files-that-could-be-read.md) | fixed |
 | F30 | [Each retry began another search past a damaged entry](bug-each-retry-began-another-search.md) | fixed |
+| F40 | [On HDFS, short copies replaced a segment that was known to be longer](bug-hdfs-short-copy-replaced-a-longer-segment.md) | fixed |
+| F41 | [A key that was pasted from a listing named another shard or row](bug-pasted-key-named-another-shard.md) | fixed |
+| F42 | [Lost files beyond the first 10,000 could stay out of reach](bug-list-of-losses-hid-the-rest.md) | fixed |
+| F44 | [A full disk that another program kept filling stopped `machine up` from starting nodes](bug-full-disk-kept-nodes-from-starting.md) | fixed |
+| F50 | [`lost abandon` took a damaged log for whole if a file node restarted meanwhile](bug-salvage-took-a-damaged-log-for-whole.md) | fixed |
+| F52 | [One election of the catalog raised the alert that it keeps electing](bug-one-election-raised-an-alert.md) | fixed |
+| F53 | [One disk that hung kept `machine up` from starting any node](bug-hung-disk-kept-a-machine-down.md) | fixed |
+| F54 | [On a full disk, `machine up` started nothing if it was given its options again](bug-unchanged-options-needed-room.md) | fixed |
+| F55 | [With thousands of lost files, shards stayed offline for minutes after `lost abandon`](bug-each-salvage-read-the-whole-list.md) | fixed |
 | G1 | [A gateway's resets made scans end early, with no error](bug-node-scans-ended-early-with-no-error.md) | fixed |
 | G2 | [Long text came back spoilt through Google's Node client](bug-text-was-cut-inside-a-character.md) | fixed |
 | G3 | [Some regular expressions matched the wrong rows](bug-regex-confused-upper-and-lower-case.md) | fixed |
@@ -280,6 +315,9 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G9 | [A gateway that was overloaded with large values closed whole connections](bug-overloaded-gateway-closes-connections.md) | fixed |
 | G13 | [A version that a former limit hid can lend its timestamp to a gateway's put](bug-hidden-version-lends-its-timestamp.md) | fixed |
 | G14 | [On a copy of a table, a put at the timestamp that HBase's API shows vanished](bug-copy-forgot-who-picked-a-timestamp.md) | fixed |
+| G20 | [A write could be begun after its caller's deadline had passed](bug-write-begun-after-its-deadline.md) | fixed |
+| G21 | [The manual said that a write was not applied after errors that the caller's own gRPC makes up](bug-manual-took-callers-errors-for-refusals.md) | fixed |
+| G22 | [A gateway's scan went on after its caller had left, and failed if a family was dropped](bug-gateway-scan-outlived-its-caller.md) | fixed |
 | K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](bug-rejecting-firewall-took-the-cluster-down.md) | fixed |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed |
@@ -329,6 +367,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | S18 | [A flush did not replace a lost manifest](bug-lost-manifest-was-not-written-again.md) | fixed |
 | S19 | [A read of a wide row went on long after its timeout](bug-wide-read-outlasted-its-timeout.md) | fixed |
 | S21 | [A large write was passed by newer ones again and again](bug-large-writes-were-passed-again-and-again.md) | fixed |
+| S30 (a fault of a benchmark) | [The server's benchmark replayed a log that had been trimmed](bug-server-benchmark-replayed-a-trimmed-log.md) | fixed |
 | T2, K20 | [An overload outlasted its cause by more than 10 s](bug-overload-outlasted-its-cause.md) | fixed |
 | T10 | [The file service's simulation killed the wrong client, and then never ended](bug-simulation-killed-the-wrong-client.md) | fixed |
 | X1 | [One ping halted any node](bug-one-ping-halted-any-node.md) | fixed |

@@ -165,3 +165,9 @@ When a fault test fails, the system must change. If the test was wrong, its repl
 | `drill simulation`, `CopyFileTest` | | Also run stopped clocks; two more cases | Stricter. The old runs have the same seeds |
 | `ClusterClockTest`, `ExcessTest`, `SparePipelinesTest`, `IntakeTest`, `OverloadTest`, `PushdownTest`, `DiagnosisTest`, `HdfsSpaceTest`, `HdfsRestartTest`, `NameWatchTest`, `FaultyDisk`, `RepairScenario`, `TestLog`, `HeldStream`, `SimulatedGateways`, `ScriptedCluster`, `StandIn`, `TestHdfs`, `ToyTable`, and the fixtures of the shard | | Follow signatures, or can stage more | As strict. No assertion went, and nothing differs by default |
 | `MonthsSimulationTest` | Created its tables while the servers joined | Waits 10 s first | The old check was wrong. Its limits are an hour, so [a new server's wait for the time](cluster-time.md#what-the-invariants-cost) took 37 minutes whenever the table came first, which a new schedule brought about. With the shipped limits, 40 seeds of 40 opened the table within about 1.4 s. As strict about growth: the same seed, limits, load and assertions. It no longer meets that race, and no other test was added for it |
+| **Since `d03a67b4`** | | | |
+| `RunningTimeTest`, a cell that expires while the time cannot be marked (C12) | One answer after 61 s, and the same after a cold start | A refusal after 61 s, and the cell after a cold start. A second test reads in the seconds before the refusal | The old check was wrong: the only answer that passed was [an expired cell](bug-expired-cells-shown-while-time-is-unrecorded.md). The pair is as strict, and both fail without C12's fix. After that cold start the cell is late by the whole unrecorded spell, as it was before |
+| `SalvageTest`'s set-up (F15) | Salvaged at once | Gives the operator's order first | The change: a salvage now needs one. The same assertions |
+| `AbandonDamagedLogTest` (F15), `MovedNodeTest` (F16), `RunningTimeTest` (C48's first test) | Known bugs | Must pass. The first has more cases | Stricter |
+| `SecureGatewayTest`'s channel | gRPC's default limit on answers | 256 MB, as in the manual's corrected recipe | As strict. No test sends an answer of over 4 MB, so nothing guards that recipe |
+| `ServerBenchmark` (S30), which CI does not run | Split ahead | Does not | The old one was wrong: it gave the heir a trimmed log and no manifest. The same assertion |

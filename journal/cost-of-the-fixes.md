@@ -88,3 +88,18 @@ They came after `b2953162`. The two commands above were not run again. Each figu
   The time's messages, the command to open, the question "who is active?" and its answer, reads and their cells, the catalog's replies and its followers' calls have new fields, and a server's calls have one more header.
 - Storage has a new folder, `cold-starts/`.
 - In an export, a timestamp that a server picked [ends in `s`](bug-copy-forgot-who-picked-a-timestamp.md), which an older `import` refuses. The client's `Cell` has a fifth component.
+
+## The last fixes
+
+They came after `d03a67b4`. No stored format and no message changed. A file node keeps one new file of hints, `relays`, which it can do without.
+
+| fix | what it costs |
+|---|---|
+| [No expired cell is shown](bug-expired-cells-shown-while-time-is-unrecorded.md) | Tables with a limit on age are refused while the time cannot be recorded, [also on very slow disks](bug-slow-disks-stop-tables-with-an-age.md) |
+| [Keys are read as they are printed](bug-pasted-key-named-another-shard.md) | **A script must now double a backslash** in a key or qualifier on the command line |
+| [No write begins after its deadline](bug-write-begun-after-its-deadline.md) | Requests with under 2 ms left are refused |
+| [A write asks after a jump of the wall clock](bug-woken-server-stamped-plain-tables-in-the-past.md) | One more reading of both clocks for each call that writes, and one round of witnesses after a jump |
+| [A coordinator behind a slow link gives way](bug-coordinator-behind-a-slow-link-stayed.md) | A needless takeover is possible. With two machines and a round trip of just a second, [one wait got longer](bug-slow-link-keeps-shards-on-its-machine.md) |
+| [An order gives up only silent nodes](bug-order-to-abandon-outlives-what-was-shown.md) | If another node then dies for good, `lost abandon` must be given again |
+| HDFS: [set-back clocks](bug-hdfs-clock-set-back-lets-a-short-copy-count.md), [short copies](bug-hdfs-short-copy-replaced-a-longer-segment.md) and [kept room](bug-hdfs-kept-room-for-blocks-that-never-came.md) | A fence waits for both of two copies, and refuses a lone copy more often. More calls to the NameNode while a DataNode is away |
+| [The manual's codes](bug-manual-took-callers-errors-for-refusals.md) | Only the gateway's own errors are certain. `UNKNOWN`, and an answer that is too large for the caller, leave a write in doubt |
