@@ -105,7 +105,7 @@ Fixes for single cases kept leaving a neighbour open. These are what the three r
 
 ### What is assumed
 
-One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
+One machine's clock fails at a time. If a server and both witnesses that it asks are suspended together, they confirm each other's old time. One of them is enough if they are under 2 s behind, and [an expired cell can then come back](bug-servers-suspended-together-bring-a-cell-back.md). If it and one of them leap together, that looks just like a pause of both, and counts. So does a leap of a cluster that has only one machine.
 No rule can do without some such assumption: a cluster in which some clocks stood still for a minute shows the same readings as one in which the others were paused and leapt. For the same reason the only server of a cluster cannot tell that it was suspended while no coordinator answers.
 If every server that knew the time dies while the rest are suspended, the rest catch up only with the marks, which may be 3 s short.
 A fast clock is outvoted [only if servers are on three machines](bug-fast-clock-among-two-machines.md) and it runs [at no more than about ten times its rate (less on a busy machine)](bug-very-fast-clock-is-believed.md), and a machine that wakes alone [gives timestamps that are behind](bug-woken-machine-stamps-in-the-past.md).

@@ -659,6 +659,40 @@ class RunningTimeTest {
   }
 
   @Test
+  @KnownBug("C95")
+  void norDoesOneThatWasSuspendedWithOneOfItsWitnesses() {
+    staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(2, 3);
+  }
+
+  @Test
+  @KnownBug("C95")
+  void norDoesOneThatWasSuspendedWithBothOfItsWitnesses() {
+    staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(2, 3, 4);
+  }
+
+  /** In one rack, a server first asks the next two for the time. */
+  private static void staysHiddenOnTheThirdMachineOfSevenAfterASuspensionOf(Integer... which) {
+    run(
+        7,
+        ofSeconds(1),
+        cluster -> {
+          List<Machine> all = cluster.machines.all;
+          List<SimulatedNode> suspended = Stream.of(which).map(i -> all.get(i).server()).toList();
+          cluster.moveTo(all.getLast());
+          cluster.put("r");
+          cluster.machines.loseRepliesToHeartbeats = true;
+          suspended.forEach(SimulatedNode::suspend);
+          cluster.sleep(ofMillis(1_200));
+          suspended.forEach(SimulatedNode::resume);
+          assertThat(cluster.has("r")).isFalse();
+
+          cluster.moveTo(all.get(2));
+
+          assertThat(cluster.has("r")).as("on the third machine").isFalse();
+        });
+  }
+
+  @Test
   void aServerThatWasSuspendedHidesWhatExpiredMeanwhile() {
     run(
         1,
