@@ -23,3 +23,7 @@ For the second case we tried a round of witnesses before every write, which goes
 On a server that had lost its witnesses and the coordinators, each put took 4 s instead of 1 ms, and this page's test still failed. That all but stops plain tables after ordinary crashes, so it was undone.
 
 **Test.** `RunningTimeTest.aMachineThatWakesFromASuspensionWhileAllOtherServersSleepGivesTrueTimestamps` is expected to fail.
+
+**Seed 4100053** of `StoppedClocksRun` fails with this bug: "a stamp is 5183 ms behind". One of two machines is suspended for 5184 ms, and the other loses power meanwhile.
+The run allows for that until 70 s after the spell, which is second 91. But the next spell has a cold start, and `AgeingTables.endTimeOff` replaces the allowance with one that ends at second 54.
+In a trial that kept the longer allowance and ran on, the seed passed, and timestamps were true from second 77, 61 s after the machine woke. The check was left as it is, so other fresh seeds can fail in the same way.

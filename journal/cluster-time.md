@@ -82,7 +82,7 @@ If that is before it took a shard over, or before it caught up, it refuses inste
 Fixes for single cases kept leaving a neighbour open. These are what the three rules above must add up to. A *holder* is a machine with a server that has been told the running time since the last cold start, evicted or not.
 
 **1. Nothing is stamped by a time that somebody may yet catch up past.** A machine that was suspended is behind and cannot tell, so one machine's time is never confirmed or copied on its own word.
-- The coordinator's time is *backed* while two machines show it, or while it hears every holder (`Holders`). A heartbeat counts as of the answer that it echoes, not of its arrival. Otherwise it confirms nothing, and gives the time to no process that has none. A new coordinator does not count itself.
+- The coordinator's time is *backed* while two machines show it, or while it hears every holder (`Holders`). A heartbeat counts as of the answer that it echoes, not of its arrival. Otherwise it confirms nothing, and gives the time to no process that has none. A new coordinator does not count itself, nor [speak for the server on its own machine](bug-coordinator-spoke-for-its-own-sleeping-server.md).
 - If that lasts, it makes a cold start through which its time simply runs on, and the other holders lose their say. It waits 3 s for that, or 20 s while a silent server has not been evicted.
 - A witness with an open gap confirms nothing. A server gives up its own gap only on the word of two machines, of a backed coordinator that says so twice, or of another machine's wall clock. If no coordinator answers, all of its witnesses will do, however few.
 - The time steps forwards only when no holder can add the same amount by catching up. It need not wait the usual minute if a server's monotonic clock shows what most wall clocks do.

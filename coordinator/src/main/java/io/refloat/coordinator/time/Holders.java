@@ -30,6 +30,9 @@ final class Holders {
   /** Since the last cold start. One that was evicted stays, for it may only be asleep. */
   private final Set<String> others = new HashSet<>();
 
+  /** The coordinator's own machine is one too. */
+  private boolean ownHolds;
+
   private final Map<String, Word> showedTime = new HashMap<>();
   private final Map<String, Word> showedGap = new HashMap<>();
   private final Map<String, Refusal> refusals = new HashMap<>();
@@ -44,12 +47,14 @@ final class Holders {
     // The coordinator's clock may have made one more small leap since.
     refusalLastsMicros = latelyMicros + timeouts.clockSkew().toNanos() / 1_000;
     others.addAll(earlier);
-    others.remove(own);
+    ownHolds = others.remove(own);
   }
 
   /** A server there has the time, or is being told it. */
   void heard(String machine, boolean hasOpenGap, long madeAfterMicros, long now) {
-    if (!machine.equals(own)) {
+    if (machine.equals(own)) {
+      ownHolds = true;
+    } else {
       others.add(machine);
     }
     // A moment that is still to come was on another coordinator's clock.
@@ -101,6 +106,7 @@ final class Holders {
   void forget() {
     lostTime();
     others.clear();
+    ownHolds = false;
   }
 
   boolean areNone() {
@@ -132,10 +138,15 @@ final class Holders {
     return showing + (wasBacked ? 1 : 0) >= 2 || noneCouldKnowBetter(isRecent);
   }
 
-  /** One machine's gap never counts unless another bears it out. */
+  /**
+   * One machine's gap never counts unless another bears it out. The coordinator does not speak for
+   * a server on its own machine while its time may be a mere copy of another machine's.
+   */
   private boolean noneCouldKnowBetter(Predicate<Word> isRecent) {
-    return others.stream()
-            .allMatch(it -> has(showedTime, it, isRecent) || has(showedGap, it, isRecent))
+    Predicate<String> isHeard = it -> has(showedTime, it, isRecent) || has(showedGap, it, isRecent);
+    boolean awaitsOwn = ownHolds && !wasBacked && !others.isEmpty();
+    return others.stream().allMatch(isHeard)
+        && (!awaitsOwn || isHeard.test(own))
         && showedGap.values().stream().filter(isRecent).count() < 2;
   }
 

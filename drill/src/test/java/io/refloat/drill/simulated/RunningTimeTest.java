@@ -1606,6 +1606,42 @@ class RunningTimeTest {
   }
 
   @Test
+  void norIfTheSleeperSharesItsMachineWithACoordinatorThatCopiedTheTime() {
+    for (boolean isRestarted : List.of(true, false)) {
+      run(
+          2,
+          ofSeconds(40),
+          cluster -> {
+            Machine first = cluster.machines.all.getFirst();
+            Machine second = cluster.machines.all.getLast();
+            cluster.machines.storageShowsItsClock = true;
+            first.killCoordinator();
+            cluster.sleep(ofSeconds(10));
+            cluster.moveTo(first);
+            cluster.put("learns where the shard is");
+            first.server().suspend();
+            second.processes().forEach(SimulatedNode::pause);
+            cluster.machines.loseHeartbeats = true; // a suspended machine takes no packets
+            cluster.sleep(ofSeconds(45));
+            cluster.machines.loseHeartbeats = false;
+            first.server().resume();
+            if (isRestarted) {
+              second.killCoordinator();
+              second.startCoordinator();
+            } else {
+              second.coordinator().resume();
+            }
+            cluster.put("r");
+            second.server().resume();
+            cluster.sleep(ofSeconds(10));
+
+            assertThat(cluster.has("r")).isTrue();
+            assertThat(cluster.errorOfANewTimestamp()).isZero();
+          });
+    }
+  }
+
+  @Test
   void aServerWhoseWallClockShowsThatItWasSuspendedAsksBeforeItStampsAnyTable() {
     run(
         3,
