@@ -19,7 +19,7 @@ But a coordinator that is new, or was paused, has only copied its time, here fro
 Until its time has once been backed, the coordinator waits for a server on its own machine as it does for any other. If that stays silent there is a cold start, after which the sleeper's pause no longer counts, and the time steps instead.
 The change only withholds a confirmation. A cluster whose servers are all on the coordinator's machine is not affected.
 
-**Test.** `RunningTimeTest.norIfTheSleeperSharesItsMachineWithACoordinatorThatCopiedTheTime` fails without the fix.
+**Test.** `RunningTimeTest.norIfTheSleeperSharesItsMachineWithACoordinatorThatCopiedTheTime` fails without the fix. With it the seed passes, and so did 799 of 800 fresh ones. The other fails in the same way without it, by C44.
 
 ## What it cost
 

@@ -27,3 +27,4 @@ On a server that had lost its witnesses and the coordinators, each put took 4 s 
 **Seed 4100053** of `StoppedClocksRun` fails with this bug: "a stamp is 5183 ms behind". One of two machines is suspended for 5184 ms, and the other loses power meanwhile.
 The run allows for that until 70 s after the spell, which is second 91. But the next spell has a cold start, and `AgeingTables.endTimeOff` replaces the allowance with one that ends at second 54.
 In a trial that kept the longer allowance and ran on, the seed passed, and timestamps were true from second 77, 61 s after the machine woke. The check was left as it is, so other fresh seeds can fail in the same way.
+Seed 4300370 does, the only one of 800. There timestamps were 14 s behind for 75 s, so a second fault can draw the minute out.
