@@ -22,3 +22,5 @@ Drains no longer lower that number. They only break a tie, as C64's page says, s
 ## What it cost
 
 After a move to fewer machines than before, the old ones are again missed for a day, as they were before C64 was found.
+So they are if one of the new machines stays away at a start of everything: a tester then saw timestamps 22 s behind. That is a case of [the open bug C5](bug-timestamps-without-right-clocks.md), and `RunningTimeTest.norAreTheyIfOneOfTheNewMachinesStaysAway` is expected to fail.
+We keep this fix, since timestamps that are ahead do not heal, and those that are behind do.

@@ -134,6 +134,16 @@ class RunningTimeTest {
 
   @Test
   void machinesThatWereDrainedAndSwitchedOffAreNotMissedAfterAnOutage() {
+    givesTrueTimestampsAfterAMoveIfTheseStart(0, 1, 2);
+  }
+
+  @Test
+  @KnownBug("C5")
+  void norAreTheyIfOneOfTheNewMachinesStaysAway() {
+    givesTrueTimestampsAfterAMoveIfTheseStart(0, 1);
+  }
+
+  private static void givesTrueTimestampsAfterAMoveIfTheseStart(int... which) {
     run(
         6,
         Duration.ZERO,
@@ -147,7 +157,7 @@ class RunningTimeTest {
           old.forEach(Machine::cutPower);
           cluster.sleep(ofSeconds(5));
           cluster.cutPower(ofMinutes(1));
-          cluster.start(Duration.ZERO, 0, 1, 2);
+          cluster.start(Duration.ZERO, which);
 
           assertThat(cluster.errorOfANewTimestamp()).isZero();
         });

@@ -25,6 +25,7 @@ import io.refloat.protocol.data.Outcome;
 import io.refloat.protocol.data.Row;
 import io.refloat.protocol.data.ScanReply;
 import io.refloat.protocol.data.ScanRequest;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -212,8 +213,12 @@ public final class BigtableTransport implements RowTransport {
   }
 
   /** What no fault excuses is called invalid, which a drill reports. */
-  private static RequestFailure failureOf(Status status) {
+  static RequestFailure failureOf(Status status) {
     String why = status.getCode() + ": " + status.getDescription();
+    if (status.getCause() instanceof ClosedChannelException) {
+      // This process's own gRPC calls that UNKNOWN, when a gateway dies under a call.
+      return new RequestFailure(Reason.TIMED_OUT, why, true, null);
+    }
     return switch (status.getCode()) {
       case DEADLINE_EXCEEDED, CANCELLED, UNAVAILABLE ->
           new RequestFailure(Reason.TIMED_OUT, why, true, null);

@@ -3,6 +3,7 @@ package io.refloat.drill.simulated.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.refloat.drill.WaitTimes;
+import io.refloat.knownbug.KnownBug;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,12 @@ class FileServiceRunTest {
   @Test
   void oneSeedRepeatsARunExactly() throws IOException {
     assertThat(run(101)).isEqualTo(run(101));
+  }
+
+  @Test
+  @KnownBug("F60")
+  void noAppendWaitsOverASecondWhenOneRackOfThreeLosesPower() throws IOException {
+    assertThat(run(4_200_773).acknowledgedWrites()).isPositive();
   }
 
   private static FileServiceRun.Result run(long seed) throws IOException {
