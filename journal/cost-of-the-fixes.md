@@ -96,6 +96,7 @@ They came after `d03a67b4`. No stored format and no message changed. A file node
 | fix | what it costs |
 |---|---|
 | [No expired cell is shown](bug-expired-cells-shown-while-time-is-unrecorded.md) | Tables with a limit on age are refused while the time cannot be recorded, [also on very slow disks](bug-slow-disks-stop-tables-with-an-age.md) |
+| [A coordinator waits for its own machine's server](bug-coordinator-spoke-for-its-own-sleeping-server.md) | While that server is paused, tables with a limit on age may be refused for about 3 s longer |
 | [Keys are read as they are printed](bug-pasted-key-named-another-shard.md) | **A script must now double a backslash** in a key or qualifier on the command line |
 | [No write begins after its deadline](bug-write-begun-after-its-deadline.md) | Requests with under 2 ms left are refused |
 | [A write asks after a jump of the wall clock](bug-woken-server-stamped-plain-tables-in-the-past.md) | One more reading of both clocks for each call that writes, and one round of witnesses after a jump |
@@ -103,3 +104,21 @@ They came after `d03a67b4`. No stored format and no message changed. A file node
 | [An order gives up only silent nodes](bug-order-to-abandon-outlives-what-was-shown.md) | If another node then dies for good, `lost abandon` must be given again |
 | HDFS: [set-back clocks](bug-hdfs-clock-set-back-lets-a-short-copy-count.md), [short copies](bug-hdfs-short-copy-replaced-a-longer-segment.md) and [kept room](bug-hdfs-kept-room-for-blocks-that-never-came.md) | A fence waits for both of two copies, and refuses a lone copy more often. More calls to the NameNode while a DataNode is away |
 | [The manual's codes](bug-manual-took-callers-errors-for-refusals.md) | Only the gateway's own errors are certain. `UNKNOWN`, and an answer that is too large for the caller, leave a write in doubt |
+
+## The whole round
+
+`0c425d1a` and `c4aa0017` in turn, three times each, with the two commands above on a machine of 32 cores that ran nothing else. Only the fix for C93 came later.
+
+| | `0c425d1a` | `c4aa0017` |
+|---|---|---|
+| only reads (C), a second | 23,547; 21,886; 21,221 | **9,676; 10,096; 13,513** |
+| their p50, ms | 2.0; 2.4; 2.5 | 5.7; 5.6; 4.2 |
+| their p99, ms | 11.1; 9.7; 10.2 | 17.6; 16.3; 11.8 |
+| half updates (A), operations a second | 8,192; 11,892; 10,113 | **5,366; 6,555; 8,362** |
+| inserts a second | 6,123; 8,218; 9,127 | 5,911; 9,108; 10,448 |
+| blackout from detection, s | 0.38; 0.36; 0.29 | 0.41; 0.43; 0.40 |
+| blackout from the fault, s | 2.14; 2.20; 2.10 | 2.22; 2.28; 2.24 |
+| bystanders' p99 during the loss, ms | 98; 108; 64 | 115; 107; 136 |
+| p99 after the loss, ms | 14; 14; 14 | 24; 40; 33 |
+
+Reads are a little under half as fast, and a mixed load about two thirds. Inserts show no change. The blackout is up to a tenth of a second longer, and requests are slower in the seconds after it.
