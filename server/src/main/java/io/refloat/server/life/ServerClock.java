@@ -264,7 +264,8 @@ public final class ServerClock {
     if (isAnew) {
       unwatchedMicros = 0;
       owedMicros = 0;
-      vouchedMicros = 0;
+      // Requests that were confirmed before the cold start may still be waiting to read.
+      vouchedMicros = Math.min(vouchedMicros, given);
     } else {
       noteAdvance(old, offset - old.offsetMicros());
     }

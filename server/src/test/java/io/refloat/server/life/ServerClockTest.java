@@ -2,11 +2,14 @@ package io.refloat.server.life;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.refloat.environment.TimeSteps;
 import io.refloat.environment.Timeouts;
+import io.refloat.protocol.TimeWire;
 import io.refloat.protocol.control.ClusterTime;
 import io.refloat.simulation.SimulatedNode;
 import io.refloat.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ServerClockTest {
@@ -30,5 +33,30 @@ class ServerClockTest {
           clock.adjust(sent, ClusterTime.newBuilder().setNowMicros(truth.wallMicros()).build());
           assertThat(clock.report().getClusterMicros()).isEqualTo(truth.wallMicros());
         });
+  }
+
+  /** A request that has had the time confirmed may yet wait for a processor or for storage. */
+  @Test
+  void aColdStartTakesExpiryNeitherBackNorPastTheNewTime() {
+    Simulation.run(
+        1,
+        simulation -> {
+          SimulatedNode server = simulation.node("server");
+          var clock = new ServerClock(server, Timeouts.DEFAULT);
+          long now = server.wallMicros();
+          clock.adjust(server.nanos(), timeOf(now, TimeSteps.NONE));
+          clock.confirmed(List.of());
+
+          TimeSteps next = TimeSteps.NONE.afterColdStart();
+          clock.adjust(server.nanos(), timeOf(now + 1_000_000, next));
+          assertThat(clock.expiry().micros()).isEqualTo(now);
+
+          clock.adjust(server.nanos(), timeOf(now - 1_000_000, next.afterColdStart()));
+          assertThat(clock.expiry().micros()).isEqualTo(now - 1_000_000);
+        });
+  }
+
+  private static ClusterTime timeOf(long micros, TimeSteps steps) {
+    return ClusterTime.newBuilder().setNowMicros(micros).setSteps(TimeWire.encode(steps)).build();
   }
 }
