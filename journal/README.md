@@ -161,6 +161,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 - [The requests and faults that chaos lacked](chaos-extras.md)
 - [The failover table again](failover-table-last-round.md), and [the tests with one seed, on other seeds](other-seeds.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [The closing runs](closing-runs.md)
 - [Every check that was changed, and who was right](changed-checks.md)
 - [The reviewers' own fixes, attacked](review-of-the-reviewers-fixes.md)
 
@@ -181,6 +182,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C83 | [With servers on two machines, a slow link to one stops tables with a limit on age on the other](bug-slow-link-to-the-only-witness.md) | open |
 | C91 | [Brief suspensions of most machines at once add up](bug-brief-suspensions-of-most-machines-add-up.md) | open |
 | C92 | [Very slow disks stop tables with a limit on age](bug-slow-disks-stop-tables-with-an-age.md) | open |
+| C95 | [Servers that were suspended together bring an expired cell back](bug-servers-suspended-together-bring-a-cell-back.md) | open |
 | E19 | [Unless Refloat is HDFS's superuser, it can miss that the disks are full](bug-hdfs-tells-other-users-only-a-sum.md) | open |
 | E22 | [On HDFS, a clock that is set back lets a short copy of a log count alone](bug-hdfs-clock-set-back-lets-a-short-copy-count.md) | open |
 | E26 | [On HDFS with many DataNodes, finding one cut link forgets another](bug-hdfs-cut-links-undo-each-other.md) | open |
@@ -188,6 +190,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | F3 (what is left of it) | [A log that was written on two copies needs both after a restart](bug-log-on-two-copies-needs-both.md) | open |
 | F14 | [A good leader of the catalog is unseated while most members cannot call out](bug-good-catalog-leader-is-unseated.md) | open |
 | F51 | [A file node that starts on an empty disk while cut off from the catalog stays dead](bug-empty-file-node-finds-no-relay.md) | open |
+| F60 | [On three racks, an append can wait just over a second when a rack loses power](bug-append-waits-over-a-second-on-three-racks.md) | open |
 | G6 | [A gateway refuses some small changes to very large rows](bug-small-changes-to-large-rows-are-refused.md) | open |
 | G10 | [`bigtable-hbase` 2.2.0 turns some scans into others before it sends them](bug-hbase-client-drops-parts-of-a-scan.md) | open |
 | G11 | [A put through HBase's API lands beneath a version that a client stamped in microseconds](bug-put-beneath-a-clients-microseconds.md) | open |
@@ -249,6 +252,8 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | C80 | [Two drained machines of five decided the time](bug-drained-machines-outvoted-the-rest.md) | fixed |
 | C82 | [On slow storage, a needless takeover put off an eviction](bug-needless-takeover-put-off-an-eviction.md) | fixed |
 | C90 | [Expired cells were shown while nobody could record the time](bug-expired-cells-shown-while-time-is-unrecorded.md) | fixed |
+| C93 | [A coordinator spoke for the paused server on its own machine](bug-coordinator-spoke-for-its-own-sleeping-server.md) | fixed |
+| C96 | [A read that met a cold start of the time showed cells that had long expired](bug-cold-start-showed-every-expired-cell.md) | fixed |
 | E1, K4, E3 | [On HDFS, one bad disk silently shortened a log, and a power cut could leave one unreadable](bug-hdfs-cuts-a-log-to-its-shortest-copy.md) | fixed |
 | E2 | [On HDFS, writes were acknowledged from one rack](bug-hdfs-acknowledges-from-one-rack.md) | fixed |
 | E4 | [A queued alteration undid the one before it](bug-queued-alter-undid-the-one-before.md) | fixed |
@@ -318,6 +323,7 @@ An independent hunt found these at `0c425d1a`, and the attempts to break their f
 | G20 | [A write could be begun after its caller's deadline had passed](bug-write-begun-after-its-deadline.md) | fixed |
 | G21 | [The manual said that a write was not applied after errors that the caller's own gRPC makes up](bug-manual-took-callers-errors-for-refusals.md) | fixed |
 | G22 | [A gateway's scan went on after its caller had left, and failed if a family was dropped](bug-gateway-scan-outlived-its-caller.md) | fixed |
+| G40 (a fault of the drills) | [A drill called a request invalid when its gateway died](bug-drill-called-a-closed-connection-invalid.md) | fixed |
 | K6 | [A suspended server returned overwritten values](bug-suspended-server-reads-stale.md) | fixed |
 | K7, K22 | [A firewall that rejects took the whole cluster down](bug-rejecting-firewall-took-the-cluster-down.md) | fixed |
 | K11 | [A lost rack and one restart stopped the default cluster's catalog](bug-lost-rack-and-restart-stopped-the-catalog.md) | fixed |

@@ -7,7 +7,7 @@ Found by: the independent hunt at `0c425d1a`.
 ## What a user sees
 
 If all the nodes of a cluster share two cores and lose power together, requests can wait for more than the promised 60 s after the power is back. Nothing is lost, and no answer is wrong.
-Give the nodes more processors, or give clients a longer timeout.
+Give the nodes more processors, or give clients a longer timeout. In [the closing runs](closing-runs.md) a wait was 73 s on two cores, and 67 s on three busy ones that also ran two gateways.
 
 ## How it shows, and why
 

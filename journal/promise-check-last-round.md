@@ -8,6 +8,8 @@ It uses none of the project's checkers. The kinds of request and fault that it l
 
 ## The verdict
 
+**[The closing check](#the-closing-check) has the last word.** No run of it lost a write or applied one twice. Promise 21 is still broken in `few-clocks`, and 5 on starved processors. The rest of this section is from earlier in the round.
+
 **At `d4d8bdc4`, 14 of the 15 scenarios held, and promise 21 is broken.** No run after the cure for wrong clocks lost a write, applied one twice, gave a stale read, expired a cell early or kept a shard away for over 60 s.
 Seven scenarios were run again at `3199c45a`, after more fixes, with the same result.
 Another reviewer ran eight at `d81606af`, after the fixes to failure detection, handshakes and the time, and all held. `few-clocks` was not among them. [Later commits](#the-check-again-from-6dd0d7a9) have runs of their own, and so have [the latest](#the-check-again-from-b2953162).
@@ -176,6 +178,47 @@ A tester made the runs at `b2953162`, and added five scenarios for faults that t
 - `few-clocks` broke 21, and with it 22, by [the open bug](bug-timestamps-without-right-clocks.md): timestamps were up to 11.5 s behind.
 - In `fullheirs` with seed 430355151 the machine's own wall clock jumped, so the checker's true time was 10 s behind. Every missing cell was in the family with a limit on age, and the one that the tester worked through had rightly expired. The tester counts that run as void. The others were not worked through.
 - None of the later runs exercised 3, 10 to 13, 26, 31, 33 to 36, 43 to 49 or 51 to 58.
+
+## The closing check
+
+A tester ran the first group. The second is the closing check proper, which somebody else began and a developer finished; the program and its judge were unchanged. Times are the longest outage.
+
+| commit | scenario | seed | writes | outage | verdict |
+|---|---|---|---|---|---|
+| `d03a67b4` | `storms` | 722219683 | 106,317 | 8.1 s | held |
+| | `racks` | 931920950 | 107,232 | 34.9 s | held |
+| | `starved` | 647530709 | 74,141 | 52.4 s | held |
+| | `full` | 690176920 | 90,524 | 36.6 s | held |
+| | `wild`, on three racks | 76453246 | 98,635 | 41.1 s | held |
+| | `late`: delayed links, with outages excused | 911245746, 720095136 | 115,463; 126,969 | 9.1; 7.5 s | held |
+| | `disks` | 1029295000 | 150,177 | 20.0 s | **broke 41**, by [E42](bug-two-file-nodes-never-retired-together.md) |
+| | `pairs`, twice, beside a second cluster on its cores | 20681128 | 101,738; 48,106 | 64.9; 86.1 s | **broke 5** |
+| | the same | 209010369 | 108,721 | 111.6 s | **broke 5, and 20** by [C90](bug-expired-cells-shown-while-time-is-unrecorded.md), we think. 1 was not decided |
+| | both seeds on cores of their own | | 118,840; 124,493 | 18.0; 27.1 s | held |
+| `f3b291f6` | `starved` | 228823130 | 78,822 | 73.1 s | **broke 5**, after a power cut, as [T1](bug-chaos-on-two-cores-has-no-slack.md) does |
+| | `racks` \* | 120176168 | 85,955 | 71.3 s | **broke 5, 31, 36** |
+| | `gateway` \* | 931952222 | 84,886 | 41.2 s | **broke 6**, by [a fault of the drills](bug-drill-called-a-closed-connection-invalid.md) |
+| | `clocks` \* | 799173793 | 109,453 | 38.3 s | held |
+| | `power` \* | 426949372 | 101,651 | 46.9 s | held |
+| | `partitions` \* | 634089945 | 114,916 | 34.0 s | held |
+| | `full` \* | 26718292 | 90,574 | 45.6 s | held |
+| | `mixed` \* | 651998555 | 98,596 | 50.0 s | held |
+| | `disks` \* | 1029295000 | 164,763 | 40.1 s | held |
+| | `pairs` \* | 209010369 | 106,599 | 44.4 s | held |
+| | `disks` | 504477676 | 106,986 | 43.0 s | held |
+| | `pairs` | 892672728 | 123,248 | 13.6 s | held |
+| | `big` | 889634104 | 48,170 | 35.2 s | held |
+| | `storms` | 838110601 | 83,956 | 32.2 s | held |
+| | `heirs` | 335437667 | 118,397 | 14.1 s | held |
+| | `one-host` | 929971586 | 141,450 | 26.8 s | held |
+| | `few-clocks` | 530108431 | 114,549 | 49.2 s | **broke 21, 22**, by [the open bug](bug-timestamps-without-right-clocks.md): up to about 21 s behind |
+FINALROWS
+
+- **A first round at `f3b291f6` was spoilt by our own mistake:** simulations took two thirds of its cores. Five clusters never elected a catalog leader: `full` 26718292, `heirs` 362978142, `mixed` 651998555, `pairs` 209010369 and `storms` 193709252.
+  Seven runs were stopped with no verdict: `big` 949861395, `disks` 504477676 and `pairs` 892672728, which had already printed that 5, 41 and 38 were broken; and `disks` 1029295000, `one-host` 102635634, `partitions` 634089945 and `power` 426949372.
+- The runs marked \* were starved in the same way for their first minute and a half. In `racks`, 36 broke within that time. The wait of 71 s came after it, across a dozen faults in a row on a machine that was still overloaded, and its cause was not found.
+- No run exercised 10 to 13, 26, 32 to 35, 43 to 49 or 51 to 58. [The other closing runs](closing-runs.md) and CI cover some of those.
+- Of the hunt's 65 reproductions, 64 held at `f3b291f6`. The other is [K11's](bug-lost-rack-and-restart-stopped-the-catalog.md), which is open on the layout that it names.
 
 ## What the list misses
 
