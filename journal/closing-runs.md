@@ -18,9 +18,12 @@ The machine had 32 cores and was busy with other runs. `c2ac0a69` is the last co
 | | `power-loss --shape tiny` | 1217135700 | 3 | passed |
 | | `simulation`, 1,000 seeds | from 4100000 | | **three failed**: 4100053 by [C44](bug-woken-machine-stamps-in-the-past.md), 4100250 by [C93](bug-coordinator-spoke-for-its-own-sleeping-server.md), 4100637 by [C95](bug-servers-suspended-together-bring-a-cell-back.md) |
 | | `simulation --file-service`, 1,000 seeds | from 4200000 | | **one failed**: 4200773, by [F60](bug-append-waits-over-a-second-on-three-racks.md) |
-FINALROWS
+| `c2ac0a69` | `chaos --minutes 8 --gateway` | 927198385 | 9 | passed |
+| | `zombie` | 1467769990 | 3 | passed |
+| | `fleet` | 2021384113 | 17 | passed |
+| | `rack-loss --unsplit --with-coordinator` | 1705821982 | 17 | passed, with a blackout of 3.2 s from detection |
 
-NOTRUN
+**Not run at the end:** `rack-loss --shape twentieth`, the whole `failover` table, `overload` with its three named seeds, `lifetime`, `chaos` on two cores, `stuck-lock` and `coordinator-restart` on an idle machine, and the three planted bugs that need real processes. CI runs small forms of several.
 
 ## Leads
 
@@ -33,3 +36,4 @@ Each was seen once or twice, or only read. None has a test, and none was seen to
 - With every copy of a segment of the coordinator's log lost, which is past the fault model, `check` said that all was well while that coordinator lived. `repair status` did name it.
 - On HDFS with `dfs.replication=2`, requests waited up to 17 s around a hung disk. By reading, such a disk is found only among three copies.
 - By reading, a client's `completeOnTimeout` on the future of `writeAllAsync` can reorder the changes to a row.
+- By reading, a request is confirmed once for all its shards, also one that its server opens while the request waits. An increment might then count on from a value that the last owner had already hidden.

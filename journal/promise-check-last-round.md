@@ -212,11 +212,21 @@ A tester ran the first group. The second is the closing check proper, which some
 | | `heirs` | 335437667 | 118,397 | 14.1 s | held |
 | | `one-host` | 929971586 | 141,450 | 26.8 s | held |
 | | `few-clocks` | 530108431 | 114,549 | 49.2 s | **broke 21, 22**, by [the open bug](bug-timestamps-without-right-clocks.md): up to about 21 s behind |
-FINALROWS
+| `c2ac0a69`, sharing cores with CI | `racks` | 120176168 | 55,984 | 111.9 s | **broke 5, 36** |
+| | `gateway` | 931952222 | 69,015 | 92.4 s | **broke 5** |
+| | `power` | 665149129 | 55,779 | 87.2 s | **broke 5** |
+| | `clocks` | 7178521 | 91,012 | 34.5 s | held |
+| | `one-host` | 225762277 | 135,647 | 38.6 s | held |
+| | `mixed` | 218943901 | 105,486 | 45.1 s | held |
+| `c2ac0a69`, on cores of their own | `racks` | 120176168 | 92,992 | 58.2 s | held |
+| | `gateway` | 931952222 | 105,042 | 43.5 s | held |
+| | `power` | 665149129 | 101,574 | 44.6 s | held |
+| | `few-clocks` | 484469820 | 112,413 | 45.4 s | **broke 21, 22** |
 
 - **A first round at `f3b291f6` was spoilt by our own mistake:** simulations took two thirds of its cores. Five clusters never elected a catalog leader: `full` 26718292, `heirs` 362978142, `mixed` 651998555, `pairs` 209010369 and `storms` 193709252.
   Seven runs were stopped with no verdict: `big` 949861395, `disks` 504477676 and `pairs` 892672728, which had already printed that 5, 41 and 38 were broken; and `disks` 1029295000, `one-host` 102635634, `partitions` 634089945 and `power` 426949372.
 - The runs marked \* were starved in the same way for their first minute and a half. In `racks`, 36 broke within that time. The wait of 71 s came after it, across a dozen faults in a row on a machine that was still overloaded, and its cause was not found.
+- At `c2ac0a69`, the last commit that changes the product, three runs broke 5 while CI's heaviest drills used their cores. Each was run once more, with its seed and on three cores of its own, to tell starvation from a bug. All three then held, `racks` with only 7 s to spare. We count the failures under T1.
 - No run exercised 10 to 13, 26, 32 to 35, 43 to 49 or 51 to 58. [The other closing runs](closing-runs.md) and CI cover some of those.
 - Of the hunt's 65 reproductions, 64 held at `f3b291f6`. The other is [K11's](bug-lost-rack-and-restart-stopped-the-catalog.md), which is open on the layout that it names.
 
