@@ -33,8 +33,12 @@ import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.server.common.HdfsServerConstants;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
+import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,6 +121,48 @@ class HdfsRestartTest {
       }
     }
     log.assertWholeOnceFenced(storage);
+  }
+
+  @Test
+  void aCopyThatARivalFenceHoldsIsWaitedFor() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("held");
+    List<String> holders = holdersOf(crashed.block());
+    hdfs.stop(holders);
+    for (String name : holders) {
+      hdfs.makeLookCrashed(name);
+    }
+    inflict(Harm.TWO_ARE_OLD, crashed.block());
+    hdfs.start(holders);
+    letARivalHold(crashed, 2);
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  /** One old disk is enough here, since it passes for current. */
+  @Test
+  void soAreTwoBesideOneThatPassesForCurrent() throws IOException {
+    Crashed crashed = Crashed.inItsFirstSegment("both-held");
+    hdfs.start(stopAllAndUpgradeTheFirstWithAnOldCopy(crashed).subList(1, 3));
+    letARivalHold(crashed, 1, 2);
+    crashed.log().assertWholeOnceFenced(storage);
+  }
+
+  /** Makes the first of a fence's two calls, with a stamp that is a little newer than ours. */
+  private static void letARivalHold(Crashed crashed, int... places) throws IOException {
+    String other = crashed.log().path.name() + "-rival";
+    long stamp = Crashed.inItsFirstSegment(other).block().getBlock().getGenerationStamp() + 4;
+    var configuration = ClientConfiguration.load();
+    for (int place : places) {
+      try (var dataNode =
+          new InterDatanodeProtocolTranslatorPB(
+              hdfs.addressForCalls(holdersOf(crashed.block()).get(place)),
+              UserGroupInformation.getLoginUser(),
+              configuration,
+              NetUtils.getDefaultSocketFactory(configuration),
+              3_000)) {
+        dataNode.initReplicaRecovery(
+            new RecoveringBlock(crashed.block().getBlock(), new DatanodeInfo[0], stamp));
+      }
+    }
   }
 
   @Test

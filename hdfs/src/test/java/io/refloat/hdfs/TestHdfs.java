@@ -101,6 +101,10 @@ final class TestHdfs implements AutoCloseable {
     return address;
   }
 
+  InetSocketAddress addressForCalls(String dataNode) {
+    return Objects.requireNonNull(dataNodes.get(dataNode)).ipcServer.getListenerAddress();
+  }
+
   DFSClient hadoopClient() throws IOException {
     return new DFSClient(address, ClientConfiguration.load());
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 final class CopyQuorum {
   private final List<String> pipeline;
   private final Map<String, Found> answers = new HashMap<>();
+  private boolean contested;
 
   /** With an empty {@code pipeline}, any DataNode's copy counts. */
   CopyQuorum(List<String> pipeline) {
@@ -22,12 +23,17 @@ final class CopyQuorum {
     answers.put(tag, found);
   }
 
+  /** A DataNode is up and has a copy, which a rival fence has kept us from reading. */
+  synchronized void noteRival() {
+    contested = true;
+  }
+
   /**
    * Only the pipeline's copies were synced. A DataNode that has none may just lack one of its disks
    * for now, so it does not vouch for another's.
    */
   synchronized boolean isReached() {
-    return answers.containsValue(Found.CURRENT) || copies() >= 2 || isComplete();
+    return !contested && (answers.containsValue(Found.CURRENT) || copies() >= 2 || isComplete());
   }
 
   /**

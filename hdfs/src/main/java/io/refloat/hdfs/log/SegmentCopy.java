@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.net.Peer;
@@ -39,6 +40,7 @@ import org.apache.hadoop.util.DataChecksum;
 record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
   private static final String RIVAL_RECOVERY =
       "org.apache.hadoop.hdfs.protocol.RecoveryInProgressException";
+  private static final Pattern OVERTAKEN = Pattern.compile("(!=|>=) (recoveryId|RUR)");
 
   /** What a DataNode that has answered knows of the segment. */
   enum Found {
@@ -50,6 +52,15 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
     /** A copy that may be old, cut or damaged. */
     DOUBTFUL,
     NOTHING
+  }
+
+  /** The copy is there, and can be read once the other fence has ended, or with a newer stamp. */
+  static final class HeldByRival extends IOException {
+    private static final long serialVersionUID = 1;
+
+    HeldByRival() {
+      super("another recovery is at work on it");
+    }
   }
 
   /**
@@ -76,6 +87,10 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
     } catch (RemoteException e) {
       if (RIVAL_RECOVERY.equals(e.getClassName())) {
         return Found.DOUBTFUL;
+      }
+      // Hadoop has no class for these: a newer stamp has taken the copy over, or has closed it.
+      if (OVERTAKEN.matcher(String.valueOf(e.getMessage())).find()) {
+        throw new HeldByRival();
       }
       throw e;
     }
@@ -133,7 +148,7 @@ record SegmentCopy(HdfsTree tree, LocatedBlock located, DatanodeInfo node) {
   boolean readInto(SoundChunks chunks) throws IOException {
     int length = Math.toIntExact(visibleLength());
     if (length < 0) {
-      throw new IOException("another recovery is at work on it");
+      throw new HeldByRival();
     }
     chunks.makeRoomFor(length);
     try (Peer peer = connectForBytes();

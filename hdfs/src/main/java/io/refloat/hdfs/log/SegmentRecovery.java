@@ -202,9 +202,15 @@ public final class SegmentRecovery {
     return askAll(
         copiesOf(segment, blocks),
         copy -> {
-          Found found = blocks.isUnderConstruction() ? copy.stopAndUnlock(stamp) : Found.DOUBTFUL;
-          if (found != Found.NOTHING && !copy.readInto(chunks)) {
-            found = Found.DOUBTFUL;
+          Found found;
+          try {
+            found = blocks.isUnderConstruction() ? copy.stopAndUnlock(stamp) : Found.DOUBTFUL;
+            if (found != Found.NOTHING && !copy.readInto(chunks)) {
+              found = Found.DOUBTFUL;
+            }
+          } catch (SegmentCopy.HeldByRival e) {
+            quorum.noteRival();
+            throw e;
           }
           if (found == Found.CURRENT && !hasRunSince(begunNanos, copy)) {
             found = Found.DOUBTFUL;
