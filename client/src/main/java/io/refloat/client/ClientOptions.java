@@ -12,12 +12,15 @@ import java.time.Duration;
  *     timeout, and is all of it just after an outage.
  * @param maxOutstandingBytes the memory for unanswered requests. Beyond it a new one fails at once,
  *     with {@code OVERLOADED}.
+ * @param clusterId the only cluster that may be used, as {@code status} shows it, or 0 for the one
+ *     that the coordinators agree on
  */
-public record ClientOptions(Duration timeout, long maxOutstandingBytes) {
+public record ClientOptions(Duration timeout, long maxOutstandingBytes, long clusterId) {
   /** As good as for ever, and its nanoseconds still fit in a long. */
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(3_650);
 
-  public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofSeconds(70), 256 << 20);
+  public static final ClientOptions DEFAULT =
+      new ClientOptions(Duration.ofSeconds(70), 256 << 20, 0);
 
   public ClientOptions {
     if (timeout.isNegative() || timeout.isZero() || maxOutstandingBytes <= 0) {
@@ -27,10 +30,14 @@ public record ClientOptions(Duration timeout, long maxOutstandingBytes) {
   }
 
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(timeout, maxOutstandingBytes);
+    return new ClientOptions(timeout, maxOutstandingBytes, clusterId);
   }
 
   public ClientOptions withMaxOutstandingBytes(long maxOutstandingBytes) {
-    return new ClientOptions(timeout, maxOutstandingBytes);
+    return new ClientOptions(timeout, maxOutstandingBytes, clusterId);
+  }
+
+  public ClientOptions withClusterId(long clusterId) {
+    return new ClientOptions(timeout, maxOutstandingBytes, clusterId);
   }
 }

@@ -28,6 +28,7 @@ public final class RefloatClient implements AutoCloseable {
 
   private RefloatClient(
       List<Address> coordinators, ClientOptions options, Network network, Environment environment) {
+    network.bindTo(options.clusterId());
     this.coordinator = new ActiveCoordinator(coordinators, network, environment);
     this.network = network;
     this.router =

@@ -278,10 +278,29 @@ class StrangersTest {
     return address;
   }
 
+  @Test
+  void aClientThatNamesItsClusterUsesNoOther() {
+    PlainCluster.run(
+        cluster -> {
+          cluster.create("t", 1);
+          long id = newClient(cluster, COORDINATOR).admin().status().getClusterId();
+          Address stray = startOtherCluster(cluster);
+          assertThat(newClient(cluster, id, stray, COORDINATOR).admin().tables()).isNotEmpty();
+          cluster.kill(COORDINATOR.host());
+          RefloatClient client = newClient(cluster, id, stray, COORDINATOR);
+
+          assertThatThrownBy(() -> client.admin().tables()).isInstanceOf(RefloatException.class);
+        });
+  }
+
   private static RefloatClient newClient(PlainCluster cluster, Address... coordinators) {
+    return newClient(cluster, 0, coordinators);
+  }
+
+  private static RefloatClient newClient(PlainCluster cluster, long id, Address... coordinators) {
     SimulatedNode node =
         cluster.simulation.node("client-" + cluster.simulation.elapsed().toNanos());
-    var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+    var options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)).withClusterId(id);
     return RefloatClient.connect(List.of(coordinators), options, node.network(), node);
   }
 }
