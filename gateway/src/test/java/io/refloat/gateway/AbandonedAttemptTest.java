@@ -130,6 +130,25 @@ class AbandonedAttemptTest {
         });
   }
 
+  @Test
+  void anAttemptThatSaysWhenItBeganIsNotAppliedAfterItsDeadline() {
+    run(
+        (simulation, store, gateway) -> {
+          var headers = new Metadata();
+          var text = Metadata.ASCII_STRING_MARSHALLER;
+          headers.put(Metadata.Key.of("grpc-timeout", text), "20S");
+          headers.put(
+              Metadata.Key.of("bigtable-client-attempt-epoch-usec", text),
+              Long.toString(store.nodeOf("first").wallMicros()));
+          simulation.driver().sleep(ofSeconds(20));
+
+          retryElsewhereAndWrite(store);
+          begin(gateway, DELETE, "client", headers).arrive().status.get();
+
+          assertThat(store.applied).containsExactly("delete", "newer");
+        });
+  }
+
   /** The gateway cannot tell such an attempt from a new call. */
   @Test
   @KnownBug("K18")

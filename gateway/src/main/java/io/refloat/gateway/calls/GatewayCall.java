@@ -2,6 +2,7 @@ package io.refloat.gateway.calls;
 
 import static io.refloat.gateway.calls.CallStatuses.failure;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -16,6 +17,7 @@ import io.refloat.gateway.calls.CallMemory.Reservation;
 import io.refloat.protocol.security.AccessControl;
 import io.refloat.protocol.security.CertificateHolder;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayCall {
   private static final Context.Key<GatewayCall> CURRENT = Context.key("refloat-gateway-call");
+
+  /** By the caller's clock. With its timeout, that is a deadline which no delay can stretch. */
+  private static final Metadata.Key<String> ATTEMPT_BEGAN =
+      Metadata.Key.of("bigtable-client-attempt-epoch-usec", Metadata.ASCII_STRING_MARSHALLER);
 
   private static final Status LATE =
       Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed");
@@ -225,6 +231,11 @@ public final class GatewayCall {
   /** Takes the caller's timeout away from gRPC, which would end the call by a bare reset. */
   void takeTimeoutFrom(Metadata headers) {
     timeout = Optional.ofNullable(headers.get(GrpcUtil.TIMEOUT_KEY)).map(Duration::ofNanos);
+    Long sentMicros = Longs.tryParse(Objects.requireNonNullElse(headers.get(ATTEMPT_BEGAN), ""));
+    if (sentMicros != null && sentMicros > 0) {
+      long heldUp = Math.max(0, environment.wallMicros() - sentMicros);
+      timeout = timeout.map(whole -> whole.minus(heldUp, ChronoUnit.MICROS));
+    }
     headers.discardAll(GrpcUtil.TIMEOUT_KEY);
   }
 
