@@ -83,6 +83,9 @@ final class StrictParser {
   /** Above the 20 levels that a filter may have, each of which is two messages. */
   private static final int DEEPEST = 64;
 
+  /** Field 7, a number. It is newer than our generated classes. */
+  private static final int TIMESTAMP_ORIGIN_TAG = 7 << 3;
+
   private StrictParser() {}
 
   /** The result's keys and values are views of {@code wire}, which must not change. */
@@ -107,6 +110,11 @@ final class StrictParser {
     }
     long parts = 1;
     for (int tag = wire.readTag(); tag != 0; tag = wire.readTag()) {
+      if (tag == TIMESTAMP_ORIGIN_TAG && kind.getName().equals("Mutation")) {
+        wire.skipField(tag);
+        parts += 3; // a set of unknown fields
+        continue;
+      }
       FieldDescriptor field = fieldOf(kind, tag);
       if (!SUPPORTED_FIELDS.containsEntry(kind.getName(), field.getName())) {
         // Some clients send a field that is false or empty, which means the same as its absence.

@@ -24,6 +24,8 @@ import java.util.Set;
  */
 final class RowMutations {
   private static final long SERVER_TIME = -1;
+  private static final int TIMESTAMP_ORIGIN = 7;
+  private static final long CLIENT_AUTO_GENERATED = 2;
 
   /** Each such delete is compared with every version and put of its column. */
   private static final int MAX_RANGED_DELETES = 1_000;
@@ -122,6 +124,10 @@ final class RowMutations {
     String family = cell.getFamilyName();
     ByteString qualifier = cell.getColumnQualifier();
     long micros = cell.getTimestampMicros();
+    var origin = mutations.get(position).getUnknownFields().getField(TIMESTAMP_ORIGIN);
+    if (micros > 0 && origin.getVarintList().contains(CLIENT_AUTO_GENERATED)) {
+      micros -= micros % 1_000;
+    }
     if (!rangedDeletes.isEmpty()
         && isDeletedAfter(position, new ColumnName(family, qualifier), micros)) {
       return;
