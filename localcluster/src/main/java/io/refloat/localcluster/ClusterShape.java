@@ -23,8 +23,8 @@ public record ClusterShape(
     if (catalogMembers == 0) {
       catalogMembers = racks >= 5 ? 5 : 3;
     }
-    if (catalogMembers != 3 && catalogMembers != 5) {
-      throw new IllegalArgumentException("a catalog has 3 or 5 members, not " + catalogMembers);
+    if (catalogMembers < 3 || catalogMembers > 9 || catalogMembers % 2 == 0) {
+      throw new IllegalArgumentException("a catalog has 3, 5, 7 or 9 members");
     }
     storage = Objects.requireNonNullElse(storage, StorageKind.FILE_SERVICE);
   }
